@@ -42,3 +42,7 @@ The first command ran for 10 s, and `scripts/bench.sh large` was added.
 No request failed. All nodes share one disk here, so each added fsync also slows the others. A meta node's log grew from about 360 to 510 bytes for each append, against 0742b95.
 
 The protocol's version went to 3, the format of the data folders to 7, and that of identities and `authority.json` to 3.
+
+## Rebalancing, budgets and large sizes
+
+The format of the data folders went to 8: a shard [sums its bytes on each store](bugs/store-draws-others-copies.md). A disk that alone is larger than all others is now filled later.

@@ -3,10 +3,12 @@ package members
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/placement"
 )
@@ -93,6 +95,12 @@ func (b Balancer) planRounds(ctx context.Context) {
 			return
 		}
 		last, usages := current.Rebalance, b.weigh(ctx, current)
+		// The shards are asked only if the stores' own word would have something moved.
+		if len(last.GetImbalances()) > 0 || len(placement.PlanRebalance(last, usages).Imbalances) > 0 {
+			if err := b.countRecorded(ctx, usages); err != nil {
+				return
+			}
+		}
 		next := placement.PlanRebalance(last, usages)
 		if len(last.GetImbalances()) == 0 {
 			retries = 0
@@ -135,4 +143,25 @@ func (b Balancer) weigh(ctx context.Context, current *roster.Roster) (usages []p
 		}
 	}
 	return usages
+}
+
+// countRecorded raises each store's bytes to what the shards have on it. Otherwise one that
+// claimed to be empty would be dealt a copy of everything.
+func (b Balancer) countRecorded(ctx context.Context, usages []placement.Usage) error {
+	queries := make([]*catalog.Query, len(usages))
+	for i, usage := range usages {
+		queries[i] = catalog.InventoryDigestQuery(usage.Store)
+	}
+	recorded := make([]atomic.Int64, len(usages))
+	err := b.Meta.EachShard(func(shard uint32) error {
+		answers, err := b.Meta.AskAll(ctx, shard, queries)
+		for i, answer := range answers {
+			recorded[i].Add(answer.GetInventoryDigest().GetCopyBytes())
+		}
+		return err
+	})
+	for i := range usages {
+		usages[i].StoredBytes = max(usages[i].StoredBytes, recorded[i].Load())
+	}
+	return err
 }

@@ -30,20 +30,39 @@ func TestADrainIsRefusedForLackOfRoomThoughNoRecordCanBeRead(t *testing.T) {
 	})
 }
 
-// Its disk is like the others'. It keeps what it is given, and says that it has nothing.
-func TestAStoreThatClaimsToBeEmptyGetsNoMoreThanItsShare(t *testing.T) {
-	knownbug.Open(t, "store-draws-others-copies")
-	rig.Play(t, rig.Shape{Stores: 9}, func(c *rig.Cluster) {
+// drawCopies has one of nine stores with equal disks falsify its reports, and checks what it then holds.
+func drawCopies(t *testing.T, falsify func(*inspect.Report), diskBytes int64) {
+	t.Helper()
+	rig.Play(t, rig.Shape{Stores: 9, Shards: 2}, func(c *rig.Cluster) {
 		liar := c.Meta.Roster().Node("store-9").Incarnation
 		c.Overhear = func(_ string, _, response rpc.Message) {
-			if report, ok := response.(*inspect.Report); ok && report.Incarnation == liar {
-				report.StoredBytes = 0
+			if report, ok := response.(*inspect.Report); ok {
+				if report.FreeBytes = max(diskBytes-report.StoredBytes, 0); report.Incarnation == liar {
+					falsify(report)
+				}
 			}
 		}
 		fill(c, 45)
-		c.Sleep(15 * time.Minute)
+		c.Sleep(5 * time.Minute)
 		c.Overhear = nil
-		held, other := member(c, "store-9").StoredBytes, member(c, "store-1").StoredBytes
-		c.Check(held < other*3/2, "it holds %d bytes, and an honest store %d", held, other)
+		const share = 45 * 3 * (2 << 20) / 9
+		held := member(c, "store-9").StoredBytes
+		c.Check(held < share*3/2, "it holds %d bytes, and its share is %d", held, share)
 	})
+}
+
+func TestAStoreThatClaimsToBeEmptyGetsNoMoreThanItsShare(t *testing.T) {
+	t.Parallel()
+	drawCopies(t, func(report *inspect.Report) { report.StoredBytes = 0 }, 1<<30)
+}
+
+func TestAStoreThatClaimsToBeHugeGetsNoMoreThanItsShare(t *testing.T) {
+	t.Parallel()
+	drawCopies(t, func(report *inspect.Report) { report.StoredBytes, report.FreeBytes = 0, 1<<50 }, 1<<30)
+}
+
+// The others are nine tenths full.
+func TestAStoreThatClaimsRoomBesideFullOnesGetsNoMoreThanItsShare(t *testing.T) {
+	knownbug.Open(t, "store-draws-others-copies")
+	drawCopies(t, func(report *inspect.Report) { report.FreeBytes = 1 << 50 }, 33<<20)
 }

@@ -83,17 +83,8 @@ func (o Operator) copiesOn(ctx context.Context, store string) (copies []movedCop
 	}
 	for _, slab := range slices.Concat(found...) {
 		if slices.Contains(slab.Stores(), store) {
-			copies = append(copies, movedCopy{slab, int64(float64(bytesOf(slab)) * float64(len(shares)) / seen)})
+			copies = append(copies, movedCopy{slab, int64(float64(slab.CopyBytes()) * float64(len(shares)) / seen)})
 		}
 	}
 	return copies, seen > 0
-}
-
-// bytesOf returns the room that each of a slab's copies takes.
-func bytesOf(slab *catalog.Slab) int64 {
-	bytes := slab.Length
-	for _, gap := range slab.Gaps {
-		bytes -= gap.Length
-	}
-	return bytes
 }

@@ -16,6 +16,16 @@ type inventoryIndex struct{ *core }
 type place struct {
 	store string
 	hash  uint64
+	bytes int64
+}
+
+// CopyBytes returns the room that each of a slab's copies takes. It is zero while the slab is open.
+func (slab *Slab) CopyBytes() int64 {
+	bytes := slab.Length
+	for _, gap := range slab.Gaps {
+		bytes -= gap.Length
+	}
+	return bytes
 }
 
 // places lists the copies that are wanted or being made.
@@ -28,10 +38,10 @@ func (slab *Slab) places() (places []place) {
 		length = slab.Length
 	}
 	for _, held := range slab.Copies {
-		places = append(places, place{held.Store, entry.CopyHash(slab.Id, held.Id, length)})
+		places = append(places, place{held.Store, entry.CopyHash(slab.Id, held.Id, length), slab.CopyBytes()})
 	}
 	if making := slab.Pending; making != nil {
-		places = append(places, place{making.Store, entry.CopyHash(slab.Id, making.Id, entry.Reserved)})
+		places = append(places, place{making.Store, entry.CopyHash(slab.Id, making.Id, entry.Reserved), 0})
 	}
 	return places
 }
@@ -49,7 +59,7 @@ func (x *inventoryIndex) movePlaces(slab uint64, before, after []place) {
 	bin := entry.BinOf(slab)
 	for _, p := range before {
 		if !slices.Contains(after, p) {
-			x.addToDigest(p.store, bin, -p.hash)
+			x.addToDigest(p.store, bin, -p.hash, -p.bytes)
 		}
 		if !slices.ContainsFunc(after, func(kept place) bool { return kept.store == p.store }) {
 			x.w.Delete(placeKey(p.store, bin, slab))
@@ -57,18 +67,19 @@ func (x *inventoryIndex) movePlaces(slab uint64, before, after []place) {
 	}
 	for _, p := range after {
 		if !slices.Contains(before, p) {
-			x.addToDigest(p.store, bin, p.hash)
+			x.addToDigest(p.store, bin, p.hash, p.bytes)
 			x.w.Set(placeKey(p.store, bin, slab), nil)
 		}
 	}
 }
 
-func (x *inventoryIndex) addToDigest(store string, bin int, hash uint64) {
-	inventoryDigest := entry.InventoryDigestOf(x.digest(store).GetSums())
+func (x *inventoryIndex) addToDigest(store string, bin int, hash uint64, bytes int64) {
+	stored := x.digest(store)
+	inventoryDigest := entry.InventoryDigestOf(stored.GetSums())
 	if inventoryDigest[bin] += hash; inventoryDigest.Empty() {
 		x.w.Delete(inventoryDigestKey(store))
 	} else {
-		save(x.w, inventoryDigestKey(store), &InventoryDigest{Sums: inventoryDigest[:]})
+		save(x.w, inventoryDigestKey(store), &InventoryDigest{Sums: inventoryDigest[:], CopyBytes: stored.GetCopyBytes() + bytes})
 	}
 }
 

@@ -2106,8 +2106,10 @@ func (x *Slab) GetKept() []*Copy {
 
 // InventoryDigest holds the sums of an entry.InventoryDigest: what one store should have.
 type InventoryDigest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sums          []uint64               `protobuf:"fixed64,1,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sums  []uint64               `protobuf:"fixed64,1,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	// The room that the listed copies of closed slabs take.
+	CopyBytes     int64 `protobuf:"varint,2,opt,name=copy_bytes,json=copyBytes,proto3" json:"copy_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2147,6 +2149,13 @@ func (x *InventoryDigest) GetSums() []uint64 {
 		return x.Sums
 	}
 	return nil
+}
+
+func (x *InventoryDigest) GetCopyBytes() int64 {
+	if x != nil {
+		return x.CopyBytes
+	}
+	return 0
 }
 
 // NewChunk is a chunk that its writer wants committed.
@@ -2480,9 +2489,11 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x0funfenced_shards\x18  \x03(\rR\x0eunfencedShards\x12)\n" +
 	"\x10last_unconfirmed\x18d \x01(\rR\x0flastUnconfirmed\x12(\n" +
 	"\x04kept\x18e \x03(\v2\x14.quarry.catalog.CopyR\x04keptB\x11\n" +
-	"\x0f_written_length\"%\n" +
+	"\x0f_written_length\"D\n" +
 	"\x0fInventoryDigest\x12\x12\n" +
-	"\x04sums\x18\x01 \x03(\x06R\x04sums\"\x88\x01\n" +
+	"\x04sums\x18\x01 \x03(\x06R\x04sums\x12\x1d\n" +
+	"\n" +
+	"copy_bytes\x18\x02 \x01(\x03R\tcopyBytes\"\x88\x01\n" +
 	"\bNewChunk\x12)\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x13.quarry.entry.ChunkR\x05chunk\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x10\n" +

@@ -624,6 +624,7 @@ func (m *InventoryDigest) CloneVT() *InventoryDigest {
 		return (*InventoryDigest)(nil)
 	}
 	r := new(InventoryDigest)
+	r.CopyBytes = m.CopyBytes
 	if rhs := m.Sums; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1634,6 +1635,9 @@ func (this *InventoryDigest) EqualVT(that *InventoryDigest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.CopyBytes != that.CopyBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3501,6 +3505,11 @@ func (m *InventoryDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyBytes))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Sums) > 0 {
 		for iNdEx := len(m.Sums) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -4381,6 +4390,9 @@ func (m *InventoryDigest) SizeVT() (n int) {
 	_ = l
 	if len(m.Sums) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Sums)*8)) + len(m.Sums)*8
+	}
+	if m.CopyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9149,6 +9161,25 @@ func (m *InventoryDigest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sums", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyBytes", wireType)
+			}
+			m.CopyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -14208,6 +14239,25 @@ func (m *InventoryDigest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sums", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyBytes", wireType)
+			}
+			m.CopyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

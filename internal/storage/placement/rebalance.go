@@ -24,6 +24,8 @@ const (
 	leastProgress  = 0.05
 	// leastImbalanceBytes is not worth a move, however small the cluster.
 	leastImbalanceBytes = 1 << 20
+	// Stores that are this full need the largest store's room, whether or not it really has it.
+	crowdedAtPartOfDisk = 0.75
 )
 
 // Usage is how full a store is.
@@ -31,6 +33,8 @@ type Usage struct {
 	Store, Rack            string
 	StoredBytes, FreeBytes int64
 }
+
+func (u Usage) size() float64 { return float64(u.StoredBytes + u.FreeBytes + 1) }
 
 // PlanRebalance returns the round that follows the last, for stores sorted by name.
 // It has no imbalances if they are all about equally full.
@@ -52,7 +56,7 @@ func planRebalance(last *roster.Rebalance, stores []Usage, retry bool) *roster.R
 		surplus := s.StoredBytes - fair
 		off := math.Abs(float64(surplus))
 		if off > leastImbalanceBytes {
-			begin = begin || off > max(beginAtImbalance*share, beginAtPartOfDisk*float64(s.StoredBytes+s.FreeBytes)) ||
+			begin = begin || off > max(beginAtImbalance*share, beginAtPartOfDisk*s.size()) ||
 				surplus < 0 && off > nearlyEmptyAtImbalance*share
 			goOn = goOn || off > endAtImbalance*share
 		}
@@ -80,18 +84,47 @@ func Surplus(round *roster.Rebalance) (bytes int64) {
 	return bytes
 }
 
-// fairShares divides what is stored by capacity; but no rack's share is more than
-// one copy of everything, if there are racks enough for that.
+// fairShares divides what is stored by the stores' sizes. Nobody can check those, and a store may
+// claim any size to be dealt more copies. So the largest is dealt no more than the next,
+// until the others are crowded.
 func fairShares(stores []Usage) []int64 {
+	sizes := make([]float64, len(stores))
+	for i, s := range stores {
+		sizes[i] = s.size()
+	}
+	shares := sharesBySize(stores, sizes)
+	if len(stores) < 2 {
+		return shares
+	}
+	largest := slices.Index(sizes, slices.Max(sizes))
+	sizes[largest] = slices.Sorted(slices.Values(sizes))[len(sizes)-2]
+	withheld, total := make([]float64, len(stores)), 0.0
+	for i, wary := range sharesBySize(stores, sizes) {
+		if i != largest {
+			withheld[i] = max(min(float64(wary), crowdedAtPartOfDisk*sizes[i])-float64(shares[i]), 0)
+			total += withheld[i]
+		}
+	}
+	// It gives nothing back for this, or one of two large stores would be emptied whenever the other is away.
+	lack := float64(max(shares[largest]-stores[largest].StoredBytes, 0))
+	for i := range stores {
+		more := int64(withheld[i] * min(lack/max(total, 1), 1))
+		shares[i] += more
+		shares[largest] -= more
+	}
+	return shares
+}
+
+// sharesBySize gives no rack more than one copy of everything, if there are racks enough for that.
+func sharesBySize(stores []Usage, sizes []float64) []int64 {
 	var stored, capacity float64
 	var racks []string
 	ofRack := map[string]float64{}
-	for _, s := range stores {
+	for i, s := range stores {
 		if _, seen := ofRack[s.Rack]; !seen {
 			racks = append(racks, s.Rack)
 		}
-		room := float64(s.StoredBytes + s.FreeBytes + 1)
-		stored, capacity, ofRack[s.Rack] = stored+float64(s.StoredBytes), capacity+room, ofRack[s.Rack]+room
+		stored, capacity, ofRack[s.Rack] = stored+float64(s.StoredBytes), capacity+sizes[i], ofRack[s.Rack]+sizes[i]
 	}
 	slices.SortStableFunc(racks, func(a, b string) int { return cmp.Compare(ofRack[b], ofRack[a]) })
 	most, fullness := stored, map[string]float64{}
@@ -104,7 +137,7 @@ func fairShares(stores []Usage) []int64 {
 	}
 	shares := make([]int64, len(stores))
 	for i, s := range stores {
-		shares[i] = int64(fullness[s.Rack] * float64(s.StoredBytes+s.FreeBytes+1))
+		shares[i] = int64(fullness[s.Rack] * sizes[i])
 	}
 	return shares
 }

@@ -41,3 +41,34 @@ func TestWhenStoresAreEvenedOut(t *testing.T) {
 		t.Error("a round that moved nothing is not tried again")
 	}
 }
+
+func TestTheLargestStoreCountsAsTheNextUntilTheOthersNeedItsRoom(t *testing.T) {
+	for _, test := range []struct {
+		why, racks          string
+		sizes, stored, want []int64
+	}{
+		{"it is new", "abcde", []int64{1000, 1000, 1000, 1000, 9000}, []int64{500, 500, 500, 500, 0}, []int64{400, 400, 400, 400, 400}},
+		{"two are large", "abcdef", []int64{1000, 1000, 1000, 1000, 2000, 2000}, []int64{400, 400, 400, 400, 0, 0}, []int64{200, 200, 200, 200, 400, 400}},
+		{"the other large one is away", "abcde", []int64{1000, 1000, 1000, 1000, 9000}, []int64{200, 200, 200, 200, 400}, []int64{200, 200, 200, 200, 400}},
+		{"the others are crowded", "abcde", []int64{1000, 1000, 1000, 1000, 9000}, []int64{990, 990, 990, 990, 240}, []int64{750, 750, 750, 750, 1200}},
+		{"all are crowded", "abcde", []int64{1000, 1000, 1000, 1000, 1500}, []int64{990, 990, 990, 990, 990}, []int64{900, 900, 900, 900, 1350}},
+		{"its rack needs it", "aabbcc", []int64{100, 9000, 1000, 1000, 1000, 1000}, []int64{100, 0, 900, 900, 900, 800}, []int64{75, 1125, 600, 600, 600, 600}},
+	} {
+		stores := usages(test.racks, test.stored...)
+		for i, size := range test.sizes {
+			stores[i].FreeBytes = size<<30 - stores[i].StoredBytes
+		}
+		round := placement.PlanRebalance(nil, stores)
+		for i, store := range stores {
+			share := store.StoredBytes
+			for _, imbalance := range round.Imbalances {
+				if imbalance.Store == store.Store {
+					share -= imbalance.SurplusBytes
+				}
+			}
+			if got := (share + 1<<29) >> 30; got != test.want[i] {
+				t.Errorf("%s: %s is to have %d GB, not %d", test.why, store.Store, got, test.want[i])
+			}
+		}
+	}
+}
