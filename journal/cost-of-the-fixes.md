@@ -45,4 +45,5 @@ The protocol's version went to 3, the format of the data folders to 7, and that 
 
 ## Rebalancing, budgets and large sizes
 
-The format of the data folders went to 8: a shard [sums its bytes on each store](bugs/store-draws-others-copies.md). A disk that alone is larger than all others is now filled later.
+The format of the data folders went to 8: a shard [sums its bytes on each store](bugs/store-draws-others-copies.md), and [marks files with many names](bugs/many-names-outgrow-the-budget.md).
+A batch of appends to such files takes more commits. A disk that alone is larger than all others is now filled later.

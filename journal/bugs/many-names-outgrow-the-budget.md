@@ -1,12 +1,15 @@
-# Appends to files with many long names can occupy a shard for long
+# Appends to files with many long names could occupy a shard for long
 
 **How it showed.** One log entry appended to 64 files, each with 256 names of 1 KiB. It took 50 to 95 ms on an overloaded machine, and a batch may have 16 times as many.
 
-**Cause.** A file's entry has all its names, here 264 KB, and each append decodes and rewrites it. The budget of a log entry counts only extents.
+**Cause.** A file's entry has all its names, here 264 KB, and each append decodes and rewrites it. The budget of a log entry counted only extents.
 
-**Fix.** None: this is open, and none was built. Charging the names to the budget is not enough, because a command that is turned away has decoded its entry already, and would do so at each repeat.
-The names need records of their own, which changes the format. No data is lost and no answer is wrong: the shard's other requests wait.
+**Fix.** Files with over 8 KiB of names have a budget of their own, 1 MiB of names in a log entry (`catalog/manynames.go`). Beyond it, users' changes, swaps and repack reports
+for further such files are answered BUSY, and repeated. A small record marks each such file, so it is turned away without being decoded, and other files are never turned away for it.
+A file is paid for once in a log entry, so a batch's appends to it keep their order.
 
-**Tests.** `TestAppendsToFilesWithManyNamesShareTheBudget` shows it, and is expected to fail.
+**Tests.** `TestAppendsToFilesWithManyNamesShareTheBudget`, `TestAFileWithManyNamesIsTurnedAwayUnreadAndHoldsUpNoOther`, `TestABatchKeepsItsOrderInFilesWithManyNames`.
 
-**Cost.** None.
+**Cost.** The data folders' format is 8. A batch takes one commit for every four of the largest such files.
+
+**What remains.** A sweep is bounded by its count of files, as before, whatever their names.

@@ -181,7 +181,7 @@ func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, 
 	for i, report := range reports {
 		commands[i] = &catalog.Command{Kind: &catalog.Command_RepackReport{RepackReport: report}}
 	}
-	_, reviewErr := r.meta.DoAll(ctx, shard, commands)
+	_, reviewErr := r.meta.DoEach(ctx, shard, commands)
 	return jobs, files, errors.Join(err, reviewErr)
 }
 

@@ -6,7 +6,7 @@ package catalog
 // either leaves its work for later (edit.go, sweep.go), or changes nothing and is answered BUSY.
 //
 // The budget counts extents and other small records, whether or not they were in memory, so
-// that all replicas count alike.
+// that all replicas count alike. Files with many names have a second budget (manynames.go).
 
 // Limits bound the work of a log entry. Tests set small ones, so that short files behave as long ones.
 type Limits struct {

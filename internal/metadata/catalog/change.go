@@ -21,6 +21,9 @@ func (s *Shard) change(c *Change) *Result {
 	if redirect := s.names.checkPreviousShards(c.Target); redirect != nil {
 		return redirect
 	}
+	if !s.entries.afford(s.names.fileOf(c.Target)) {
+		return s.receipts.issueRefusal(c, Outcome_OUTCOME_BUSY)
+	}
 	e, link, redirect := s.locate(c.Target)
 	if redirect.GetOutcome() == Outcome_OUTCOME_RETIRED {
 		redirect.WriteBeganAt = s.lastWrite(c.Target.Name, c.Target.Pointer, 0)

@@ -10,6 +10,7 @@ import (
 type entryTable struct {
 	*core
 	records table[uint64, entry.Entry, *entry.Entry]
+	budget  namesBudget
 }
 
 func (t *entryTable) get(file uint64) *entry.Entry { return t.records.get(t.r, file) }
@@ -55,7 +56,7 @@ func blocked(by *Blocker) *Result { return &Result{Outcome: Outcome_OUTCOME_BLOC
 
 // retire ends one name of a file, and with the last name the file.
 func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
-	e.Links = slices.DeleteFunc(e.Links, func(l *entry.Link) bool { return l == link })
+	s.entries.setLinks(e, slices.DeleteFunc(slices.Clone(e.Links), func(l *entry.Link) bool { return l == link }))
 	s.noteEnding(link.Origin, s.endingOf(e))
 	if entry.IsUpload(link.Name) {
 		s.parts.endUpload(e)

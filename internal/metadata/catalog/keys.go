@@ -16,8 +16,9 @@ const (
 	bindingSpace       space = 'n' // name                   → Binding
 	previousShardQueue space = 'F' // time, name               previous shards to forget
 	// entryTable.
-	entrySpace  space = 'e' // file                   → Entry
-	expiryQueue space = 'E' // time, file
+	entrySpace     space = 'e' // file                   → Entry
+	expiryQueue    space = 'E' // time, file
+	manyNamesSpace space = 'L' // file                     files whose names count against the budget
 	// pageTable and layoutEditor.
 	pageSpace    space = 'x' // file, layout, end      → ExtentPage
 	editQueue    space = 'G' // file                   → Edit

@@ -50,6 +50,7 @@ func (s *Shard) Cache() *RecordCache { return s.cached.cache }
 // Apply carries out one log entry. Its time is zero if the leader could not tell it.
 func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []*Result {
 	s.r, s.w, s.index, s.cached.index, s.spent = w, w, index, index, 0
+	s.entries.budget = namesBudget{}
 	s.receipts.prefetch(batch)
 	if now.Unix() > s.summary.Now/int64(time.Second) {
 		s.summary.RepacksFrom = s.repacks.oldest(now.UnixNano())
@@ -145,6 +146,9 @@ func (s *Shard) apply(command *Command) *Result {
 	case *Command_Swap:
 		return s.swap(c.Swap)
 	case *Command_RepackReport:
+		if !s.entries.afford(c.RepackReport.GetFile()) {
+			return ended(Outcome_OUTCOME_BUSY)
+		}
 		s.applyRepackReport(c.RepackReport)
 	case *Command_EvacuateSlab:
 		s.holds.forceEvacuation(c.EvacuateSlab)

@@ -43,6 +43,9 @@ func (s *Shard) swap(c *Swap) *Result {
 	if c.From < 0 || len(c.Chunks) == 0 || !chunksWellFormed(c.Chunks) || totalLength(c.Chunks) != c.To-c.From {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
+	if !s.entries.afford(c.File) {
+		return ended(Outcome_OUTCOME_BUSY)
+	}
 	limit := MaxPage
 	if s.exhausted() {
 		limit = s.Limits.FreeExtents

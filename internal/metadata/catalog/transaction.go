@@ -164,7 +164,8 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	if original := c.Assembly.GetInherited(); original != nil && c.Assembly.Verbatim { // The name's content is as it was.
 		link.NamedAt = original.NamedAt
 	}
-	e.Links, e.WriteBeganAt = append(e.Links, link), max(e.WriteBeganAt, s.dated(c.BeganAt))
+	s.entries.setLinks(e, append(e.Links, link))
+	e.WriteBeganAt = max(e.WriteBeganAt, s.dated(c.BeganAt))
 	e.Version++
 	if c.Assembly != nil {
 		s.assemble(e, parts, c.Assembly, t.Destination)
