@@ -8,19 +8,21 @@
 From each answer that is newer than its own roster, the root group takes the removals, the revivals and the versions of the cluster's keys, and it drops every key that the answer lacks (`roster/access.go`).
 A node now also writes its roster to its identity after a revocation.
 
-Stores are told of no keys, so they speak only of nodes. One is believed only if a second says the same: a store that was taken over could otherwise force a recovery by its objection, and then remove every node.
+Stores and repackers may learn no key, so each roster that they are sent has the same facts under seal (`roster/sealed.go`), and they hand that back. It is encrypted and signed with the secret of the meta nodes' identities
+and a salt from the roster, which changes whenever a meta node is removed or revived. A store can thus only repeat what was once true, and a seal that is older than the backup is ignored. The operator's newest token comes back with it.
+On its own word a store is believed only about nodes, and only if a second says the same: a store that was taken over could otherwise force a recovery by its objection, and then remove every node.
 
 A store that was removed since stays listed, as down and draining, though no node lets it in. The old metadata still has copies on it, and repair looks only at listed stores: without the listing, those slabs stayed at two copies in a "healthy" cluster.
 
-**Tests.** `TestRecoverLetsNobodyBackIn` on real processes. `TestARecoveryKeepsOutWhatWasEndedSinceTheBackup`, in which only the meta nodes' identities, the gateway or the stores know. `TestOneStoreDecidesNothingAboutAccessInARecovery`, and `roster/access_test.go`.
+**Tests.** `TestRecoverLetsNobodyBackIn` on real processes. `TestARecoveryKeepsOutWhatWasEndedSinceTheBackup`, in which only the meta nodes' identities, the gateway or the stores know. `TestARecoveryOfWholeMachinesKeepsOutAKeyThatNoGatewayReports`, `TestOneRestartedStoreIsEnoughToKeepEndedAccessOut`,
+`TestAStoreLocksNobodyOutWithWhatItHandsBack`, `TestTheRosterThatRemovesANodeTellsItNoSecret`, `TestOneStoreDecidesNothingAboutAccessInARecovery`, and `roster/access_test.go`.
 
 **Cost.** One more call and one more command in the protocol. `quarry recover` takes up to two seconds longer if a node is silent. Every node writes its identity once after a revocation. The operator removes such a store once more.
+Each roster that a store is sent grows by 24 bytes for each key (48 KB at most), and has the removed nodes twice. Three fields in the protocol, and data format 8.
 
-**What remains.** A change is undone if the meta nodes' identities have gone back too, and no gateway that knows of it answers (nor, for a removal, two stores). For a meta node's removal or revival a gateway does not count. If old metadata has run unnoticed and the right folders are then recovered, the keys that it lacked are dropped too.
-The command itself goes through a gateway, so that one must have missed the change too. Stores are told of no keys, and to wait for every gateway would let a lost one block the recovery.
-Only nodes that the meta nodes know of are asked. If two gateways each call the other removed, and neither a meta node nor two stores know better, both are ignored.
-`TestARecoveryOfWholeMachinesKeepsOutAKeyThatNoGatewayReports` shows the first case, and is expected to fail. All that answers is then as it would be had the key never been revoked, but for the stores' points,
-which do not say what has changed. The recovery could only end every key, the operator's among them, or the stores would have to keep the keys' names.
+**What remains.** A change is undone if no node that knows of it answers, which no fix can help: to wait for every node would let a lost one block the recovery. Only nodes that the meta nodes know of are asked.
+Whole machines from before a meta node's removal or revival, which the runbook does not allow to be started, cannot open the later seals. For those it takes a gateway, or for a removal two stores, as before.
+If old metadata has run unnoticed and the right folders are then recovered, the keys that it lacked are dropped too.
 
 **Review.** The reproduction passes, and one lying store changes nothing. Any one gateway was believed in everything, which made two new holes. After whole machines had gone back,
 a gateway that had been removed since could set the admin's key and remove stores, although every other node knew of its removal. And a gateway could have all meta nodes

@@ -76,7 +76,7 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 			ErrRefused, able, config.MinStores, name)
 	}
 	remove := &roster.Remove{Name: name, DrainedAt: node.DrainedAt}
-	current, _, err = o.change(ctx, "remove", "node "+name, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}})
+	current, _, err = o.change(ctx, "remove", "node "+name, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}, SealSalt: roster.SealSaltFor(node, o.Runtime.Random)})
 	if err == nil && !isGone(current, name) {
 		return errOvertaken
 	}
@@ -86,7 +86,8 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 // RevokeIdentity shuts out for good a node that has an identity and has never joined.
 func (o Operator) RevokeIdentity(ctx context.Context, record config.NodeRecord) error {
 	node := roster.NodeOf(record)
-	current, _, err := o.change(ctx, "revoke", "node "+node.Name, &roster.Command{Kind: &roster.Command_RevokeIdentity{RevokeIdentity: node}})
+	command := &roster.Command{Kind: &roster.Command_RevokeIdentity{RevokeIdentity: node}, SealSalt: roster.SealSaltFor(node, o.Runtime.Random)}
+	current, _, err := o.change(ctx, "revoke", "node "+node.Name, command)
 	switch {
 	case err != nil:
 		return err

@@ -42,16 +42,19 @@ func (s *Server) keepOutCommand(ctx context.Context) []byte {
 	ctx, cancel := s.rt.WithTimeout(ctx, 2*witnessTimeout)
 	defer cancel()
 	known := s.client.Roster()
-	reports := make([]accessReport, len(known.Nodes))
+	reports, sealed := make([]accessReport, len(known.Nodes)), make([]accessReport, len(known.Nodes))
 	task.Each(s.rt, len(reports), len(reports), func(i int) {
 		node, access := known.Nodes[i], &roster.Roster{}
 		if node.Id != s.id && s.client.network.Call(ctx, node.Target(), accessRoute, &AccessRequest{}, access) == nil && rosterSchema.Check(rpc.Marshal(access)) == nil {
 			if reports[i] = (accessReport{node.Name, config.Role(node.Role), access}); reports[i].fromGateway() {
 				spareMetaNodes(access, known)
 			}
+			// Whoever hands it back, a meta node has said it.
+			sealed[i] = accessReport{role: config.Meta, access: known.OpenAccess(s.sealSecret, access.SealedAccess)}
+			access.SealedAccess = nil
 		}
 	})
-	reports = append(reports, accessReport{role: config.Meta, access: known.Access()})
+	reports = append(slices.Concat(reports, sealed), accessReport{role: config.Meta, access: known.Access()})
 	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: credible(withoutRemovedGateways(reports))}})
 }
 
@@ -77,7 +80,7 @@ func withoutRemovedGateways(reports []accessReport) []accessReport {
 	return reports
 }
 
-// credible returns the different answers. It takes two stores to be believed, or one that was taken over could remove every node.
+// credible returns the different answers. It takes two stores to be believed on their own word, or one that was taken over could remove every node.
 func credible(reports []accessReport) *roster.LostRosters {
 	reports = slices.DeleteFunc(reports, func(r accessReport) bool { return r.access == nil })
 	slices.SortStableFunc(reports, func(a, b accessReport) int { return cmp.Compare(b.access.Version, a.access.Version) })

@@ -10,7 +10,6 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -76,10 +75,8 @@ func TestARecoveryKeepsOutWhatWasEndedSinceTheBackup(t *testing.T) {
 				current, err := c.Meta.RefreshRoster(ctx)
 				c.Must(err)
 				c.Check(current.HasKey("kept"), "a key is lost")
-				if knower != "stores" { // They are told of no keys.
-					c.Check(!current.HasKey("revoked"), "the revoked key is back")
-					c.Check(slices.Equal(current.ClusterKeyIDs(config.AdminKey), rotated.Ids), "the cluster's keys are %v", current.ClusterKeys)
-				}
+				c.Check(!current.HasKey("revoked"), "the revoked key is back")
+				c.Check(slices.Equal(current.ClusterKeyIDs(config.AdminKey), rotated.Ids), "the cluster's keys are %v", current.ClusterKeys)
 				err = c.As(c.Identity(gone)).Call(ctx, current.Node("meta-1").Target(), rpc.Route{Name: "meta.known_roster"}, &meta.RosterRequest{}, &meta.Response{})
 				c.Check(rpc.ReasonOf(err) == rpc.Removed, "the removed store is answered with: %v", err)
 				c.Until("the removal to be completed", 20*time.Minute, func() bool { return c.Operator().Remove(ctx, gone) == nil })
@@ -113,7 +110,7 @@ func TestOneStoreDecidesNothingAboutAccessInARecovery(t *testing.T) {
 
 // The only gateway that knows of the revocation does not answer while the recovery asks.
 func TestARecoveryOfWholeMachinesKeepsOutAKeyThatNoGatewayReports(t *testing.T) {
-	knownbug.Open(t, "recover-revives-revoked-access")
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
 		addBareKey(c, "revoked")
 		backup := quietBackup(c)

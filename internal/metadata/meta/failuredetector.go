@@ -70,6 +70,10 @@ func (s *Server) markSilentNodes(ctx context.Context) {
 }
 
 func (s *Server) record(ctx context.Context, node *roster.Node) error {
-	_, err := s.host.Propose(ctx, roster.RootGroup, rpc.Marshal(&roster.Command{Kind: &roster.Command_Node{Node: node}}))
+	command := &roster.Command{Kind: &roster.Command_Node{Node: node}}
+	if node.RevivedAt > s.applied.Load().Node(node.Name).GetRevivedAt() {
+		command.SealSalt = roster.SealSaltFor(node, s.rt.Random)
+	}
+	_, err := s.host.Propose(ctx, roster.RootGroup, rpc.Marshal(command))
 	return err
 }

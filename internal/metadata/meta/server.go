@@ -63,6 +63,8 @@ type Server struct {
 
 	witnesses Witnesses
 	identity  disk.Dir
+	// sealSecret opens what the stores keep of the rosters.
+	sealSecret string
 	// changePolls and readPolls hold answers back until the stores have had their say.
 	changePolls, readPolls *polls
 	heard                  *heardPoints
@@ -96,6 +98,7 @@ func Open(c Config) (*Server, error) {
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.incarnation, s.limits = c.Incarnation, newQueryLimits(s.rt)
 	s.witnesses, s.identity = sealingWitnesses{c.Witnesses, []byte(c.Node.WitnessKey)}, c.Identity
+	s.sealSecret = c.Node.WitnessKey
 	s.changedAt = make([]atomic.Uint64, entry.MaxShards+1)
 	s.changePolls = &polls{server: s, ask: s.tellChanges, most: mostTold}
 	s.readPolls = &polls{server: s, ask: s.compareForReads, most: mostAsked}

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"cmp"
+
 	"fernhill.example/quarry/internal/base/entry"
 )
 
@@ -12,6 +14,7 @@ func (r *Roster) Apply(command *Command) *Roster {
 	if !next.change(command) {
 		return r
 	}
+	next.SealSalt = cmp.Or(command.SealSalt, r.SealSalt)
 	return next
 }
 

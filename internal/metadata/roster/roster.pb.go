@@ -222,7 +222,11 @@ type Roster struct {
 	// Buckets that are gone, but may have left unfinished uploads. Their names are not used again until those have ended.
 	Leftovers []*DeleteIntent `protobuf:"bytes,50,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// Proofs that the latest versions to be ended of those keys have ended. Only a gateway can make or check one.
-	EndedKeys     [][]byte `protobuf:"bytes,80,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
+	EndedKeys [][]byte `protobuf:"bytes,80,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
+	// Goes into the key of sealed_access. It changes whenever a meta node's certificate ends, and only meta nodes are sent it.
+	SealSalt string `protobuf:"bytes,90,opt,name=seal_salt,json=sealSalt,proto3" json:"seal_salt,omitempty"`
+	// In the copy of a store or a repacker: who this roster lets in, in a form that only meta nodes can read or make.
+	SealedAccess  []byte `protobuf:"bytes,91,opt,name=sealed_access,json=sealedAccess,proto3" json:"sealed_access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +376,20 @@ func (x *Roster) GetLeftovers() []*DeleteIntent {
 func (x *Roster) GetEndedKeys() [][]byte {
 	if x != nil {
 		return x.EndedKeys
+	}
+	return nil
+}
+
+func (x *Roster) GetSealSalt() string {
+	if x != nil {
+		return x.SealSalt
+	}
+	return ""
+}
+
+func (x *Roster) GetSealedAccess() []byte {
+	if x != nil {
+		return x.SealedAccess
 	}
 	return nil
 }
@@ -1105,9 +1123,11 @@ type Command struct {
 	// What a command with a receipt changes, such as a bucket. Commands on one subject can undo each other.
 	Subject string `protobuf:"bytes,70,opt,name=subject,proto3" json:"subject,omitempty"`
 	// For a command with a receipt. They mean what a catalog.Change's do.
-	Deadline      int64 `protobuf:"varint,71,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	BeganAt       int64 `protobuf:"varint,72,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
-	AwaitedAt     int64 `protobuf:"varint,73,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	Deadline  int64 `protobuf:"varint,71,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	BeganAt   int64 `protobuf:"varint,72,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	AwaitedAt int64 `protobuf:"varint,73,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	// Random, on a command that ends a meta node's certificate. It replaces the roster's.
+	SealSalt      string `protobuf:"bytes,90,opt,name=seal_salt,json=sealSalt,proto3" json:"seal_salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,6 +1373,13 @@ func (x *Command) GetAwaitedAt() int64 {
 		return x.AwaitedAt
 	}
 	return 0
+}
+
+func (x *Command) GetSealSalt() string {
+	if x != nil {
+		return x.SealSalt
+	}
+	return ""
 }
 
 type isCommand_Kind interface {
@@ -1947,7 +1974,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xe7\x05\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xa9\x06\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -1967,7 +1994,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x11excused_witnesses\x18( \x03(\tR\x10excusedWitnesses\x129\n" +
 	"\tleftovers\x182 \x03(\v2\x1b.quarry.roster.DeleteIntentR\tleftovers\x12\x1d\n" +
 	"\n" +
-	"ended_keys\x18P \x03(\fR\tendedKeys\"a\n" +
+	"ended_keys\x18P \x03(\fR\tendedKeys\x12\x1b\n" +
+	"\tseal_salt\x18Z \x01(\tR\bsealSalt\x12#\n" +
+	"\rsealed_access\x18[ \x01(\fR\fsealedAccess\"a\n" +
 	"\fDeleteIntent\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -2030,7 +2059,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\x90\t\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xad\t\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -2059,7 +2088,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\bdeadline\x18G \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18H \x01(\x03R\abeganAt\x12\x1d\n" +
 	"\n" +
-	"awaited_at\x18I \x01(\x03R\tawaitedAtB\x06\n" +
+	"awaited_at\x18I \x01(\x03R\tawaitedAt\x12\x1b\n" +
+	"\tseal_salt\x18Z \x01(\tR\bsealSaltB\x06\n" +
 	"\x04kind\"C\n" +
 	"\x0fExcuseWitnesses\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\tR\x06stores\x12\x18\n" +

@@ -144,12 +144,24 @@ func (g *Guard) Restricts(who rpc.Identity) bool {
 	return roleOf(rpc.Caller{Identity: who})&(writers|metas) == 0 || g.checkMembership(who) != nil
 }
 
-// withholdKeys takes the lists of keys out of a roster for a node that serves no users.
+// withholdKeys takes out of a roster what the caller may not know. A node that serves no users gets the keys only under seal.
 func (c *call) withholdKeys(message rpc.Message) {
-	if response, ok := message.(*meta.Response); ok && c.role&(stores|repackers) != 0 && response.GetRoster() != nil {
-		response.Roster = response.Roster.WithNodes(response.Roster.Nodes)
-		response.Roster.Keys, response.Roster.ClusterKeys = nil, nil
+	response, ok := message.(*meta.Response)
+	if !ok || response.GetRoster() == nil || c.role == metas && !c.hasJustEnded(response.Roster) {
+		return
 	}
+	whole := response.Roster
+	response.Roster = whole.WithNodes(whole.Nodes)
+	if response.Roster.SealSalt = ""; c.role&(stores|repackers) != 0 {
+		response.Roster.Keys, response.Roster.ClusterKeys = nil, nil
+		response.Roster.SealedAccess = whole.WithNodes(c.Members.Roster().Nodes).SealAccess(c.self.WitnessKey) // An answer may lack nodes.
+	}
+}
+
+// hasJustEnded reports whether the caller's certificate was ended while its call was under way.
+func (c *call) hasJustEnded(answer *roster.Roster) bool {
+	who := c.caller.Identity
+	return answer.WasRemoved(who.Name) || answer.Node(who.Name).GetRevivedAt() > who.RevivedAt || c.checkMembership(who) != nil
 }
 
 func refuse(reason rpc.Reason, format string, args ...any) *rpc.Refusal {

@@ -144,6 +144,7 @@ var rosterCommands = kindsOf(&roster.Command{}, map[string]rule{
 	"deadline":             by(gateways),
 	"began_at":             by(gateways),
 	"awaited_at":           by(gateways),
+	"seal_salt":            by(gateways),
 	"put_bucket":           by(gateways),
 	"begin_delete_bucket":  by(gateways),
 	"cancel_delete_bucket": by(gateways),
