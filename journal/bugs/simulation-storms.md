@@ -33,3 +33,33 @@ Appending late to the followers beyond a quorum would make each commit wait for 
 
 **Review.** An independent review read each omission, and followed each command that no longer waits for the stores to what its loss would cause. It found no lost
 data, wrong answer or missed waking. No test is aimed at the tie-break itself.
+
+## A second attempt
+
+Every step of the busiest half minute was traced to its task and its wait, in 13 seeds. Of 750 new seeds three passed the limit (13300481, 13300564 and 13300585
+on dd4d159), which with the earlier runs makes about one in 600. These are the means of eight busy seeds, with 870 requests and 108,000 steps:
+
+| what | share | for each of |
+|---|---|---|
+| telling and asking the stores | 23 % | 1,050 changes, 4.2 calls; 480 reads, 3.1 calls |
+| Raft's messages | 16 % | an append and an answer for each entry and follower; a round for each read and stamp |
+| writing the log and the marks | 12 % | a waking and two fsyncs for each replica and group commit |
+| writing the bytes | 8 % | three calls a write |
+| polls of the meta nodes about each other | 4 % | a poll every five seconds, and at each change among them |
+
+Nothing else came to 6 %. Of the urgent calls to the stores 2 % were second tries, and 3 % of Raft's appends were empty. So there is no loop, and little is repeated.
+Seed 13300585 had only 363 requests, but also a power cut while the meta nodes were being replaced.
+
+What is left is to share the work between requests. Four ways were built, and each was run on the same 150 seeds:
+
+| | mean of the busiest tenth, of the limit | steps and requests of the windows with over 600 |
+|---|---|---|
+| as it is | 0.69 | 70,000 for 840 |
+| a leader's rounds at least 4 ms apart | 0.69 | 69,300 for 820 |
+| at least 10 ms apart | 0.67 | 66,000 for 890 |
+| a store gets its next call only when the others have answered too | 0.69 | 72,000 for 890 |
+| no cadence | 0.70 | 73,200 for 860 |
+
+Only the pause of 10 ms shows, and it would slow every busy client for a gain of under a tenth. The simulated clients each wait for their answers, so few requests
+are under way together. None of this was landed. Real headroom would take telling fewer stores, leaving out the marks, or appending to a bare quorum, and each of those gives up
+safety or time in a real cluster. Letting the limit grow with the requests was [tried before, and refused as looser](../replaced-tests.md). So the limit stands, and so does the bug.

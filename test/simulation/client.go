@@ -33,7 +33,10 @@ func (c *cluster) conclude(o *operation, first answer) {
 	for unsure := false; !o.conclusive() && o.request.IdempotencyKey != ""; o.attempts++ {
 		unsure = unsure || o.unsure()
 		c.note("will repeat %v", o)
-		c.sleepBetween(0, 2*time.Second)
+		if c.sleepBetween(0, 2*time.Second); c.keyIsSpent(o) {
+			o.err = errNoAnswer
+			break
+		}
 		sent := c.record.nextEvent()
 		if o.answer = c.attempt(o); o.refused() && unsure {
 			// No earlier attempt had taken effect, or this one would have got its
@@ -58,9 +61,22 @@ func (c *cluster) retry(o *operation) answer {
 	}
 }
 
+// keyIsSpent reports whether the idempotency window of an operation has ended.
+func (c *cluster) keyIsSpent(o *operation) bool {
+	return c.long && c.world.Elapsed() >= o.during.from+catalog.IdempotencyWindow
+}
+
 // repeat sends a change again that has succeeded.
 func (c *cluster) repeat(o *operation) {
+	if c.keyIsSpent(o) {
+		return
+	}
 	again := *o
+	if c.long && o.data != nil && c.world.Chance(0.2) {
+		again.dawdled = c.world.Between(time.Minute, 16*time.Minute)
+		c.director.Go(func() { c.repeatSlowly(o, &again) })
+		return
+	}
 	again.answer = c.attempt(&again)
 	c.note("repeated %v", &again)
 	o.repeats = append(o.repeats, again.answer)
@@ -83,6 +99,9 @@ func (c *cluster) serve(ctx context.Context, g *node.Gateway, o *operation) (a a
 		request := o.request
 		if o.data != nil {
 			request.Body, request.Length = bytes.NewReader(o.data), int64(len(o.data))
+		}
+		if o.dawdled > 0 {
+			request.Body = stallingBody(ctx, o.data, func() { task.Sleep(ctx, g.Runtime, o.dawdled) })
 		}
 		a.info, err = g.Files.Change(ctx, &request)
 	case kindRead:

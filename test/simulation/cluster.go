@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -31,6 +32,8 @@ type cluster struct {
 	coder    *slab.ErasureCoder
 	// requests counts those that have reached a gateway.
 	requests uint64
+	// long is set in a run that outlasts the receipts, and lull while its clients take it easy.
+	long, lull bool
 }
 
 func oneOf[T any](world *sim.World, choices ...T) T { return choices[world.Rand().IntN(len(choices))] }
@@ -114,12 +117,16 @@ func ask[T any](m *machine, timeout time.Duration, work func(context.Context, *n
 	}
 	m.cluster.requests++
 	ctx, cancel := context.WithCancel(context.Background())
+	from := m.cluster.newClient()
+	if m.cluster.long {
+		ctx = sender.With(ctx, from)
+	}
 	process.Go(func() {
 		defer close(done)
 		defer cancel()
 		value, err = work(ctx, gateway)
 	})
-	if !m.cluster.director.Wait(context.Background(), done, timeout) && m.cluster.world.Chance(0.5) {
+	if from.left = !m.cluster.director.Wait(context.Background(), done, timeout); from.left && m.cluster.world.Chance(0.5) {
 		process.Go(cancel) // The gateway notices that its client has gone.
 	}
 	return value, err

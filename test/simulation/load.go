@@ -16,6 +16,8 @@ const (
 	// a request takes milliseconds, and a lease most of a minute.
 	burstPause  = time.Second
 	burstLength = 15 * time.Millisecond
+	// lullBursts are left out after each one in a lull.
+	lullBursts = 20
 )
 
 // load is a run's clients.
@@ -35,11 +37,19 @@ func newLoad(c *cluster, end time.Duration) *load {
 }
 
 func (c *cluster) sleepIntoBurst() {
+	for range lullBursts {
+		if c.lull {
+			c.sleep(burstPause)
+		}
+	}
 	c.sleep(burstPause - c.world.Elapsed()%burstPause + c.world.Between(0, burstLength))
 }
 
 func (l *load) run() {
 	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules, l.uploadInParts, l.contestBuckets, l.repeatBucketCalls}
+	if l.long { // Those repeat their keys for ever.
+		jobs = []func(){l.rewriteWithoutKeys}
+	}
 	for family := range l.families {
 		profile := drawProfile(l.world)
 		for range oneOf(l.world, 2, 3, 4) {

@@ -42,6 +42,8 @@ type machine struct {
 	// its removal; and has seen that done.
 	held, succeeded, excluded, removed bool
 	contacts                           []string
+	// lateUntil, if set, is when some of the calls that it makes now will arrive.
+	lateUntil time.Duration
 
 	process *sim.Process
 	node    *node.Node
@@ -85,7 +87,7 @@ func (m *machine) assemble() (*node.Node, error) {
 	c, dir := m.cluster, m.disk.Mount(m.process)
 	w := node.World{
 		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.Address, Contacts: m.contacts, Cluster: c.config},
-		Runtime: m.process, Network: c.network.From(m.process, m.Address), Logger: c.logger(m.Name), RosterCacheDir: m.identity.Mount(m.process),
+		Runtime: m.process, Network: straggling{c.network.From(m.process, m.Address), m}, Logger: c.logger(m.Name), RosterCacheDir: m.identity.Mount(m.process),
 	}
 	c.network.Certify(m.Address, w.Config.Certified())
 	if m.Role == config.Gateway || m.Role == config.Repacker {

@@ -161,10 +161,29 @@ func plantedBugs() []plantedBug {
 	}
 }
 
+// plantedOutageBugs each undo a fix that only TestOutages reaches.
+func plantedOutageBugs() []plantedBug {
+	return []plantedBug{
+		{"a request outlives its receipt", wrongAnswer, []edit{
+			{"metadata/catalog/late.go", "if deadline == 0 ||", "if true ||"},
+			{"metadata/catalog/late.go", "if awaitedAt == 0 ||", "if true ||"},
+		}},
+		{"an abandoned request is never superseded", `abandoned request has undone`, []edit{
+			{"metadata/catalog/late.go", "if awaitedAt == 0 ||", "if true ||"},
+		}},
+		{"no store probes its disk", `overlooks the dead disk`, []edit{
+			{"storage/store/server.go", "s.engine.Probe(ctx, s.rt)", "s.rt.Wait(ctx, nil, task.Forever)"},
+		}},
+		{"a long body's copies are not looked at again", `acknowledged without its copies`, []edit{
+			{"gateway/files/restore.go", "if len(lacking) == 0 {", "if len(lacking) >= 0 {"},
+		}},
+	}
+}
+
 // TestPlantedBugs proves that the simulation can fail. Without the flag it only
 // checks that each bug still fits the code, as building them all takes minutes.
 func TestPlantedBugs(t *testing.T) {
-	for _, bug := range plantedBugs() {
+	for i, bug := range append(plantedBugs(), plantedOutageBugs()...) {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := bug.overlay(t)
 			if !*plant {
@@ -177,6 +196,8 @@ func TestPlantedBugs(t *testing.T) {
 			test := "TestSeeds$"
 			if strings.Contains(bug.caughtAs, wrongFolders) {
 				test = "TestWrongMetadata$"
+			} else if i >= len(plantedBugs()) {
+				test = "TestOutages$"
 			}
 			// The exit code says no more than the output.
 			output, _ := exec.CommandContext(t.Context(), binary,

@@ -52,15 +52,26 @@ func RunMisrestoring(seed uint64, log io.Writer) Result {
 	})
 }
 
+// RunOutages simulates a few faults that outlast the receipts, the leases and the patience of clients.
+// The seeds take the kinds of outage in turn, so that a few have them all.
+func RunOutages(seed uint64, log io.Writer) Result {
+	first := outages()[seed%uint64(len(outages()))]
+	return simulate(seed, log, func(c *cluster) error { return directOutages(c, first) })
+}
+
 // scenario is what a cluster goes through under load. It returns what must come
 // true afterwards, beyond what always must.
 type scenario func(*nemesis) (amiss []func() error)
 
 func run(seed uint64, log io.Writer, endure scenario) Result {
+	return simulate(seed, log, func(c *cluster) error { return direct(c, endure) })
+}
+
+func simulate(seed uint64, log io.Writer, plot func(*cluster) error) Result {
 	world := sim.NewWorld(seed)
 	record := &record{exercised: map[string]int{}}
 	err := world.Run(func(director *sim.Process) {
-		if err := direct(newCluster(world, director, record, log), endure); err != nil {
+		if err := plot(newCluster(world, director, record, log)); err != nil {
 			world.Fail(err)
 		}
 	})
@@ -70,7 +81,7 @@ func run(seed uint64, log io.Writer, endure scenario) Result {
 	}
 }
 
-// direct is the plot of every run.
+// direct is the plot of a run whose faults are short.
 func direct(c *cluster, endure scenario) error {
 	if err := c.found(); err != nil {
 		return err
@@ -80,7 +91,11 @@ func direct(c *cluster, endure scenario) error {
 	end := c.world.Elapsed() + c.world.Between(30*time.Second, 120*time.Second)
 	load := newLoad(c, end)
 	c.director.Go(load.run)
-	first := endure(newNemesis(c, end))
+	return c.settle(load, endure(newNemesis(c, end)))
+}
+
+// settle is the end of every run, once all is healed.
+func (c *cluster) settle(load *load, first []func() error) error {
 	c.note("healed")
 
 	deadline := c.world.Elapsed() + reclaimedWithin

@@ -86,6 +86,19 @@ func TestWrongMetadata(t *testing.T) {
 	}
 }
 
+func TestOutages(t *testing.T) {
+	count := seedsToRun()
+	if *seedCount == 0 {
+		count /= 20 // None under the race detector, as each takes seconds without it.
+	}
+	ran, exercised := runSeeds(t, count, RunOutages)
+	for _, kind := range outages() {
+		if ran >= len(outages()) && exercised["outage: "+kind.name] == 0 {
+			t.Errorf("never exercised: %s", kind.name)
+		}
+	}
+}
+
 func runSeeds(t *testing.T, count int, run func(uint64, io.Writer) Result) (ran int, exercised map[string]int) {
 	var log io.Writer
 	if *showLog && count == 1 {

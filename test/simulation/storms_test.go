@@ -6,7 +6,7 @@ import (
 	"fernhill.example/quarry/test/knownbug"
 )
 
-// Any change to the product gives these seeds other histories. About one seed in 2,000 shows it.
+// Any change to the product gives these seeds other histories. About one seed in 600 shows it.
 func TestBusyHistoriesStayWithinTheLimitOnSteps(t *testing.T) {
 	knownbug.Open(t, "simulation-storms")
 	for _, seed := range []uint64{9720084, 12100855} {

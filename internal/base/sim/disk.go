@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"syscall"
 	"time"
 
 	"fernhill.example/quarry/internal/base/disk"
@@ -20,6 +21,10 @@ type Disk struct {
 	Full bool
 	// NearlyFull makes it seem that they have left a few GiB.
 	NearlyFull bool
+	// Dead fails all but a sync, and ReadOnly all changes, as a file system that has shut itself down does.
+	Dead, ReadOnly bool
+	// Hung keeps each sync waiting.
+	Hung bool
 
 	world           *World
 	cached, durable map[string]*inode
@@ -39,6 +44,20 @@ func (w *World) NewDisk() *Disk {
 
 // Mount hands the disk to a process, for as long as that lives.
 func (d *Disk) Mount(p *Process) disk.Dir { return &mount{disk: d, process: p} }
+
+func (d *Disk) readable() error {
+	if d.Dead {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func (d *Disk) writable() error {
+	if d.ReadOnly {
+		return syscall.EROFS
+	}
+	return d.readable()
+}
 
 // UsedBytes is the space that the files take.
 func (d *Disk) UsedBytes() int64 {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"io/fs"
 	"syscall"
@@ -54,7 +55,7 @@ func (f *file) change(step change) {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := f.check(); err != nil {
+	if err := cmp.Or(f.check(), f.disk.readable()); err != nil {
 		return 0, err
 	}
 	if offset < 0 {
@@ -78,7 +79,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // WriteAt writes as much as fits, like a real disk that fills up.
 func (f *file) WriteAt(buffer []byte, offset int64) (int, error) {
-	if err := f.check(); err != nil {
+	if err := cmp.Or(f.check(), f.disk.writable()); err != nil {
 		return 0, err
 	}
 	if offset < 0 {
@@ -104,7 +105,7 @@ func (f *file) WriteAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *file) Truncate(size int64) error {
-	if err := f.check(); err != nil {
+	if err := cmp.Or(f.check(), f.disk.writable()); err != nil {
 		return err
 	}
 	f.change(change{truncates: true, size: size})
@@ -112,7 +113,7 @@ func (f *file) Truncate(size int64) error {
 }
 
 func (f *file) Punch(offset, length int64) error {
-	if err := f.check(); err != nil {
+	if err := cmp.Or(f.check(), f.disk.writable()); err != nil {
 		return err
 	}
 	cached := &f.inode.cached

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"fernhill.example/quarry/internal/base/disk"
 )
@@ -34,6 +36,9 @@ type mount struct {
 
 func (m *mount) find(operation, name string) (*inode, error) {
 	m.process.mustLive()
+	if err := m.disk.readable(); err != nil {
+		return nil, &fs.PathError{Op: operation, Path: name, Err: err}
+	}
 	if found := m.disk.cached[name]; found != nil {
 		return found, nil
 	}
@@ -48,6 +53,9 @@ func (m *mount) change(n naming) {
 func (m *mount) Create(name string) (disk.File, error) {
 	if _, err := m.find("create", name); err == nil {
 		return nil, &fs.PathError{Op: "create", Path: name, Err: fs.ErrExist}
+	}
+	if err := m.disk.writable(); err != nil {
+		return nil, &fs.PathError{Op: "create", Path: name, Err: err}
 	}
 	if m.disk.freeBytes() == 0 {
 		return nil, &fs.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
@@ -69,13 +77,13 @@ func (m *mount) Remove(name string) error { return m.Rename(name, "") }
 
 func (m *mount) Rename(from, to string) error {
 	found, err := m.find("rename", from)
-	if err == nil {
+	if err = cmp.Or(err, m.disk.writable()); err == nil {
 		m.change(naming{from: from, to: to, inode: found})
 	}
 	return err
 }
 
-func (m *mount) List() ([]string, error) { return m.disk.Names(), nil }
+func (m *mount) List() ([]string, error) { return m.disk.Names(), m.disk.readable() }
 
 func (m *mount) Stat(name string) (disk.Info, error) {
 	found, err := m.find("stat", name)
@@ -108,6 +116,9 @@ func (m *mount) Sync() error {
 func (m *mount) awaitSync() error {
 	d := m.disk
 	m.process.Wait(context.Background(), nil, d.world.Between(d.ShortestSync, d.LongestSync))
+	for d.Hung {
+		m.process.Wait(context.Background(), nil, time.Second)
+	}
 	if d.world.Chance(d.SyncFailures) {
 		return syscall.EIO
 	}
