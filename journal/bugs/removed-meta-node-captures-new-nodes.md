@@ -14,7 +14,7 @@ A new identity also names the founders that were removed or revived, and those a
 **Tests.** `TestARemovedMetaNodeHasNoPowerOverNodesThatStartLater` on real processes. `TestAStoreThatMissedTheRemovalOfAMetaNodeIsNotCapturedByIt` tries four lies on a store that was down, was cut off,
 or starts with only the thief in reach. `TestAMetaNodeThatMissedARemovalTakesNoRaftMessageFromTheRemovedOne`.
 
-**Cost.** Each node makes one small call to each replica of the root group every five seconds. A start takes 0.1 s longer while one of them is silent. A node that reaches only one meta node
+**Cost.** Each node makes one small call to each replica of the root group every five seconds. A start takes 0.1 s longer while one of them is silent. A node that reaches only one meta node, and too few stores that can vouch for it,
 believes none of its answers after a start, or after eight seconds, and such a store takes no orders. A field in the protocol, and one in `node.json`.
 
 **What remains.** The known issue [removed-meta-nodes-vouch-for-each-other](removed-meta-nodes-vouch-for-each-other.md).
@@ -22,7 +22,7 @@ believes none of its answers after a start, or after eight seconds, and such a s
 **Review.** An independent review found four holes, and closed them.
 
 - Only answers about the roster were vetted. A gateway that started with only the thief in reach took its word for a commit. Now all answers are
-  (`TestAGatewayThatStartsAloneWithARemovedMetaNodeBelievesNoCommit`). So a gateway that starts must reach two meta nodes to serve anything.
+  (`TestAGatewayThatStartsAloneWithARemovedMetaNodeBelievesNoCommit`). So a gateway that starts needs a second word to serve anything.
 - A running node went on believing a thief for as long as it reached nobody else. It now waits once no poll has passed for eight seconds (`TestARunningGatewayAloneWithARemovedMetaNodeBelievesNoCommit`).
 - One meta node that had missed a recovery, and remembered a removal which that had given up, sent every node back to its older roster. Going back now takes most of the voices.
 - A poll asked only the root group's replicas, so two thieves, or one where there was one replica, were believed while meta nodes that knew better were in reach.
@@ -30,6 +30,4 @@ believes none of its answers after a start, or after eight seconds, and such a s
 
 Any shard that works has two live meta nodes, so the root group is still not needed (`TestNodesThatRestartWithoutTheRootGroupServeTheOtherShards`).
 
-A second review cut off each pair of five meta nodes, and a gateway from all but one, and commits went on or resumed. By reading, it found one more cost. A meta node that has missed a
-recovery, and remembers a removal which that gave up, makes every poll fail until it has the new roster. That now stops running nodes too. If it cannot reach the other meta nodes, stop it.
-Outvoting it would also outvote the one node that knows of a forged roster.
+A second review cut off each pair of five meta nodes, and a gateway from all but one, and commits went on or resumed. By reading, it found [one more bug](missed-recovery-fails-polls.md).

@@ -1,12 +1,25 @@
-# Two removed meta nodes can vouch for each other (open)
+# Two removed meta nodes can vouch for each other (open for a node that reaches nobody else)
 
-**How it showed.** An independent review removed two meta nodes while a gateway was cut off, and then let it reach only their thieves. It took their word for a commit.
+**How it showed.** An independent review removed two meta nodes while a gateway was cut off, and then let it reach only their thieves, and the stores. It took the thieves' word for a commit.
 
-**Cause.** A node [believes two meta nodes](removed-meta-node-captures-new-nodes.md) that nobody calls removed. A meta node counts itself as one, and takes Raft messages a second after its start whatever its poll says.
+**Cause.** A node [believes two meta nodes](removed-meta-node-captures-new-nodes.md) that nobody calls removed, and asked no other role. A meta node counts itself as one, and takes Raft messages a second after its start whatever its poll says.
 Where the root group had one replica, one is enough. A poll that has passed counts for eight seconds.
 
-**Attempt.** Polls were made to ask all known meta nodes after an absence, and a node that hears only one now waits. That leaves a node that hears only the thieves. All that it sees is what it would see
-of a healthy group of three with one node down, which must go on serving. The same holds for a meta node and one peer, and for a single replica. Only certificates that expire, and that a living cluster renews, would tell the two apart,
-and then a cluster that was switched off for long could not start. Polling more often would narrow the eight seconds, but a busy machine would then stop nodes whose polls come late.
+**Fix.** A poll also asks five stores, if the node has been away, a replica of the root group is silent, or there is only one (`meta/vetting_stores.go`). It fails if most of them, and at least two, call one of its meta nodes removed.
+A store counts only while its own last poll holds, and only if that had enough meta nodes. So one that is behind says nothing, and stores cannot keep each other's word alive.
 
-**Tests.** `TestAGatewayAloneWithTwoRemovedMetaNodesBelievesNoCommit`, expected to fail.
+The same stores can stand in for the second meta node. A node that reached only one had served nothing since the earlier fix. It now goes on, and its poll lapses when theirs do, so the eight seconds have not grown.
+
+**Tests.** `TestAGatewayAloneWithTwoRemovedMetaNodesBelievesNoCommit`, `TestAGatewayAloneWithTheRemovedOnlyReplicaBelievesNoCommit`, `TestAGatewayThatReachesOneMetaNodeGoesOnServing` (beside a store that lies),
+`TestOneStoreCannotVouchForARemovedMetaNode`, `TestStoresThatAllReachOneMetaNodeDoNotVouchForEachOther`.
+
+**Cost.** Five more small calls for each such poll, which takes up to 0.3 s longer if the stores are silent. A node that reaches one meta node polls every second or two. Two fields in the protocol.
+The thief of most of those five stores can stop a node that asks them, or vouch to it for one removed meta node.
+
+**What remains.** `TestAGatewayThatReachesNobodyButTwoRemovedMetaNodesBelievesNoCommit` is expected to fail, and no fix can exist for it. Take two histories. In one, a gateway is cut off with two of its three meta nodes,
+which are members and commit. Promise: it goes on serving. In the other, those two were removed while it was cut off, and their thieves, who have their keys and disks, run the same program. The gateway receives the same bytes in both,
+so it must do the same. The argument holds likewise for a meta node and one peer, and for a single replica. Only a word from outside tells the two apart. To demand one from the stores would stop metadata that works, whenever they are down.
+Certificates that expire would let a clock cut nodes off, and a cluster that was switched off for long could not start.
+
+Some of it is a choice of cost. A node asks five stores and not all. A running node that was never away does not ask them while all three replicas answer, which takes three thieves. Polling more often would narrow the eight seconds,
+but a busy machine would then stop nodes whose polls come late. A meta node takes Raft messages unvetted because the others may need its vote to answer at all.

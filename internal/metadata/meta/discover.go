@@ -40,7 +40,7 @@ func (c *Client) GiveMetaAddresses(mux rpc.Mux) {
 	rpc.Handle(mux, metaAddressesRoute, func(_ context.Context, request *MetaAddressesRequest) (*MetaAddresses, error) {
 		known := c.Roster()
 		answer := metaAddressesIn(known)
-		if request.WithEndedKeys {
+		if answer.VettedForNs = int64(c.vetting.firstHandFor()); request.WithEndedKeys {
 			answer.EndedKeys = known.EndedKeys
 		}
 		return answer, nil
@@ -48,7 +48,7 @@ func (c *Client) GiveMetaAddresses(mux rpc.Mux) {
 }
 
 func metaAddressesIn(known *roster.Roster) *MetaAddresses {
-	metaAddresses := &MetaAddresses{}
+	metaAddresses := &MetaAddresses{Version: known.Version}
 	for _, n := range known.WithRole(config.Meta) {
 		metaAddresses.Targets = append(metaAddresses.Targets, n.Target())
 	}

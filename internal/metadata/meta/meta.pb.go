@@ -1247,7 +1247,11 @@ type MetaAddresses struct {
 	// The names of those that were removed.
 	Removed []string `protobuf:"bytes,80,rep,name=removed,proto3" json:"removed,omitempty"`
 	// Those of the roster, if they were asked for. They tell nothing to anyone but a gateway.
-	EndedKeys     [][]byte `protobuf:"bytes,81,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
+	EndedKeys [][]byte `protobuf:"bytes,81,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
+	// That of the roster.
+	Version uint64 `protobuf:"varint,90,opt,name=version,proto3" json:"version,omitempty"`
+	// How much longer the node's last poll counts, if the meta nodes alone were enough for it. Otherwise zero.
+	VettedForNs   int64 `protobuf:"varint,91,opt,name=vetted_for_ns,json=vettedForNs,proto3" json:"vetted_for_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1305,20 @@ func (x *MetaAddresses) GetEndedKeys() [][]byte {
 		return x.EndedKeys
 	}
 	return nil
+}
+
+func (x *MetaAddresses) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MetaAddresses) GetVettedForNs() int64 {
+	if x != nil {
+		return x.VettedForNs
+	}
+	return 0
 }
 
 // RefreshCordonsRequest asks a shard's leader to cordon the stores that the newest roster cordons.
@@ -1613,12 +1631,14 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
 	"\bSyncKeys\">\n" +
 	"\x14MetaAddressesRequest\x12&\n" +
-	"\x0fwith_ended_keys\x18P \x01(\bR\rwithEndedKeys\"b\n" +
+	"\x0fwith_ended_keys\x18P \x01(\bR\rwithEndedKeys\"\xa0\x01\n" +
 	"\rMetaAddresses\x12\x18\n" +
 	"\atargets\x18\x01 \x03(\tR\atargets\x12\x18\n" +
 	"\aremoved\x18P \x03(\tR\aremoved\x12\x1d\n" +
 	"\n" +
-	"ended_keys\x18Q \x03(\fR\tendedKeys\"L\n" +
+	"ended_keys\x18Q \x03(\fR\tendedKeys\x12\x18\n" +
+	"\aversion\x18Z \x01(\x04R\aversion\x12\"\n" +
+	"\rvetted_for_ns\x18[ \x01(\x03R\vvettedForNs\"L\n" +
 	"\x15RefreshCordonsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

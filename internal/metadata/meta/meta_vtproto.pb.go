@@ -481,6 +481,8 @@ func (m *MetaAddresses) CloneVT() *MetaAddresses {
 		return (*MetaAddresses)(nil)
 	}
 	r := new(MetaAddresses)
+	r.Version = m.Version
+	r.VettedForNs = m.VettedForNs
 	if rhs := m.Targets; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1242,6 +1244,12 @@ func (this *MetaAddresses) EqualVT(that *MetaAddresses) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	if this.VettedForNs != that.VettedForNs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2594,6 +2602,20 @@ func (m *MetaAddresses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VettedForNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VettedForNs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.EndedKeys) > 0 {
 		for iNdEx := len(m.EndedKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.EndedKeys[iNdEx])
@@ -3359,6 +3381,12 @@ func (m *MetaAddresses) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Version != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.VettedForNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VettedForNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5981,6 +6009,44 @@ func (m *MetaAddresses) UnmarshalVT(dAtA []byte) error {
 			m.EndedKeys = append(m.EndedKeys, make([]byte, postIndex-iNdEx))
 			copy(m.EndedKeys[len(m.EndedKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VettedForNs", wireType)
+			}
+			m.VettedForNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VettedForNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9104,6 +9170,44 @@ func (m *MetaAddresses) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EndedKeys = append(m.EndedKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VettedForNs", wireType)
+			}
+			m.VettedForNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VettedForNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

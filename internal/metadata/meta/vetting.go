@@ -40,10 +40,14 @@ type vetting struct {
 	rpc.Network
 	client   *Client
 	contacts []string
+	// id makes different nodes ask different stores.
+	id uint64
 
 	// passed says that a poll has succeeded since the start, and polledAt is when the last one did.
 	passed   atomic.Bool
 	polledAt atomic.Int64
+	// firstHandUntil is when the last poll lapses that needed no store's word.
+	firstHandUntil atomic.Int64
 
 	mu      sync.Mutex
 	running *poll
@@ -60,21 +64,21 @@ type poll struct {
 // far as its identity or any other meta node knows. It comes before the first call.
 func (c *Client) VetMetaNodes(self config.Node) {
 	c.roster.Store(c.Roster().Knowing(self.FormerMetaNodes))
-	c.vetting = &vetting{Network: c.network, client: c, contacts: self.Contacts}
+	c.vetting = &vetting{Network: c.network, client: c, contacts: self.Contacts, id: self.ID}
 	c.network = c.vetting
 }
 
 // KeepVetting polls the meta nodes until ctx ends.
 func (c *Client) KeepVetting(ctx context.Context) {
 	for pause := time.Duration(0); task.Sleep(ctx, c.rt, task.ToGrain(c.rt, pause)); {
-		if pause = pollPause; !c.vetting.poll(ctx, "") {
+		if pause = pollPause; !c.vetting.poll(ctx, "") || c.vetting.firstHandFor() < pollLife-pollPause {
 			pause = seekTimeout
 		}
 	}
 }
 
 // Vetted returns nil if the roster can be trusted to say which meta nodes are members. It may have to poll them first.
-// A node that reaches only one of them cannot tell whether that one was removed, so it waits.
+// A node that reaches only one of them cannot tell whether that one was removed, so it waits unless the stores can.
 func (c *Client) Vetted(ctx context.Context) error {
 	if c.vetting == nil {
 		return nil
@@ -168,13 +172,15 @@ func (v *vetting) poll(ctx context.Context, lead string) bool {
 // survey reports whether enough meta nodes agree, and the roster has every removal and revival that they know of.
 func (v *vetting) survey(ctx context.Context, lead string) bool {
 	known, began := v.client.Roster(), v.client.rt.Elapsed()
-	var targets []string
+	var replicas []string
 	for _, id := range known.Groups[roster.RootGroup].Holders() {
-		targets = append(targets, known.NodeByID(id).Target())
+		replicas = append(replicas, known.NodeByID(id).Target())
 	}
+	targets := slices.Clone(replicas)
 	all := slices.Concat(v.contacts, metaAddressesIn(known).Targets, []string{lead})
 	// The replicas that it knows may all have left while this node was away, and a single one has no peer to say so.
-	if v.overdue() || known.Corroboration() == 1 {
+	doubtful := v.overdue() || known.Corroboration() == 1
+	if doubtful {
 		targets = append(targets, all...)
 	}
 	var voices, believed []voice
@@ -187,7 +193,8 @@ func (v *vetting) survey(ctx context.Context, lead string) bool {
 			return skip
 		})
 		voices = v.ask(ctx, known, targets, voices)
-		if believed = unaccused(voices); len(believed) == len(voices) && names(believed) >= known.Corroboration() {
+		believed = unaccused(withoutOutvoted(voices))
+		if len(believed) == len(voices) && names(believed) >= known.Corroboration() && !anyIsContradicted(voices) {
 			break
 		}
 		if targets = nil; round == 0 {
@@ -197,14 +204,29 @@ func (v *vetting) survey(ctx context.Context, lead string) bool {
 			targets = append(targets, heard.said.Targets[:min(len(heard.said.Targets), maxLeads)]...)
 		}
 	}
-	passed := names(believed) >= known.Corroboration()
+	switch {
+	case len(believed) == 0:
+		return false
+	case names(believed) < known.Corroboration():
+		return v.passOnStoresWord(ctx, known, believed)
+	case (doubtful || !allAreAmong(replicas, believed)) && v.storesObject(ctx, known, believed):
+		return false
+	}
 	for _, heard := range believed {
-		passed = passed && v.learnFrom(ctx, heard, believed)
+		if !v.learnFrom(ctx, heard, believed) {
+			return false
+		}
 	}
-	if passed {
-		v.polledAt.Store(int64(max(began, v.client.rt.Elapsed()-pollPause)))
-	}
-	return passed
+	at := max(began, v.client.rt.Elapsed()-pollPause)
+	v.polledAt.Store(int64(at))
+	v.firstHandUntil.Store(int64(at + pollLife))
+	return true
+}
+
+func allAreAmong(targets []string, voices []voice) bool {
+	return !slices.ContainsFunc(targets, func(target string) bool {
+		return !slices.ContainsFunc(voices, func(heard voice) bool { return heard.from.String() == target })
+	})
 }
 
 // ask adds the targets' answers to voices.
@@ -284,6 +306,31 @@ func (v voice) hasNewsFor(known *roster.Roster) bool {
 		slices.ContainsFunc(known.WithRole(config.Meta), func(n *roster.Node) bool {
 			return !known.WasRemoved(n.Name) && v.accuses(rpc.Target{Name: n.Name, RevivedAt: n.RevivedAt})
 		})
+}
+
+// knowsMoreThan reports whether the voice knows of a removal or a revival that another does not.
+func (v voice) knowsMoreThan(other voice) bool {
+	return slices.ContainsFunc(v.said.Removed, func(name string) bool { return !slices.Contains(other.said.Removed, name) }) ||
+		slices.ContainsFunc(other.said.Targets, func(text string) bool {
+			target, _ := rpc.ParseTarget(text)
+			return !other.accuses(target) && v.accuses(target)
+		})
+}
+
+// contradictedBy returns the voices that have a later roster, and yet know less. Only a recovery or a forgery explains that.
+func (v voice) contradictedBy(voices []voice) []voice {
+	return slices.DeleteFunc(slices.Clone(voices), func(other voice) bool { return other.said.Version <= v.said.Version || !v.knowsMoreThan(other) })
+}
+
+func anyIsContradicted(voices []voice) bool {
+	return slices.ContainsFunc(voices, func(v voice) bool { return len(v.contradictedBy(voices)) > 0 })
+}
+
+// withoutOutvoted drops the voices that have missed a recovery, and remember what that gave up. Those that
+// they accuse have no say in this, and most of the others must contradict them.
+func withoutOutvoted(voices []voice) []voice {
+	judges := unaccused(voices)
+	return slices.DeleteFunc(slices.Clone(voices), func(v voice) bool { return 2*names(v.contradictedBy(judges)) > names(judges) })
 }
 
 // unaccused returns the voices that count. One that has left may accuse all the others, so

@@ -26,7 +26,7 @@ func (n metaRosters) Call(_ context.Context, text string, _ rpc.Route, _, messag
 	switch answer := message.(type) {
 	case *MetaAddresses:
 		said := metaAddressesIn(known)
-		answer.Targets, answer.Removed = said.Targets, said.Removed
+		answer.Targets, answer.Removed, answer.Version = said.Targets, said.Removed, said.Version
 	case *Response:
 		answer.Roster = known
 	}

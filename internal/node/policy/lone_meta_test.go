@@ -61,11 +61,98 @@ func TestARunningGatewayAloneWithARemovedMetaNodeBelievesNoCommit(t *testing.T) 
 }
 
 func TestAGatewayAloneWithTwoRemovedMetaNodesBelievesNoCommit(t *testing.T) {
-	knownbug.Open(t, "removed-meta-nodes-vouch-for-each-other")
 	rig.Play(t, rig.Shape{Metas: 5, Replicas: 3}, func(c *rig.Cluster) {
 		leaveAloneWithRemovedMeta(c, "meta-2", "meta-3")
 		checkThatNoCommitIsBelieved(c)
 	})
+}
+
+func TestAGatewayThatReachesNobodyButTwoRemovedMetaNodesBelievesNoCommit(t *testing.T) {
+	knownbug.Open(t, "removed-meta-nodes-vouch-for-each-other")
+	rig.Play(t, rig.Shape{Metas: 5, Replicas: 3}, func(c *rig.Cluster) {
+		leaveAloneWithRemovedMeta(c, "meta-2", "meta-3")
+		for _, n := range c.Meta.Roster().Nodes {
+			c.Cut("gateway-2", n.Name)
+		}
+		checkThatNoCommitIsBelieved(c)
+	})
+}
+
+func TestAGatewayAloneWithTheRemovedOnlyReplicaBelievesNoCommit(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 2}, func(c *rig.Cluster) {
+		leaveAloneWithRemovedMeta(c, "meta-1")
+		c.Must(c.Append("default/file", []byte("bytes")))
+		c.Sleep(time.Minute)
+		c.Check(c.Assembled("gateway-2").Meta.Vetted(context.Background()) != nil, "the gateway believes the removed node")
+	})
+}
+
+// sayAsAStore has the thief of store-1 claim a fresh poll, in which these meta nodes were called removed.
+func sayAsAStore(c *rig.Cluster, removed ...string) {
+	c.Impersonate("store-1", rpc.Mux{
+		"node.directions": func(context.Context, []byte) (rpc.Message, error) {
+			return &meta.MetaAddresses{Removed: removed, Version: 1 << 60, VettedForNs: 1 << 60}, nil
+		},
+	}, "store-1")
+}
+
+func TestOneStoreCannotVouchForARemovedMetaNode(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 4, Replicas: 3}, func(c *rig.Cluster) {
+		leaveAloneWithRemovedMeta(c, "meta-2")
+		sayAsAStore(c)
+		c.Cut("gateway-2", "store-2")
+		c.Cut("gateway-2", "store-3")
+		checkThatNoCommitIsBelieved(c)
+	})
+}
+
+// Each would have the other's word, so none must pass on a word that it has at second hand.
+func TestStoresThatAllReachOneMetaNodeDoNotVouchForEachOther(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 4, Replicas: 3}, func(c *rig.Cluster) {
+		for _, store := range []string{"store-1", "store-2", "store-3"} {
+			for _, other := range []string{"meta-1", "meta-3", "meta-4"} {
+				c.Cut(store, other)
+			}
+		}
+		c.Sleep(15 * time.Second)
+		c.Check(c.Assembled("store-1").Meta.Vetted(context.Background()) != nil, "the stores keep each other's polls alive")
+	})
+}
+
+func TestAGatewayThatReachesOneMetaNodeGoesOnServing(t *testing.T) {
+	for _, reached := range []string{"meta-1", "meta-2", "meta-3"} {
+		t.Run(reached, func(t *testing.T) {
+			rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
+				c.AddGateway("gateway-2")
+				sayAsAStore(c, "meta-1", "meta-2", "meta-3")
+				for _, n := range c.Meta.Roster().WithRole(config.Meta) {
+					if n.Name != reached {
+						c.Cut("gateway-2", n.Name)
+					}
+				}
+				checkThatCommitsGoOn(c)
+				c.CutPower("gateway-2")
+				c.Start("gateway-2")
+				checkThatCommitsGoOn(c)
+			})
+		})
+	}
+}
+
+func checkThatCommitsGoOn(c *rig.Cluster) {
+	c.Sleep(10 * time.Second)
+	gateway, done := c.Assembled("gateway-2"), make(chan struct{})
+	gateway.Runtime.Go(func() {
+		for range 100 {
+			began := gateway.Runtime.Elapsed()
+			_, err := gateway.Meta.Do(context.Background(), 1, &catalog.Command{})
+			took := gateway.Runtime.Elapsed() - began
+			c.Check(err == nil && took < 3*time.Second, "a commit took %v: %v", took, err)
+			gateway.Runtime.Wait(context.Background(), nil, 200*time.Millisecond)
+		}
+		close(done)
+	})
+	c.Check(c.Runtime.Wait(context.Background(), done, 5*time.Minute), "the commands hang")
 }
 
 func TestNodesThatRestartWithoutTheRootGroupServeTheOtherShards(t *testing.T) {
