@@ -47,6 +47,7 @@ The protocol's version went to 3, the format of the data folders to 7, and that 
 
 The format of the data folders went to 8: a shard [sums its bytes on each store](bugs/store-draws-others-copies.md), and [marks files with many names](bugs/many-names-outgrow-the-budget.md).
 A batch of appends to such files takes more commits. A disk that alone is larger than all others is now filled later.
+
 ## Ending access
 
 Not measured. Each roster that a store or a repacker is sent has [the keys' ids under seal](bugs/recover-revives-revoked-access.md): 24 bytes for each key, and one encryption for each answer that has a roster.

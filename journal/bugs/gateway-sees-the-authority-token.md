@@ -6,8 +6,11 @@
 
 **Fix.** They send each gateway an HMAC of its name under that token. Only that gateway's identity has the hash of it.
 
-**Tests.** `TestNoTokenThatAGatewayWasSentOutlivesItsRemoval`.
+The `authority_token` itself is still sent by an operator who passes it by hand, and to an address in `cluster.json` that is no gateway's, as a proxy may lead to any. For those cases the runbook now has steps that change it,
+in `authority.json` and in the gateways' identities. It is no command, because the token must work whatever is down, and so cannot depend on the roster.
+
+**Tests.** `TestNoTokenThatAGatewayWasSentOutlivesItsRemoval`. `TestTheRunbookEndsTheAuthorityToken` runs the runbook's own lines.
 
 **Cost.** One field in a gateway's `node.json`.
 
-**What remains.** The `authority_token` itself still works on every gateway, as promised. It is sent by an operator who passes it by hand, and to an address in `cluster.json` that is no gateway's, as a proxy may lead to any.
+**What remains.** A change takes a restart of each gateway, and nothing checks that the operator has left none out.

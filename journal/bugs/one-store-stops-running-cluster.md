@@ -17,7 +17,7 @@ A true objection from a store that the operator cannot stop ends with a file `ex
 One HMAC for each point that is sent or received. Changes and reads wait for the stores, so that is on their path, and grows with the number of shards.
 
 **What remains.** The key is derived from the authority's and is never changed. Whoever has both a meta node's identity, even a removed one, and that of a member store
-can forge a point, and `excluded-stores` is then the remedy. Gateways' points are not sealed; a gateway can do all that an admin can.
+[can forge a point](removed-meta-node-seals-objections.md), and `excluded-stores` is then the remedy. Gateways' points are not sealed; a gateway can do all that an admin can.
 
 **Review.** An independent review looked for honest points that would now count as forged, and found none. A folder of another cluster is refused by its `FORMAT` before its points are read.
 Another founding under the same authority, a revived or added meta node and every copy of the authority have the same key. An excluded store may still be among those that are told of a change,

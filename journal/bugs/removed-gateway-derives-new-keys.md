@@ -11,6 +11,6 @@ The identity still opens the keys of its own time, and has the founding tokens i
 
 **Cost.** 28 bytes for each key in the roster, and so a new data format and protocol.
 
-**What remains.** The removed gateway's certificate is still good for HTTPS under its host's names.
+**What remains.** The removed gateway's certificate is [still good for HTTPS](removed-gateway-passes-for-its-host.md) under its host's names.
 
 **Review.** An independent review found that [the operator's commands gave every gateway the `authority_token`](gateway-sees-the-authority-token.md), which opens all later keys.
