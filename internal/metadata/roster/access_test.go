@@ -32,3 +32,14 @@ func TestARecoveryKeepsARevivedNodesEarlierIdentityOut(t *testing.T) {
 		t.Error("it is let in")
 	}
 }
+
+func TestOnlyTheSecretAndTheSaltTogetherOpenASeal(t *testing.T) {
+	r := withAdminKey(&Roster{SealSalt: "salt"}, "valid")
+	sealed := r.SealAccess("secret")
+	if !r.OpenAccess("secret", sealed).EqualVT(r.Access()) {
+		t.Error("the seal does not open")
+	}
+	if r.OpenAccess("", sealed) != nil || (&Roster{}).OpenAccess("secret", sealed) != nil {
+		t.Error("one of the two opens it")
+	}
+}
