@@ -26,6 +26,8 @@ type outage struct {
 	tolerated bool
 	// destroys is set if stores lose their data, so that no other fault may make them.
 	destroys bool
+	// alone is set if no other fault may come meanwhile.
+	alone bool
 }
 
 func outages() []outage {
@@ -40,7 +42,27 @@ func outages() []outage {
 		{name: "full cluster", begin: (*nemesis).keepFull},
 		{name: "disks that die in turn", begin: (*nemesis).killDisks, destroys: true},
 		{name: "upload that outlasts disks", begin: (*nemesis).replaceDisksUnderUpload, destroys: true},
+		{name: "disks from long before", begin: (*nemesis).keepBackups},
+		{name: "suspended meta node", begin: (*nemesis).suspendMeta, tolerated: true, alone: true},
 	}
+}
+
+func (o outage) combines() bool { return !o.destroys && !o.alone }
+
+// with returns an outage in which another begins and ends at about the same times.
+func (o outage) with(other outage) outage {
+	return outage{name: o.name, begin: func(n *nemesis, until time.Duration) func() {
+		ends := []func(){o.begin(n, until)}
+		n.sleepBetween(0, 10*time.Second)
+		n.note("outage: also %s", other.name)
+		ends = append(ends, other.begin(n, until))
+		return func() {
+			first := n.world.Rand().IntN(2)
+			ends[first]()
+			n.sleepBetween(0, oneOf(n.world, time.Second, 2*time.Minute))
+			ends[1-first]()
+		}
+	}}
 }
 
 // directOutages is the plot of a run with one or two outages. Clients and the short faults are
@@ -60,7 +82,10 @@ func directOutages(c *cluster, first outage) error {
 	}
 	rough := c.world.Chance(0.5)
 	for _, o := range chosen {
-		if err := n.suffer(o, rough); err != nil {
+		if other := oneOf(c.world, outages()...); rough && o.combines() && other.combines() && c.world.Chance(0.7) {
+			o = o.with(other)
+		}
+		if err := n.suffer(o, rough && !o.alone); err != nil {
 			return err
 		}
 	}
@@ -142,6 +167,35 @@ func (n *nemesis) freezeWriter(time.Duration) (end func()) {
 func (n *nemesis) freezeMeta(time.Duration) (end func()) {
 	_, m := n.awaitTrigger("meta.propose", config.Gateway)
 	return n.freeze(cmp.Or(m, n.any(config.Meta)))
+}
+
+// suspendMeta stops a machine with its clocks. Its wall clock is set right some time after it has woken.
+func (n *nemesis) suspendMeta(time.Duration) (end func()) {
+	m := n.any(config.Meta)
+	n.note("%s is suspended", m.Name)
+	resume := m.process.Suspend()
+	return func() {
+		resume()
+		n.endure()
+		m.process.SetSkew(m.skew)
+	}
+}
+
+// keepBackups gives a meta node and a store the disks that they had when the outage began.
+func (n *nemesis) keepBackups(time.Duration) (end func()) {
+	backups := map[*machine]storage{}
+	for _, m := range n.with(config.Meta, config.Store) {
+		backups[m] = storage{m.disk.Clone(), m.state.Crash()}
+	}
+	restore := func(m *machine) {
+		n.note("%s gets its old disk back", m.Name)
+		m.replace(backups[m])
+		m.start()
+	}
+	return func() {
+		n.withStoreLoss(restore)
+		n.withStaleMeta(restore)
+	}
 }
 
 func (n *nemesis) delayCalls(until time.Duration) (end func()) {

@@ -89,7 +89,7 @@ func TestWrongMetadata(t *testing.T) {
 func TestOutages(t *testing.T) {
 	count := seedsToRun()
 	if *seedCount == 0 {
-		count /= 20 // None under the race detector, as each takes seconds without it.
+		count /= 16 // None under the race detector, as each takes seconds without it.
 	}
 	ran, exercised := runSeeds(t, count, RunOutages)
 	for _, kind := range outages() {
