@@ -17,6 +17,7 @@ import (
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // awaitRepair waits as an operator does before taking the next disk: until neither the status
@@ -38,6 +39,16 @@ func (n *nemesis) awaitRepair(dead ...*machine) error {
 			return err
 		})
 	})
+}
+
+// vouchForFolders does what the runbook asks for after three stores have got new disks. Repacks may wait until then.
+func (n *nemesis) vouchForFolders() {
+	for _, m := range n.with(config.Store) {
+		dir := m.disk.Mount(n.director)
+		if dir.Remove(store.WitnessFile+".emptied") == nil {
+			_ = dir.Sync() // No fault is left to fail it.
+		}
+	}
 }
 
 func (m *machine) isNamedBy(p inspect.Problem) bool {

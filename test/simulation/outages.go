@@ -142,6 +142,9 @@ func (n *nemesis) suffer(o outage, rough bool) error {
 		end()
 	})
 	n.record.exercised["outage: "+o.name]++
+	if o.destroys {
+		defer n.vouchForFolders()
+	}
 	return n.awaitRepair()
 }
 

@@ -88,7 +88,7 @@ func TestWrongMetadata(t *testing.T) {
 
 func TestOutages(t *testing.T) {
 	count := seedsToRun()
-	if *seedCount == 0 {
+	if *seedCount == 0 && *firstSeed == 0 {
 		count /= 16 // None under the race detector, as each takes seconds without it.
 	}
 	ran, exercised := runSeeds(t, count, RunOutages)
