@@ -52,6 +52,13 @@ func (t Checker) EachPageOfSuspects(ctx context.Context, shard uint32, visit fun
 	})
 }
 
+// EachPageOfKeeping is EachPage for the slabs that have kept copies.
+func (t Checker) EachPageOfKeeping(ctx context.Context, shard uint32, visit func([]*catalog.Slab) error) error {
+	return t.eachPage(ctx, shard, 0, visit, func(after uint64) *catalog.Query {
+		return &catalog.Query{Kind: &catalog.Query_Keeping{Keeping: &catalog.Page{After: after}}}
+	})
+}
+
 func (t Checker) eachPage(ctx context.Context, shard uint32, after uint64, visit func([]*catalog.Slab) error, page func(after uint64) *catalog.Query) error {
 	for {
 		answer, err := t.Meta.Ask(ctx, shard, page(after))

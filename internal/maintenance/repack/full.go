@@ -42,11 +42,14 @@ func effortAfter(starvedFor time.Duration) Effort {
 	return Freeing
 }
 
-// leadsFreeing reports whether a repacker is the one that may begin to empty a slab. They take turns, as one
+// leadsFreeing reports whether a repacker is the one that may begin to empty a slab.
+func (r *Repacker) leadsFreeing(name string) bool { return r.hasTurn(name, 0) }
+
+// hasTurn reports whether a shard's work, or with zero the cluster's, is a repacker's now. They take turns, as one
 // may be up and yet not reach a store or a shard. If their clocks differ, some bytes are copied twice.
-func (r *Repacker) leadsFreeing(name string) bool {
+func (r *Repacker) hasTurn(name string, shard uint32) bool {
 	leadsAt := func(at time.Time) bool {
-		return rank(r.meta.Roster(), name, uint32(at.Unix()/int64(freeingTurn/time.Second))) == 0
+		return rank(r.meta.Roster(), name, shard+uint32(at.Unix()/int64(freeingTurn/time.Second))) == 0
 	}
 	return leadsAt(r.rt.Now()) && leadsAt(r.rt.Now().Add(handoverPause))
 }
@@ -147,12 +150,14 @@ func (r *Repacker) passOver(ctx context.Context, slab wastefulSlab, effort Effor
 		if !slices.ContainsFunc(answer.Holds, func(h *catalog.Hold) bool { return h.GetLiveBytes() > 0 }) {
 			return true, nil
 		}
-		var ranges []*catalog.FileQuery
-		for _, resident := range answer.Residents {
-			ranges = append(ranges, &catalog.FileQuery{Target: byID(resident.File), From: resident.FileOffset, To: resident.FileOffset + resident.Length})
+		move := func(answer *catalog.Answer, x *entry.Extent) *swap {
+			if x.Chunk.Slab != slab.Slab {
+				return nil
+			}
+			return r.newMove(answer, x, effort)
 		}
-		for len(ranges) > 0 {
-			if ranges, err = r.moveOut(ctx, slab, ranges, effort); err != nil {
+		for ranges := rangesOf(answer.Residents); len(ranges) > 0; {
+			if ranges, err = r.moveOut(ctx, slab.shard, ranges, move); err != nil {
 				return false, err
 			}
 		}
@@ -161,27 +166,37 @@ func (r *Repacker) passOver(ctx context.Context, slab wastefulSlab, effort Effor
 	return false, nil
 }
 
-// moveOut moves what the first of some ranges have in a slab, and returns the ranges that are left.
-func (r *Repacker) moveOut(ctx context.Context, slab wastefulSlab, ranges []*catalog.FileQuery, effort Effort) (left []*catalog.FileQuery, err error) {
-	cover := r.session.BeginRead(slab.shard)
+func rangesOf(residents []*catalog.BackRef) (ranges []*catalog.FileQuery) {
+	for _, resident := range residents {
+		ranges = append(ranges, &catalog.FileQuery{Target: byID(resident.File), From: resident.FileOffset, To: resident.FileOffset + resident.Length})
+	}
+	return ranges
+}
+
+// mover returns the swap that moves an extent, or nil if it may stay.
+type mover func(*catalog.Answer, *entry.Extent) *swap
+
+// moveOut moves extents of the first of some ranges, and returns the ranges that are left.
+func (r *Repacker) moveOut(ctx context.Context, shard uint32, ranges []*catalog.FileQuery, move mover) (left []*catalog.FileQuery, err error) {
+	cover := r.session.BeginRead(shard)
 	defer cover.End()
 	count := min(len(ranges), looksAtOnce)
-	answers, err := r.look(ctx, slab.shard, cover, ranges[:count])
+	answers, err := r.look(ctx, shard, cover, ranges[:count])
 	if err != nil {
 		return nil, err
 	}
 	j, left := &job{}, ranges[count:]
 	for _, answer := range answers {
 		for _, x := range answer.Extents {
-			if x.Chunk.Slab == slab.Slab {
-				j.swaps = append(j.swaps, r.newMove(answer, x, effort))
+			if s := move(answer, x); s != nil {
+				j.swaps = append(j.swaps, s)
 			}
 		}
 		if answer.More {
 			left = append(left, &catalog.FileQuery{Target: byID(answer.Entry.Id), From: Range(answer.Extents).To(), To: answer.To})
 		}
 	}
-	if err = r.carryOut(ctx, slab.shard, []*job{j}); j.starved() {
+	if err = r.carryOut(ctx, shard, []*job{j}); j.starved() {
 		return nil, errStarved
 	}
 	return left, err

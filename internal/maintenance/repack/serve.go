@@ -36,8 +36,9 @@ const (
 // node about all its shards at once, so a shard without due files costs no call of its own.
 func (r *Repacker) Run(ctx context.Context, name string) {
 	polls, shards := task.NewJobs[uint64](r.rt), task.NewJobs[uint32](r.rt)
-	freeing := task.NewJobs[struct{}](r.rt)
+	freeing, rescues := task.NewJobs[struct{}](r.rt), r.newRescuer(name)
 	task.Every(ctx, r.rt, idlePause, func() {
+		rescues.begin(ctx)
 		if r.leadsFreeing(name) && placement.Full(r.meta.Roster()) {
 			freeing.Start(struct{}{}, func() { r.emptySlabs(ctx, name) })
 		}
@@ -56,6 +57,7 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 	polls.Wait()
 	shards.Wait()
 	freeing.Wait()
+	rescues.wait()
 }
 
 // workOff serves a shard for as long as it has much to do.

@@ -15,7 +15,8 @@ import (
 // rackScanPages is how many pages of records a scan reads in search of crowded racks.
 const rackScanPages = 16
 
-// planDrain goes through all that is on a draining store, as its copies must be counted.
+// planDrain goes through all that is on a draining store, as its copies must be counted. That includes the kept ones,
+// which may be the last honest ones. If they cannot be compared, the repacker empties their slabs.
 func (s *scan) planDrain(ctx context.Context, store *roster.Node) error {
 	if !store.Draining() {
 		return nil
@@ -27,6 +28,16 @@ func (s *scan) planDrain(ctx context.Context, store *roster.Node) error {
 		s.considerWhole(slabs)
 		return nil
 	})
+	if err == nil { // Only now, as a listed copy may have become a kept one meanwhile.
+		err = s.EachPageOfKeeping(ctx, s.shard, func(slabs []*catalog.Slab) error {
+			for _, slab := range slabs {
+				if slab.KeepsOn(func(name string) bool { return name == store.Name }) {
+					left.Copies++
+				}
+			}
+			return nil
+		})
+	}
 	s.plan.remainders = append(s.plan.remainders, left)
 	return err
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -109,7 +108,6 @@ func TestAPausedWriterGoesOnAfterItsSlabWasFenced(t *testing.T) {
 
 // The file and the record of its slab are in the running shard. All stores restart, and then die one after another.
 func TestADeadWritersSlabIsRepairedAfterAPowerCutThatAShardDoesNotSurvive(t *testing.T) {
-	knownbug.Open(t, "unmeasured-slab-waits-for-a-shard")
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 6}, func(c *rig.Cluster) {
 		c.Must(c.Repacker.Pause(context.Background()))
 		file, content := c.NameIn(1), bytes.Repeat([]byte{7}, 100)

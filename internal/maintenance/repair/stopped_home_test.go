@@ -9,7 +9,6 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -42,7 +41,6 @@ func TestARepackSavesAFileWhoseSlabsHomeIsDown(t *testing.T) {
 }
 
 func TestASlabIsRepairedWhileItsHomeIsDown(t *testing.T) {
-	knownbug.Open(t, "stopped-home-stops-repair")
 	loseStoresOfAStoppedHome(t, func(*rig.Cluster) {})
 }
 

@@ -21,7 +21,29 @@ func (t *holdTable) byIDs(ids []uint64) *Answer {
 
 // audit counts from the extents themselves, trusting no hold's sums.
 func (v *View) audit(q *Audit) *Answer {
-	a, uses, visited := &Answer{Summary: v.summary}, map[uint64]*Use{}, 0
+	a, uses := &Answer{Summary: v.summary}, map[uint64]*Use{}
+	v.walkExtents(q, a, func(e *entry.Entry, x *entry.Extent) {
+		use := uses[x.Chunk.Slab]
+		if use == nil {
+			use = &Use{Slab: x.Chunk.Slab}
+			uses[use.Slab] = use
+			a.Uses = append(a.Uses, use)
+		}
+		if _, wanted := slices.BinarySearch(q.GetSlabs(), use.Slab); wanted {
+			a.Extents = append(a.Extents, x.CloneVT())
+		}
+		use.Extents++
+		use.Bytes += x.Length
+		if v.holds.get(use.Slab).GetUntil() < e.ExpiresAt() {
+			use.ShortLived++
+		}
+	})
+	return a
+}
+
+// walkExtents visits a page of the live files' extents, and notes in the answer where the next begins.
+func (v *View) walkExtents(q *Audit, a *Answer, visit func(*entry.Entry, *entry.Extent)) {
+	visited := 0
 	full := func(file uint64, offset int64) bool {
 		if visited++; visited > MaxPage && !a.More {
 			a.More, a.NextAudit = true, &Audit{File: file, Offset: offset}
@@ -40,23 +62,9 @@ func (v *View) audit(q *Audit) *Answer {
 			if full(e.Id, x.Offset) {
 				return false
 			}
-			use := uses[x.Chunk.Slab]
-			if use == nil {
-				use = &Use{Slab: x.Chunk.Slab}
-				uses[use.Slab] = use
-				a.Uses = append(a.Uses, use)
-			}
-			if _, wanted := slices.BinarySearch(q.GetSlabs(), use.Slab); wanted {
-				a.Extents = append(a.Extents, x.CloneVT())
-			}
-			use.Extents++
-			use.Bytes += x.Length
-			if v.holds.get(use.Slab).GetUntil() < e.ExpiresAt() {
-				use.ShortLived++
-			}
+			visit(e, x)
 			return true
 		})
 		return !a.More
 	})
-	return a
 }

@@ -2397,7 +2397,7 @@ type Swap struct {
 	Chunks []*NewChunk            `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The lifetime that the chunks were written for.
 	Until int64 `protobuf:"varint,7,opt,name=until,proto3" json:"until,omitempty"`
-	// A user asked for it, so a pause does not stop it.
+	// A user asked for it, or it stands in for a repair, so a pause does not stop it.
 	Requested bool `protobuf:"varint,8,opt,name=requested,proto3" json:"requested,omitempty"`
 	// The entry's, as it was read. It only tells a user's change from another repack.
 	RewriteVersion uint64 `protobuf:"varint,9,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`

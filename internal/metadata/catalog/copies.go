@@ -60,6 +60,11 @@ func (t *slabTable) replaceCopy(c *ReplaceCopy) *Result {
 // Keeps reports whether a replaced copy must stay, because the listed ones may all repeat a forgery.
 func (slab *Slab) Keeps(copyID uint32) bool { return indexOfCopy(slab.GetKept(), copyID) >= 0 }
 
+// KeepsOn reports whether a slab that is still wanted keeps a copy on one of some stores.
+func (slab *Slab) KeepsOn(chosen func(store string) bool) bool {
+	return slab.Final() && slices.ContainsFunc(slab.Kept, func(kept *Copy) bool { return chosen(kept.Store) })
+}
+
 func indexOfCopy(copies []*Copy, id uint32) int {
 	return slices.IndexFunc(copies, func(held *Copy) bool { return held.Id == id })
 }

@@ -44,6 +44,8 @@ type Query struct {
 	//	*Query_SlabsOn
 	//	*Query_Wasteful
 	//	*Query_Residents
+	//	*Query_DependentHolds
+	//	*Query_Occupants
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -239,6 +241,24 @@ func (x *Query) GetResidents() *Residents {
 	return nil
 }
 
+func (x *Query) GetDependentHolds() *Page {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_DependentHolds); ok {
+			return x.DependentHolds
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetOccupants() *Audit {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Occupants); ok {
+			return x.Occupants
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -321,6 +341,16 @@ type Query_Residents struct {
 	Residents *Residents `protobuf:"bytes,31,opt,name=residents,proto3,oneof"`
 }
 
+type Query_DependentHolds struct {
+	// The holds in this page whose slabs' repair may depend on another shard.
+	DependentHolds *Page `protobuf:"bytes,110,opt,name=dependent_holds,json=dependentHolds,proto3,oneof"`
+}
+
+type Query_Occupants struct {
+	// The ranges of files in this page that have extents in the listed slabs, as residents.
+	Occupants *Audit `protobuf:"bytes,111,opt,name=occupants,proto3,oneof"`
+}
+
 func (*Query_FileQuery) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -354,6 +384,10 @@ func (*Query_SlabsOn) isQuery_Kind() {}
 func (*Query_Wasteful) isQuery_Kind() {}
 
 func (*Query_Residents) isQuery_Kind() {}
+
+func (*Query_DependentHolds) isQuery_Kind() {}
+
+func (*Query_Occupants) isQuery_Kind() {}
 
 // FileQuery asks for a file's info and, if limit is set, for the extents of a range.
 type FileQuery struct {
@@ -1416,7 +1450,7 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xf7\x06\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xef\a\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
 	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryH\x00R\tfileQuery\x12*\n" +
@@ -1439,7 +1473,9 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x10inventory_digest\x18\x14 \x01(\tH\x00R\x0finventoryDigest\x124\n" +
 	"\bslabs_on\x18\x15 \x01(\v2\x17.quarry.catalog.SlabsOnH\x00R\aslabsOn\x122\n" +
 	"\bwasteful\x18\x1e \x01(\v2\x14.quarry.catalog.PageH\x00R\bwasteful\x129\n" +
-	"\tresidents\x18\x1f \x01(\v2\x19.quarry.catalog.ResidentsH\x00R\tresidentsB\x06\n" +
+	"\tresidents\x18\x1f \x01(\v2\x19.quarry.catalog.ResidentsH\x00R\tresidents\x12?\n" +
+	"\x0fdependent_holds\x18n \x01(\v2\x14.quarry.catalog.PageH\x00R\x0edependentHolds\x125\n" +
+	"\toccupants\x18o \x01(\v2\x15.quarry.catalog.AuditH\x00R\toccupantsB\x06\n" +
 	"\x04kind\"\xde\x01\n" +
 	"\tFileQuery\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
@@ -1596,30 +1632,32 @@ var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	5,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
 	6,  // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
 	7,  // 15: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
-	14, // 16: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	15, // 17: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	16, // 18: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	17, // 19: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	18, // 20: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	19, // 21: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	20, // 22: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	21, // 23: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	8,  // 24: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	10, // 25: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	11, // 26: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	12, // 27: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	22, // 28: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	23, // 29: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	24, // 30: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	25, // 31: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	26, // 32: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	27, // 33: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	28, // 34: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	6,  // 16: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
+	8,  // 17: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
+	14, // 18: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	15, // 19: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	16, // 20: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	17, // 21: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	18, // 22: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	19, // 23: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	20, // 24: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	21, // 25: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	8,  // 26: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	10, // 27: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	11, // 28: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	12, // 29: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	22, // 30: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	23, // 31: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	24, // 32: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	25, // 33: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	26, // 34: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	27, // 35: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	28, // 36: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -1647,6 +1685,8 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_SlabsOn)(nil),
 		(*Query_Wasteful)(nil),
 		(*Query_Residents)(nil),
+		(*Query_DependentHolds)(nil),
+		(*Query_Occupants)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -67,6 +67,10 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.wasteful(q.Wasteful)
 	case *Query_Residents:
 		return v.residents(q.Residents)
+	case *Query_DependentHolds:
+		return v.dependentHolds(q.DependentHolds)
+	case *Query_Occupants:
+		return v.occupants(q.Occupants)
 	case *Query_PendingGc:
 		return v.pendingGC(q.PendingGc)
 	case *Query_Audit:

@@ -130,10 +130,12 @@ var shardQueries = kindsOf(&catalog.Query{}, map[string]rule{
 	"audit":            by(gateways),
 	"pending_gc":       by(metas),
 	"suspects":         by(gateways | metas),
-	"keeping":          by(metas),
+	"keeping":          by(metas | repackers),
 	"unscrubbed":       by(metas),
 	"wasteful":         by(repackers),
 	"residents":        by(repackers),
+	"dependent_holds":  by(repackers),
+	"occupants":        by(repackers),
 })
 
 // rosterCommands has a rule for each field of a roster.Command.

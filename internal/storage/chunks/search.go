@@ -80,6 +80,43 @@ func (c *Client) findOn(ctx context.Context, stores []*roster.Node, id uint64) (
 	return found
 }
 
+// CountCopies returns how many stores have all the bytes of each of some holds on replicated slabs.
+// It leaves out the slabs of which no store has anything, and it needs no shard.
+func (c *Client) CountCopies(ctx context.Context, holds []*catalog.Hold) map[uint64]int {
+	if len(holds) == 0 {
+		return nil
+	}
+	ids := make([]uint64, len(holds))
+	for i, hold := range holds {
+		ids[i] = hold.Slab
+	}
+	ctx, cancel := c.rt.WithTimeout(ctx, statTimeout)
+	defer cancel()
+	stores := slices.DeleteFunc(c.meta.Roster().WithRole(config.Store), func(n *roster.Node) bool { return !n.Serving() })
+	sizes := make([]map[uint64]int64, len(stores))
+	task.Each(c.rt, len(stores), len(stores), func(i int) {
+		infos, _ := c.stores.Find(ctx, stores[i].Target(), ids) // A silent store has nothing.
+		sizes[i] = map[uint64]int64{}
+		for _, info := range infos {
+			id := info.GetId().GetSlab()
+			sizes[i][id] = max(sizes[i][id], info.GetSizeBytes())
+		}
+	})
+	counts := map[uint64]int{}
+	for _, hold := range holds {
+		whole, found := 0, false
+		for _, held := range sizes {
+			if found = found || held[hold.Slab] > 0; held[hold.Slab] >= hold.End {
+				whole++
+			}
+		}
+		if found {
+			counts[hold.Slab] = whole
+		}
+	}
+	return counts
+}
+
 // arrange lists copies as a record would. Of a fragment it takes the newest copy,
 // and one that is missing gets a place on no store.
 func arrange(code entry.Code, found []*catalog.Copy) []*catalog.Copy {

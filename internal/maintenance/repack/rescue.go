@@ -1,0 +1,245 @@
+package repack
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
+)
+
+// A rescue moves files out of a slab that repair cannot help. Its swaps are ordinary ones, which touch neither the slab
+// nor its record, so a needless rescue wastes only work. It counts as repair, and goes on while repacking is paused.
+// There are two kinds of such slabs: those whose repair waits for a stopped shard, and those that keep a copy on a draining store.
+const (
+	rescuePause = 10 * time.Second
+	// shortPatience is how long a slab may lack a copy. With the pauses, that is about the minute that repair waits for a store.
+	shortPatience = 45 * time.Second
+	// closedPatience lets repair try first with a slab that has a length. A lying store may have made that too long.
+	closedPatience = 2 * time.Minute
+	// wholePatience is for slabs that seem to lack nothing. Nobody scrubs them, and nobody checks what the stores say of them.
+	wholePatience = time.Hour
+	// afterOutage is how long the watch goes on, so that a shard which was down is looked at too.
+	afterOutage = time.Minute
+
+	// comparePatience is how long a draining store that is up gets for comparing its kept copies.
+	comparePatience = 10 * time.Minute
+	// keptBytesAtATime bounds the room that a shard's half emptied slabs take.
+	keptBytesAtATime = 4 << 30
+)
+
+// rescuer is what a repacker remembers about rescues. Losing it only costs time.
+type rescuer struct {
+	*Repacker
+	name           string
+	next           time.Duration
+	outageWatchEnd time.Duration
+	drainingSince  map[string]time.Duration
+	outages, kept  *task.Jobs[uint32]
+	// watches has an entry for each shard, which belongs to that shard's job while one is running.
+	watches []outageWatch
+}
+
+// outageWatch holds since when a shard's slabs have been beyond repair, and since when they have lacked a copy.
+type outageWatch struct{ strandedSince, shortSince map[uint64]time.Duration }
+
+func (r *Repacker) newRescuer(name string) *rescuer {
+	return &rescuer{
+		Repacker: r, name: name, outages: task.NewJobs[uint32](r.rt), kept: task.NewJobs[uint32](r.rt), watches: make([]outageWatch, r.meta.Shards()+1),
+	}
+}
+
+func (r *rescuer) wait() {
+	r.outages.Wait()
+	r.kept.Wait()
+}
+
+// begin starts the work that is due. It sends nothing while all shards are up and no store is draining.
+func (r *rescuer) begin(ctx context.Context) {
+	now, nodes := r.rt.Elapsed(), r.meta.Roster()
+	if now < r.next {
+		return
+	}
+	r.next = now + rescuePause
+	var running []uint32
+	for shard := uint32(1); int(shard) <= r.meta.Shards(); shard++ {
+		if r.meta.IsDown(shard) {
+			r.outageWatchEnd = now + afterOutage
+		} else {
+			running = append(running, shard)
+		}
+	}
+	uncompared := r.uncomparedStores(nodes)
+	for _, shard := range running {
+		if len(uncompared) > 0 && r.hasTurn(r.name, shard) {
+			r.kept.Start(shard, func() { r.paced(ctx, shard, func() error { return r.rescueKept(ctx, shard, uncompared) }) })
+		}
+		if r.outages.Running(shard) {
+			continue
+		}
+		// The owner may be cut off from something, so the next in line watches too, with more patience.
+		place, w := rank(nodes, r.name, shard), &r.watches[shard]
+		if place > 1 || now >= r.outageWatchEnd && len(w.shortSince) == 0 {
+			*w = outageWatch{}
+			continue
+		}
+		r.outages.Start(shard, func() {
+			r.paced(ctx, shard, func() error { return r.rescueStranded(ctx, shard, w, time.Duration(1+2*place)) })
+		})
+	}
+}
+
+// paced has a long look at a shard followed by as long a pause, since what cannot be moved is looked for again and again.
+func (r *rescuer) paced(ctx context.Context, shard uint32, work func() error) {
+	began := r.rt.Elapsed()
+	err := work()
+	r.pauseAfter(ctx, shard, min(r.rt.Elapsed()-began, shortPatience), err)
+}
+
+// uncomparedStores returns the draining stores whose kept copies are not worth waiting for.
+func (r *rescuer) uncomparedStores(nodes *roster.Roster) (names []string) {
+	now, since := r.rt.Elapsed(), map[string]time.Duration{}
+	for _, node := range nodes.WithRole(config.Store) {
+		if !node.Draining() {
+			continue
+		}
+		if since[node.Name] = cmp.Or(r.drainingSince[node.Name], now); !node.Serving() || now-since[node.Name] >= comparePatience {
+			names = append(names, node.Name)
+		}
+	}
+	r.drainingSince = since
+	return names
+}
+
+// rescueKept empties a shard's slabs that keep a copy on one of some stores. What can be read by its
+// MACs needs no kept copy. If anything cannot, the slab stays, and so does the store.
+func (r *rescuer) rescueKept(ctx context.Context, home uint32, stores []string) (failure error) {
+	byHolder, count, bytes := map[uint32][]uint64{}, 0, int64(0)
+	flush := func() {
+		for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
+			failure = errors.Join(failure, r.rescue(ctx, holder, byHolder[holder]))
+		}
+		byHolder, count, bytes = map[uint32][]uint64{}, 0, 0
+	}
+	err := inventory.Checker{Runtime: r.rt, Meta: r.meta}.EachPageOfKeeping(ctx, home, func(slabs []*catalog.Slab) error {
+		for _, slab := range slabs {
+			if !slab.KeepsOn(func(name string) bool { return slices.Contains(stores, name) }) {
+				continue
+			}
+			for _, holder := range slab.Holders {
+				if !slices.Contains(slab.Released, holder) && !r.meta.IsDown(holder) {
+					byHolder[holder] = append(byHolder[holder], slab.Id)
+				}
+			}
+			if count, bytes = count+1, bytes+slab.Length*int64(slab.Code.Needed()); count == catalog.MaxPage || bytes >= keptBytesAtATime {
+				if flush(); !r.hasTurn(r.name, home) {
+					return inventory.ErrEnough
+				}
+			}
+		}
+		return nil
+	})
+	flush()
+	return errors.Join(err, failure)
+}
+
+// rescueStranded looks once at the slabs whose repair may wait for another shard, and empties those that have waited for too long.
+func (r *rescuer) rescueStranded(ctx context.Context, shard uint32, w *outageWatch, slowness time.Duration) error {
+	var due []uint64
+	now, seen := r.rt.Elapsed(), outageWatch{map[uint64]time.Duration{}, map[uint64]time.Duration{}}
+	for after, more := uint64(0), true; more; {
+		answer, err := r.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_DependentHolds{DependentHolds: &catalog.Page{After: after}}})
+		if err != nil {
+			return err
+		}
+		holds, closed := r.stranded(ctx, answer.Holds)
+		// A slab that no store has is left out. Trying to read it would only hold up the others.
+		counts := r.chunks.CountCopies(ctx, holds)
+		for _, id := range slices.Sorted(maps.Keys(counts)) {
+			seen.strandedSince[id] = cmp.Or(w.strandedSince[id], now)
+			overdue := !closed[id] && now-seen.strandedSince[id] >= slowness*wholePatience
+			if counts[id] < placement.Copies {
+				patience := shortPatience
+				if closed[id] {
+					patience = closedPatience
+				}
+				seen.shortSince[id] = cmp.Or(w.shortSince[id], now)
+				overdue = overdue || now-seen.shortSince[id] >= slowness*patience
+			}
+			if overdue {
+				due = append(due, id)
+			}
+		}
+		after, more = answer.LastId, answer.More
+	}
+	*w = seen
+	var err error
+	for some := range slices.Chunk(due, catalog.MaxPage) {
+		err = errors.Join(err, r.rescue(ctx, shard, some))
+	}
+	return err
+}
+
+// stranded returns the holds on slabs that have no record within reach, or that many shards may
+// name and that are not sealed yet. It also tells which of those have a length.
+func (r *rescuer) stranded(ctx context.Context, holds []*catalog.Hold) (_ []*catalog.Hold, closed map[uint64]bool) {
+	var ids []uint64
+	for _, hold := range holds {
+		if !r.meta.IsDown(entry.ShardOf(hold.Slab)) {
+			ids = append(ids, hold.Slab)
+		}
+	}
+	records, _ := r.meta.Slabs(ctx, ids) // Silence leaves a record out of reach.
+	closed = map[uint64]bool{}
+	return slices.DeleteFunc(holds, func(hold *catalog.Hold) bool {
+		record := records.Found[hold.Slab]
+		closed[hold.Slab] = record.GetState() == catalog.SlabState_SLAB_STATE_CLOSED
+		settled := record != nil && record.State != catalog.SlabState_SLAB_STATE_OPEN && !closed[hold.Slab]
+		packed := record != nil && record.Kind == catalog.SlabKind_SLAB_KIND_PACK
+		return settled || packed || hold.Code.Striped() || records.Deleted[hold.Slab]
+	}), closed
+}
+
+// rescue tries once to move each extent that a shard's files have in some slabs, which are sorted. One that fails holds up no other.
+func (r *rescuer) rescue(ctx context.Context, shard uint32, slabs []uint64) (failure error) {
+	if len(r.meta.Roster().Able(config.Store)) < placement.Copies {
+		return nil
+	}
+	if err := r.session.Ensure(ctx, shard); err != nil {
+		return err
+	}
+	effort := Tiered
+	if placement.Full(r.meta.Roster()) {
+		effort = Freeing
+	}
+	move := func(answer *catalog.Answer, x *entry.Extent) *swap {
+		// A full cluster has reserved room for staged bytes only.
+		if _, wanted := slices.BinarySearch(slabs, x.Chunk.Slab); !wanted || effort.frees() && !x.Chunk.Staged {
+			return nil
+		}
+		s := r.newMove(answer, x, effort)
+		s.request.Requested = true
+		return s
+	}
+	for cursor := (&catalog.Audit{}); cursor != nil; {
+		query := &catalog.Audit{File: cursor.File, Offset: cursor.Offset, Slabs: slabs}
+		answer, err := r.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Occupants{Occupants: query}})
+		if err != nil {
+			return err
+		}
+		for ranges := rangesOf(answer.Residents); len(ranges) > 0; failure = cmp.Or(failure, err) {
+			ranges, err = r.moveOut(ctx, shard, ranges, move)
+		}
+		cursor = answer.NextAudit
+	}
+	return failure
+}
