@@ -156,8 +156,10 @@ func (s StoreSweeper) sweepReplaced(ctx context.Context, copies []slab.ID) error
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(needy)), func(id uint64) bool { return needy[id] })
 	sound := make([]bool, len(ids))
 	task.Each(s.Runtime, len(ids), rotChecksAtOnce, func(i int) { sound[i] = s.provesSound(ctx, records.Found[ids[i]]) })
+	// The slowest check may have taken many minutes, in which the other slabs can have lost their copies.
+	lackingNow := s.lackingCopies(ctx, records, ids)
 	for i, id := range ids {
-		needy[id] = !sound[i]
+		needy[id] = !sound[i] || lackingNow[id]
 	}
 	orphans = slices.DeleteFunc(orphans, func(held slab.ID) bool {
 		return needy[held.Slab] && !s.hasSoundSuccessor(ctx, records.Found[held.Slab], held)
