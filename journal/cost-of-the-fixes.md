@@ -52,3 +52,8 @@ A batch of appends to such files takes more commits. A disk that alone is larger
 
 Not measured. Each roster that a store or a repacker is sent has [the keys' ids under seal](bugs/recover-revives-revoked-access.md): 24 bytes for each key, and one encryption for each answer that has a roster.
 While a replica of the root group is silent, or if there is only one, each node [also asks five stores](bugs/removed-meta-nodes-vouch-for-each-other.md) every five seconds. In return a node that reaches only one meta node serves again.
+
+## Rescues
+
+[Rescues](bugs/stopped-home-stops-repair.md) add two queries to protocol 4, and send nothing while all shards are up and no store is draining. A pause of repacking does not stop them.
+[Removing dead stores](bugs/removal-gives-up-kept-copies.md) waits until a repacker has rewritten each slab that was repaired without a second source. Neither was timed.

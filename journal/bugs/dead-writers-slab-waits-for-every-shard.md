@@ -18,7 +18,7 @@ in the slab model.
 **Cost.** One field in `store.CopyInfo` and one in `CloseSlab` (protocol 3). Bytes at the end of such a slab that nobody committed stay until the
 slab goes.
 
-**What remains.** A slab whose copies do not show a length [waits for the shard](unmeasured-slab-waits-for-a-shard.md). One
+**What remains.** A slab whose copies do not show a length waits for the shard, and [its files are moved instead](unmeasured-slab-waits-for-a-shard.md). One
 without a lost copy is closed only after its writer's lease has lapsed, which takes 45 s under one leader in each running shard.
 
 **Review.** An independent review lost a stopped shard's acknowledged bytes in two ways. Three restarted stores that agreed were

@@ -15,7 +15,7 @@ without the slab would. The reclaimer then closes it as usual, at the end of wha
 **Cost.** A live gateway may have to stage a few small writes again, and a live repacker may have a swap refused. One field in
 `Fence` (protocol 3, data format 7).
 
-**What remains.** While a shard is down, the slab [may have to wait](unmeasured-slab-waits-for-a-shard.md).
+**What remains.** While a shard is down, the slab may have to wait, and [its files are moved instead](unmeasured-slab-waits-for-a-shard.md).
 
 **Review.** The first fix closed a gateway's slab at the length of its copies, and asked no shard. An independent review lost
 acknowledged bytes with that: three stores started on backups from the slab's middle, repair took their length, and their own

@@ -1,18 +1,23 @@
-# A slab is not repaired while its home shard is down (open)
+# A slab was not repaired while its home shard was down
 
-**How it showed.** A file of a running shard lies in a slab whose record is in a stopped shard. If the slab's stores die one
-after another, the file is lost with the third.
+**How it showed.** A file of a running shard lay in a slab whose record was in a stopped shard. When the slab's stores died one
+after another, the file was lost with the third.
 
-**Cause.** Only the home shard can issue a copy's id and list the copy.
-
-**Fix.** Partial, with [stopped-shard-blocks-other-shards-files](stopped-shard-blocks-other-shards-files.md): uploads are
-recorded in their file's shard, and repacks move staged bytes there without the record. A copy made without the home is not
+**Cause.** Only the home shard can issue a copy's id and list the copy. A copy made without the home is not
 safe: it would be unlisted, a sweep would delete it, and nobody would know the slab's length.
 
-**Tests.** `TestARepackSavesAFileWhoseSlabsHomeIsDown` passes, and `TestASlabIsRepairedWhileItsHomeIsDown` is expected to
-fail; both are in `maintenance/repair`.
+**Fix.** At first only partial, with [stopped-shard-blocks-other-shards-files](stopped-shard-blocks-other-shards-files.md): uploads are
+recorded in their file's shard, and repacks move staged bytes there. That left paused repacking, and uploads whose own shard was silent when they began.
 
-**Cost.** None.
+Now the files are repaired instead of the slab (`repack/rescue.go`). While a repacker finds a shard down, and for a minute more, it looks every ten seconds at the running
+shards' holds on slabs that have no record within reach, and counts their copies by asking the stores. If a slab has had fewer than three for 45 s, it finds the files by a
+scan of the shard, as staged chunks have no index, and moves their extents. Rot and a store's lies do not show in that count, so after an hour it moves them regardless.
+The swaps are ordinary ones but for passing a pause. Nothing about deletion has changed, and a needless rescue wastes only work.
 
-**What remains.** Staged bytes while repacking is paused or has no room, and uploads whose file's shard was silent when they
-began. The file's shard could have such slabs emptied by repacks, but it has no index from a staging slab to its files.
+**Tests.** In `maintenance/repair`: `TestASlabIsRepairedWhileItsHomeIsDown`, `TestAnUploadIsRescuedFromASlabOfAStoppedShard`,
+`TestAWholeSlabOfAStoppedShardIsLeftAloneForAnHour`, `TestAFullClusterRescuesStagedBytesIntoTheirReservedRoom`. Each fails without the fix.
+
+**Cost.** Two new queries in protocol 4, and nothing on disk. Nothing is sent while all shards are up. During an outage, two repackers read each shard's holds, and call each store
+once for each shard that has such slabs. A rescue reads up to all of a shard's layouts. A pause no longer stops every repack, and the old slab keeps its room until its home is back.
+
+**What remains.** It takes a running repacker, and room: in a full cluster only staged bytes have that, as no other repair has any there either.

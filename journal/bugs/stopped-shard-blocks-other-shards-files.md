@@ -18,8 +18,8 @@ real processes.
 reader has not cached. Gateways and repackers may call `store.Find`.
 
 **What remains.** A slab is still repaired only by its home shard, because only that can issue a copy's id and list it; a
-store's sweep would delete any other copy. That leaves staging slabs while repacking is paused or has no room, and uploads
-whose file's shard was silent when they began. `?layout` and fsck show the records, and need them.
+store's sweep would delete any other copy. The running shards' files are [rescued from such a slab](stopped-home-stops-repair.md)
+instead. `?layout` and fsck show the records, and need them.
 
 **Review.** An independent review read the search for what a lying store could do. Every frame is checked against the MACs in the
 file's layout, so a false claim costs one failed request or one fragment of a stripe. `?layout` stays as it is: its answer is the

@@ -25,6 +25,7 @@ It now has them verified until enough have proved sound, which as a rule takes o
 
 At first a round verified for only 15 s, and then went by the lengths. An independent review lost a file that way on slow disks (the same test). Now replaced copies of live slabs
 are checked beside the rounds, for as long as it takes, and none goes unchecked. The cost: a store that was long away gets their room back only as fast as the others read, which can be hours.
+A review of that found that [a check could be old](sweep-trusts-an-old-check.md) by the time of the deletion.
 
 **Review.** An independent review put real disks back in stages, and after drains and repacks. What it found lay with [repacks and moves](unmounted-store-disks-lose-old-data.md), and nothing with the sweep.
 

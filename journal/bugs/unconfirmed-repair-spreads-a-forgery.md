@@ -10,7 +10,7 @@ or later, is *kept* in the record, and no sweep deletes it. That includes later 
 
 Every 15 seconds the leader looks for kept copies whose stores are back. Such a store compares its copy with the listed copies of the same fragment, so it sees no other bytes,
 and no possible forger is the judge. If they agree, the copy is released to the sweep. If not, it is listed again in the place of a newer one, which is kept in turn,
-and the slab's files are repacked. A kept copy is also released if its store is removed, or has lost it and is not marked as emptied.
+and the slab's files are repacked. A kept copy [holds up its store's removal](removal-gives-up-kept-copies.md). It is also released if its store has lost it and is not marked as emptied.
 
 A read of a stripe now leaves out several fragments at once until the MAC fits, since those that were rebuilt from a forged one are wrong too. So one honest store's return suffices.
 
@@ -26,7 +26,6 @@ A comparison that finds a difference is repeated every 15 seconds until the slab
 
 **What remains.** The forged frames cannot be read until an honest store is back. If its comparison cannot be made just then, and it is given another fragment of the same stripe,
 its kept one stays safe, but is listed again only once that other has moved.
-A store that is drained while it is away counts as drained, whatever it keeps. Removing it before its copies are compared gives those up.
 
 **Review.** An independent review tried kept copies that were rotten, short or forged, or whose store was removed, as replicas and as fragments. Every file stayed readable,
 and four minutes later no store had a copy too many. Full stores were not tried. It found one bug. A copy could be restored on a store that had been drained while it was away.

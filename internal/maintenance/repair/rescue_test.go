@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -167,5 +169,21 @@ func TestAWholeSlabOfAStoppedShardIsLeftAloneForAnHour(t *testing.T) {
 		c.Check(swaps() == 0, "the pause was broken without need")
 		c.Sleep(7 * time.Minute)
 		c.Check(swaps() == 1 && entry.ShardOf(slabOf(c, file)) == 1 && bytes.Equal(c.Read(file), content), "the file has not moved")
+	})
+}
+
+func TestAFullClusterRescuesStagedBytesIntoTheirReservedRoom(t *testing.T) {
+	loseStoresOfAStoppedHome(t, func(c *rig.Cluster) {
+		for i := range 6 {
+			c.Disks[fmt.Sprint("store-", i+1)].CapacityBytes = 1 << 20
+		}
+		name := "default/filler"
+		for entry.ShardOfName(name, 2) != 1 {
+			name += "s"
+		}
+		c.Until("a full cluster", 5*time.Minute, func() bool {
+			_ = c.Append(name, make([]byte, 100<<10)) // It is refused in the end.
+			return placement.Full(c.Meta.Roster())
+		})
 	})
 }
