@@ -20,4 +20,7 @@ The swaps are ordinary ones but for passing a pause. Nothing about deletion has 
 **Cost.** Two new queries in protocol 4, and nothing on disk. Nothing is sent while all shards are up. During an outage, two repackers read each shard's holds, and call each store
 once for each shard that has such slabs. A rescue reads up to all of a shard's layouts. A pause no longer stops every repack, and the old slab keeps its room until its home is back.
 
+**A bug of the fix.** The first version also rescued what was left in slabs without a whole copy. `TestOldDisksThatAgreeDoNotCutAnOpenSlab` then lost a file: its bytes were moved
+to three stores that ran on backups, whose own disks came back. A rescue now needs one copy with all of the shard's bytes.
+
 **What remains.** It takes a running repacker, and room: in a full cluster only staged bytes have that, as no other repair has any there either.

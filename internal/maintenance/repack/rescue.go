@@ -162,7 +162,8 @@ func (r *rescuer) rescueStranded(ctx context.Context, shard uint32, w *outageWat
 			return err
 		}
 		holds, closed := r.stranded(ctx, answer.Holds)
-		// A slab that no store has is left out. Trying to read it would only hold up the others.
+		// Like a repair, a rescue needs a whole copy. Without one the stores may all run on old disks, and what
+		// was moved to those would be lost when their own come back.
 		counts := r.chunks.CountCopies(ctx, holds)
 		for _, id := range slices.Sorted(maps.Keys(counts)) {
 			seen.strandedSince[id] = cmp.Or(w.strandedSince[id], now)

@@ -81,7 +81,7 @@ func (c *Client) findOn(ctx context.Context, stores []*roster.Node, id uint64) (
 }
 
 // CountCopies returns how many stores have all the bytes of each of some holds on replicated slabs.
-// It leaves out the slabs of which no store has anything, and it needs no shard.
+// It leaves out the slabs for which that is none, and it needs no shard.
 func (c *Client) CountCopies(ctx context.Context, holds []*catalog.Hold) map[uint64]int {
 	if len(holds) == 0 {
 		return nil
@@ -104,14 +104,10 @@ func (c *Client) CountCopies(ctx context.Context, holds []*catalog.Hold) map[uin
 	})
 	counts := map[uint64]int{}
 	for _, hold := range holds {
-		whole, found := 0, false
 		for _, held := range sizes {
-			if found = found || held[hold.Slab] > 0; held[hold.Slab] >= hold.End {
-				whole++
+			if held[hold.Slab] >= hold.End {
+				counts[hold.Slab]++
 			}
-		}
-		if found {
-			counts[hold.Slab] = whole
 		}
 	}
 	return counts
