@@ -124,6 +124,9 @@ func TestARescueFromAnUnmeasuredSlabKeepsAStoppedShardsBytes(t *testing.T) {
 
 // One store dies and another claims a longer copy, so the slab closes at a length that no copy has.
 func TestASlabThatALyingStoreMadeTooLongIsRescuedForEveryShard(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 6}, func(c *rig.Cluster) {
 		ctx := context.Background()
 		c.Must(c.Repacker.Pause(ctx))
@@ -173,6 +176,9 @@ func TestAWholeSlabOfAStoppedShardIsLeftAloneForAnHour(t *testing.T) {
 }
 
 func TestAFullClusterRescuesStagedBytesIntoTheirReservedRoom(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	loseStoresOfAStoppedHome(t, func(c *rig.Cluster) {
 		for i := range 6 {
 			c.Disks[fmt.Sprint("store-", i+1)].CapacityBytes = 1 << 20
