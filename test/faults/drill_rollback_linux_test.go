@@ -151,11 +151,15 @@ func (d *drill) copyFolders(folders []string) backups {
 
 func (d *drill) restartOn(nodes []*node, copies backups) {
 	d.killAll(nodes)
+	d.putBack(copies)
+	d.each(nodes, (*node).Restart)
+}
+
+func (d *drill) putBack(copies backups) {
 	for folder, backup := range copies {
 		must(d.t, os.RemoveAll(folder))
 		must(d.t, os.Rename(backup, folder))
 	}
-	d.each(nodes, (*node).Restart)
 }
 
 // killAll lets none of the nodes that still run outlive another.
