@@ -31,13 +31,18 @@ const (
 	rotChecksAtOnce = 8
 	// replacedAtOnce keeps the time short between the check of a slab and the deletion that rests on it.
 	replacedAtOnce = 64
+	// copiesPerTurn of one shard are looked at before those of the next, and deleted in one go.
+	copiesPerTurn = 64
 
 	// longestOrphanCopyLife holds for any number of copies: a round that a fault spoils, a
-	// pause, and one that finds the orphan. Only the orphans themselves take longer.
+	// pause, and one that finds the orphan. Only younger orphans go before it.
 	longestOrphanCopyLife = 2*orphanSweepTimeout + longestOrphanPause + time.Second + 2*orphanSweepTimeout
 
 	_ = uint64(10*time.Minute/3 - longestOrphanCopyLife) // Asserts that the promised ten minutes have slack.
 )
+
+// errMoreOrphans ends a round that has been deleting for long, so that the next can find younger orphans.
+var errMoreOrphans = errors.New("more orphans are left")
 
 // StoreSweeper finds a store's orphans: copies whose deletion it missed, that an
 // old disk brought back, or that a paused writer made too late. Each shows in a
@@ -79,6 +84,9 @@ func (s StoreSweeper) Run(ctx context.Context) {
 				return struct{}{}, nil
 			})
 		}
+		if errors.Is(err, errMoreOrphans) {
+			continue
+		}
 		stores := s.Meta.Roster().Count(config.Store)
 		pause := min(max(time.Duration(stores)*orphanPausePerStore, shortestOrphanPause), longestOrphanPause)
 		task.Sleep(ctx, s.Runtime, pause-task.Jitter(s.Runtime, pause/4))
@@ -92,30 +100,47 @@ func (s StoreSweeper) round(ctx context.Context) (replaced []slab.ID, _ error) {
 	if len(doubtful) == 0 {
 		return nil, silence
 	}
-	var page []slab.ID
-	sweepPage := func() error {
+	var deleting time.Duration
+	for page := range slices.Chunk(s.youngestFirst(doubtful), catalog.MaxPage) {
 		orphans, records, err := s.disowned(ctx, page)
-		page = nil
 		for _, held := range orphans {
 			if records.Found[held.Slab].Final() {
 				replaced = append(replaced, held)
 			}
 		}
 		orphans = slices.DeleteFunc(orphans, func(held slab.ID) bool { return records.Found[held.Slab].Final() })
-		return errors.Join(err, s.delete(ctx, records, orphans))
-	}
-	for id := range s.Inventory.Copies() {
-		if bins := doubtful[entry.ShardOf(id.Slab)]; bins == nil || !bins.Has(id.Slab) {
-			continue
-		}
-		if page = append(page, id); len(page) == catalog.MaxPage {
-			if err := sweepPage(); err != nil {
-				return replaced, err
+		for some := range slices.Chunk(orphans, copiesPerTurn) {
+			if err == nil && deleting > orphanSweepTimeout {
+				return replaced, errMoreOrphans
 			}
+			began := s.Runtime.Elapsed()
+			err = errors.Join(err, s.delete(ctx, records, some))
+			deleting += s.Runtime.Elapsed() - began
+		}
+		if err != nil {
+			return replaced, errors.Join(silence, err)
 		}
 	}
-	err := sweepPage()
-	return replaced, errors.Join(silence, err)
+	return replaced, silence
+}
+
+// youngestFirst returns the copies in the doubtful bins, with the shards taking turns. An aborted repack's are among
+// the last that the store got before it lost touch, so they wait for few others, however many it must delete.
+func (s StoreSweeper) youngestFirst(doubtful map[uint32]*entry.BinSet) (copies []slab.ID) {
+	byHome := map[uint32][]slab.ID{}
+	for id := range s.Inventory.Copies() {
+		if home := entry.ShardOf(id.Slab); doubtful[home] != nil && doubtful[home].Has(id.Slab) {
+			byHome[home] = append(byHome[home], id)
+		}
+	}
+	for homes := slices.Sorted(maps.Keys(byHome)); len(homes) > 0; {
+		for _, home := range homes {
+			older := max(len(byHome[home])-copiesPerTurn, 0)
+			copies, byHome[home] = append(copies, byHome[home][older:]...), byHome[home][:older]
+		}
+		homes = slices.DeleteFunc(homes, func(home uint32) bool { return len(byHome[home]) == 0 })
+	}
+	return copies
 }
 
 // compare returns the bins that differ, by shard, for the shards that answer.
