@@ -39,6 +39,8 @@ type cluster struct {
 	segmentBytes, catchUpBytes int64
 	// overhear, if set, sees each envelope that is sent, and says whether it is lost.
 	overhear func(to string, e *raftgroup.Envelope) (lost bool)
+	// carryPage, if set, stands between the sender of a snapshot's page and the call that delivers it.
+	carryPage func(page *raftgroup.Page, deliver func() error) error
 	// beforeApply, if set, runs once, in the next machine that applies a command.
 	beforeApply func()
 }

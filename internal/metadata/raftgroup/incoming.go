@@ -32,6 +32,11 @@ func (in *incomingSnapshot) expect(page *Page) uint32 {
 	return in.slot
 }
 
+// has reports whether a page of the snapshot that is being received is in the store already.
+func (in *incomingSnapshot) has(page *Page) bool {
+	return in.slot != 0 && page.Transfer == in.transfer && page.Number < in.nextPage
+}
+
 // stored notes that the expected page is in the store, and returns its slot.
 func (in *incomingSnapshot) stored(page *Page, now int) uint32 {
 	in.storing, in.nextPage, in.pageTick = false, page.Number+1, now

@@ -24,7 +24,10 @@ func (h *Host) receivePage(_ context.Context, page *Page) (*PageReceipt, error) 
 	defer h.leave()
 	var slot uint32
 	g := h.group(page.Group)
-	if g.do(func() { slot = g.expectPage(page) }); slot == 0 {
+	var repeat bool
+	if g.do(func() { repeat, slot = g.incoming.has(page), g.expectPage(page) }); repeat {
+		return &PageReceipt{}, nil // Its first receipt was lost.
+	} else if slot == 0 {
 		return nil, errPageRefused
 	}
 	if err := h.checkPage(page); err != nil {

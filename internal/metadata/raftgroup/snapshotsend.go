@@ -70,7 +70,12 @@ func (h *Host) sendSnapshot(ctx context.Context, g *group, to uint64, page *Page
 		if page.Pairs, from = readPairs(snapshot, from, end); from == nil {
 			page.State = state
 		}
-		if err := h.sendPage(ctx, to, page); err != nil {
+		err := h.sendPage(ctx, to, page)
+		// One broken connection should not undo the pages before. The follower keeps those for two timeouts.
+		if err != nil && page.Number > 0 && task.Sleep(ctx, h.rt, resendPause) && h.needsSnapshot(to, page) {
+			err = h.sendPage(ctx, to, page)
+		}
+		if err != nil {
 			return err
 		}
 		if page.Number == 0 {
