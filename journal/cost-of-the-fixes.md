@@ -47,6 +47,7 @@ The protocol's version went to 3, the format of the data folders to 7, and that 
 
 The format of the data folders went to 8: a shard [sums its bytes on each store](bugs/store-draws-others-copies.md), and [marks files with many names](bugs/many-names-outgrow-the-budget.md).
 A batch of appends to such files takes more commits. A disk that alone is larger than all others is now filled later.
+A rename that [gives way to another](bugs/crossing-renames-time-out.md) may try for 40 s instead of 20, and a [snapshot to a silent follower](bugs/one-lost-page-restarts-a-snapshot.md) for 20 s instead of 10.
 
 ## Ending access
 

@@ -75,9 +75,9 @@ in the code ("read"), or expected only at a large size ("large"). This is what b
 - seen 1, 2: real, but no answer is wrong, even with one replica and a cut log. A rotten MANIFEST or SST file went unexplained; fixed as [rotten-state-goes-unexplained](bugs/rotten-state-goes-unexplained.md).
 - read 24: the other ways in which a full cluster stays full, and many keys that fill a limit together, had not been run. Both have been since. The first are fixed (known 17 above), and the second is open as [many-keys-fill-a-limit](bugs/many-keys-fill-a-limit.md).
 - read 32: appends to files with 256 long names outgrow a log entry's budget. Real, and open as [many-names-outgrow-the-budget](bugs/many-names-outgrow-the-budget.md); `TestAppendsToFilesWithManyNamesShareTheBudget`.
-- large 1: an aborted repack's orphan waits behind a million replaced copies. By reading, no longer: those are now checked and deleted beside the sweep's rounds. It still waits behind copies of deleted slabs, so a store that missed a million deletions may take over ten minutes. Not run, and no test.
+- large 1: an aborted repack's orphan waits behind a million other copies. Real, [fixed](bugs/orphan-waits-behind-missed-deletions.md); `TestAFreshOrphanDoesNotWaitBehindAMassOfMissedDeletions`.
 - large 2: a listing has no deadline. Real, [fixed](bugs/listing-has-no-deadline.md); `TestAListingOfManySlowStepsEnds`. Its lookups still go one after another.
 - large 3: each group that waits to send a snapshot keeps 128 MiB of log. Real, [fixed](bugs/waiting-snapshots-keep-the-log.md); `TestASnapshotThatWaitsForItsTurnKeepsNoLog`.
-- large 4: a snapshot starts over after one failed page or a change of leader. True by reading, and unchanged. It costs time with one replica less, and no answer. A repeat of a page would need the follower to accept it twice. No test.
-- large 5: the commit of 2 TiB may not fit one command while many shards are down. True beyond about 30 such shards, by calculation; the upload then gets an error and changes nothing. With 16 it fits: `TestTheCommitOfTheLongestBodyFits`.
+- large 4: a snapshot starts over after one failed page or a change of leader. The first is real, [fixed](bugs/one-lost-page-restarts-a-snapshot.md); `TestASnapshotGoesOnAfterALostPage`. The second must be so, as the new leader has another state.
+- large 5: the commit of 2 TiB may not fit one command while many shards are down. Real, [fixed](bugs/long-commit-lists-excluded-shards.md); `TestACommitDoesNotListTheOtherShardsThatAreDown`.
 - large 6: on a slow link the repacker wastes most of its writes. True by reading, and unchanged: eight rounds and their hedges still share a limit of 20 s for each write. No file is touched, and the waste is reclaimed as any aborted repack's. No test.

@@ -57,4 +57,4 @@ Drains of meta nodes under load gave no unknown outcome, also with slow stores. 
 Two costs stay, by reading. Where the stores that are up are a bare majority, the slowest of them sets the time of each change, up to a second. And a reader can see a change a moment before its writer and the stores do.
 
 Two changes that the slower commits had called for now have tests. A joining meta node idled for two seconds (`TestAJoiningNodeAsksForAdmissionAsSoonAsItHasItsReplica`).
-Renames that cross pause for as long as an attempt took, now also beyond 200 ms (`TestRenamesThatCrossGetPastEachOther`). Where every commit takes over 300 ms, such a pair can still use up its time and get 503.
+Renames that cross pause for as long as an attempt took, now also beyond 200 ms (`TestRenamesThatCrossGetPastEachOther`). Slower commits have [a fix of their own](crossing-renames-time-out.md).

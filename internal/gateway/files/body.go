@@ -27,10 +27,10 @@ type body struct {
 	memory buffer
 }
 
-func (b *body) chunks() []*catalog.NewChunk {
+func (b *body) chunks(shard uint32) []*catalog.NewChunk {
 	list := make([]*catalog.NewChunk, len(b.written))
 	for i, w := range b.written {
-		list[i] = w.NewChunk
+		list[i] = w.For(shard)
 	}
 	return list
 }

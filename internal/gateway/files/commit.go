@@ -9,6 +9,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 )
@@ -32,13 +33,15 @@ type write struct {
 	attempt uint64
 	// patience is twice what the steps of its slowest transaction took.
 	patience time.Duration
+	// gaveWay is set once it has let another transaction go first.
+	gaveWay bool
 }
 
 func (w *write) command(shard uint32, writer uint64) *catalog.Command {
 	r, times := w.request, w.term.Times(shard)
 	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
 		Verb: r.Verb, Target: w.route.target, Key: w.key, Fingerprint: w.fingerprint, Conditions: r.Conditions,
-		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
+		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(shard), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
 		Attempt: w.attempt, Confined: r.sender.Scoped(), Attributes: w.attributes, MayBeMissing: r.MayBeMissing, Fields: r.Fields, Decoded: r.Decoded,
 		OtherFingerprints: w.otherFingerprints, Deadline: times.Deadline, BeganAt: times.BeganAt, AwaitedAt: times.AwaitedAt,
 		Patience: int64(w.patience),
@@ -114,10 +117,9 @@ func (c *committer) commit(ctx context.Context, w *write) (*catalog.Info, error)
 	for {
 		result, err := c.attempt(ctx, w)
 		if err == nil && result.Transaction != nil {
-			began := c.rt.Elapsed()
+			began, id := c.rt.Elapsed(), result.Transaction.Id
 			result, err = c.transact(ctx, w, result.Transaction)
-			w.route.backoff.First = c.rt.Elapsed() - began // After a shorter pause, two that blocked each other would do so again.
-			w.route.backoff.Longest = max(w.route.backoff.Longest, w.route.backoff.First)
+			w.giveWay(id, result.GetBlocker(), c.rt.Elapsed()-began)
 		}
 		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS {
 			var replayed []*catalog.Result
@@ -149,6 +151,18 @@ func (c *committer) commit(ctx context.Context, w *write) (*catalog.Info, error)
 			}
 			w.body.releaseChunks()
 		}
+	}
+}
+
+// giveWay sets the pause after a transaction that took so long. Of two that have blocked each other, the one
+// with the lower id tries again at once. The other pauses for an attempt's length, or they would meet again.
+func (w *write) giveWay(id uint64, blocker *catalog.Blocker, took time.Duration) {
+	if w.route.backoff = newBackoff(); id < blocker.GetTransaction() {
+		return
+	}
+	w.route.backoff = task.Backoff{First: took, Longest: max(took, w.route.backoff.Longest)}
+	if blocker != nil && !w.gaveWay { // Its lost attempt and the other's turn must not use up its time.
+		w.gaveWay, w.route.deadline = true, w.route.deadline+min(2*took, retryTimeout)
 	}
 }
 

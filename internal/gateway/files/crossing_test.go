@@ -36,3 +36,21 @@ func TestRenamesThatCrossGetPastEachOther(t *testing.T) {
 		meanTime(4, 230*time.Millisecond) // An attempt then takes longer than any pause that other requests make.
 	})
 }
+
+func TestRenamesThatCrossSucceedThoughEveryCommitIsSlow(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Shards: 2}, func(c *rig.Cluster) {
+		names := []string{c.NameIn(1), c.NameIn(2)}
+		for commit := 300 * time.Millisecond; commit <= time.Second; commit += 50 * time.Millisecond {
+			c.CommitDelay = 0
+			for _, name := range names {
+				c.Must(c.Write(catalog.Verb_VERB_PUT, name, 0, nil))
+			}
+			c.CommitDelay = commit
+			task.Each(c.Runtime, 2, 2, func(i int) {
+				_, err := c.Files.Change(context.Background(), &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: names[i], Destination: names[1-i]})
+				c.Check(err == nil, "with commits of %v: %v", commit, err)
+			})
+		}
+	})
+}

@@ -28,7 +28,11 @@ type route struct {
 }
 
 func (ro *router) newRoute(target *catalog.Target) route {
-	return route{ro.stampVersions(target), ro.rt.Elapsed() + retryTimeout, task.Backoff{First: time.Millisecond, Longest: 200 * time.Millisecond}}
+	return route{ro.stampVersions(target), ro.rt.Elapsed() + retryTimeout, newBackoff()}
+}
+
+func newBackoff() task.Backoff {
+	return task.Backoff{First: time.Millisecond, Longest: 200 * time.Millisecond}
 }
 
 // stampVersions puts the versions of the gateway's roster and rules on a target, so that

@@ -142,3 +142,17 @@ func (l *Lease) pinned(slab uint64) bool {
 	_, found := slices.BinarySearch(l.Pins, slab)
 	return found
 }
+
+// For returns a chunk as one shard needs it. Which other shards its slab excludes means nothing
+// there, and the commit of the longest body has no room for such a list with each chunk.
+func (c *NewChunk) For(shard uint32) *NewChunk {
+	if len(c.ExcludedShards) == 0 {
+		return c
+	}
+	short := c.CloneVT()
+	short.ExcludedShards = nil
+	if slices.Contains(c.ExcludedShards, shard) {
+		short.ExcludedShards = []uint32{shard}
+	}
+	return short
+}

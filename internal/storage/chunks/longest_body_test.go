@@ -10,7 +10,7 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-// One real chunk stands for all those of a body of 2 TiB, written while 16 other shards were down.
+// One real chunk stands for all those of a body of 2 TiB, written while 200 other shards were down.
 func TestTheCommitOfTheLongestBodyFits(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow under the race detector")
@@ -24,14 +24,16 @@ func TestTheCommitOfTheLongestBodyFits(t *testing.T) {
 		c.Must(err)
 		change := &catalog.Change{Verb: catalog.Verb_VERB_PUT, Target: &catalog.Target{Name: "default/long"}, Writer: records.Found[written.Chunk.Slab].Writer}
 		change.Key = make([]byte, catalog.KeyBytes)
+		for shard := range uint32(200) {
+			written.ExcludedShards = append(written.ExcludedShards, shard+2)
+		}
 		for i := range int64(all) {
 			chunk := written.CloneVT()
 			chunk.Chunk.Offset, chunk.End, chunk.Chunk.Compressible = i*written.End, (i+1)*written.End, true
-			chunk.ExcludedShards = []uint32{2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17}
 			if i >= detailed {
 				chunks.Condense(chunk.Chunk)
 			}
-			change.Chunks = append(change.Chunks, chunk)
+			change.Chunks = append(change.Chunks, chunk.For(1))
 		}
 		result, err := c.Meta.Commit(ctx, 1, &catalog.Command{Kind: &catalog.Command_Change{Change: change}}).One()
 		c.Check(err == nil && result.Outcome == catalog.Outcome_OUTCOME_DONE, "the commit ended with %v, %v", result.GetOutcome(), err)

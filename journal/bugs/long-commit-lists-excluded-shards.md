@@ -1,0 +1,11 @@
+# The commit of a very long body was refused while many other shards were down
+
+**How it showed.** By calculation: 262,144 chunks with over about 30 excluded shards each exceed the 28 MiB of a command. The upload then failed after its last byte.
+
+**Cause.** Each chunk carried the whole list of the shards that its slab excludes. A shard only looks for itself in it.
+
+**Fix.** A command lists no shard but the one that it goes to (`NewChunk.For`).
+
+**Tests.** `TestACommitDoesNotListTheOtherShardsThatAreDown`. `TestTheCommitOfTheLongestBodyFits` now has 200 excluded shards instead of 16.
+
+**Cost.** None.
