@@ -38,6 +38,8 @@ type Cluster struct {
 	Mounts map[string]string
 	// Overhear, if set, sees each call that got an answer.
 	Overhear func(from string, request, response rpc.Message)
+	// Carry, if set, runs for each call's request before it is sent, and for its answer. It may take time, or fail the call.
+	Carry func(ctx context.Context, from string, message rpc.Message) error
 	// CommitDelay holds back the answer to each proposal. Unlike a slow disk, it makes none queue behind another.
 	CommitDelay time.Duration
 	// WriteCost is how long a state machine takes for each record that it writes, as on a starved meta node.
@@ -111,7 +113,7 @@ func (o overheard) Call(ctx context.Context, address string, route rpc.Route, re
 	if o.cluster.GatewayForgets && (route.Name == "gateway.acknowledged" || route.Name == "node.access" && strings.Contains(address, "gateway-1")) {
 		return nil
 	}
-	err := o.Network.Call(ctx, address, route, request, response)
+	err := o.carry(ctx, address, route, request, response)
 	if delay := o.cluster.CommitDelay; err == nil && delay > 0 && strings.HasPrefix(route.Name, "meta.propose") && !task.Sleep(ctx, o.cluster.Processes[o.from], delay) {
 		return ctx.Err()
 	}
@@ -124,6 +126,23 @@ func (o overheard) Call(ctx context.Context, address string, route rpc.Route, re
 		}
 	}
 	return err
+}
+
+func (o overheard) carry(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
+	carry := o.cluster.Carry
+	if carry == nil {
+		return o.Network.Call(ctx, address, route, request, response)
+	}
+	if err := carry(ctx, o.from, request); err != nil {
+		return err
+	}
+	if err := o.Network.Call(ctx, address, route, request, response); err != nil {
+		return err
+	}
+	if checked, ok := response.(interface{ Unwrap() rpc.Message }); ok {
+		response = checked.Unwrap()
+	}
+	return carry(ctx, o.from, response)
 }
 
 // Unpack yields an answered call, or for a round each of its proposals as if that had come alone.
