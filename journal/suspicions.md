@@ -80,4 +80,4 @@ in the code ("read"), or expected only at a large size ("large"). This is what b
 - large 3: each group that waits to send a snapshot keeps 128 MiB of log. Real, [fixed](bugs/waiting-snapshots-keep-the-log.md); `TestASnapshotThatWaitsForItsTurnKeepsNoLog`.
 - large 4: a snapshot starts over after one failed page or a change of leader. The first is real, [fixed](bugs/one-lost-page-restarts-a-snapshot.md); `TestASnapshotGoesOnAfterALostPage`. The second must be so, as the new leader has another state.
 - large 5: the commit of 2 TiB may not fit one command while many shards are down. Real, [fixed](bugs/long-commit-lists-excluded-shards.md); `TestACommitDoesNotListTheOtherShardsThatAreDown`.
-- large 6: on a slow link the repacker wastes most of its writes. True by reading, and unchanged: eight rounds and their hedges still share a limit of 20 s for each write. No file is touched, and the waste is reclaimed as any aborted repack's. No test.
+- large 6: on a slow link the repacker wastes most of its writes. Real, also of its reads, and [open](bugs/slow-link-stalls-the-repacker.md); `TestTheRepackerGetsItsWorkDoneOnASlowLink`.

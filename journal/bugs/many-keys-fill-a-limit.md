@@ -4,8 +4,16 @@
 
 **Cause.** What a request holds cannot be taken back, so a limit can only keep room for keys that may yet come. Its last eighth is that room, and each key gets a 256th of the limit from it.
 
-**Fix.** None. A cluster has up to 2,000 keys, and one request may need up to an eighth of a limit, so no division keeps room for all. Smaller shares would only raise the number of keys that
-it takes, and would refuse the ordinary requests of a modest key beside one greedy one, which `TestOneKeyGetsMostAndLeavesRoomForThirtyMore` forbids. A full fix must end requests that were
-admitted, or give keys quotas, and both are new features. No data is lost and no answer is wrong: the others get 429, and the log names the keys to revoke.
+**Fix.** None: this is open. A newcomer's room must be kept free for it, be added to the limit, or be taken from another key.
+
+- **Keeping it free cannot work.** The first two keys are promised 70 % and 14 %, and may never give them back. The other 16 % of `temporary_files` are 327 files, and of `follows` 1,966.
+  A cluster may have 1,998 more keys, and a request needs a whole file or follow. In `write_memory` each would get 21 KiB. Smaller shares only raise the number of keys that it takes.
+- **Adding it was tried.** A key that held nothing got its 256th even from a full limit. The test then passed, but 2,000 keys held 8.7 times each large limit, such as 2.2 GiB of `write_memory` alone,
+  and 500 times the smallest. That breaks the bound on a gateway's memory, and a gateway that runs out of it shuts out everybody, the operator too. So it was not kept.
+- **Taking it** means ending requests that were admitted. A read may break only if its gateway or its client stalls, and a body that has arrived whole must be carried out. So those promises forbid it.
+
+Only a quota for each key, set by the operator, would avoid all three, and that is a new feature. No data is lost and no answer is wrong: the others get 429, the operator can get in, and the log names keys to revoke.
 
 **Tests.** `TestManyKeysTogetherDoNotShutOutAnother`, which is expected to fail.
+
+**Cost.** None.

@@ -30,5 +30,4 @@ no way to get a forged byte served, none by which a key reaches a store, and no 
 - A read claimed memory by its layout's first page, though a later one can now take five times as much (`TestAReadClaimsMemoryForItsLargestPage`).
 - A condensed chunk that an upload wrote again kept all its MACs until the body's end. It is now condensed at once.
 
-The commit of 2 TiB has 23.8 MB if 16 other shards were down throughout, and passes (`TestTheCommitOfTheLongestBodyFits`). Each further such shard adds 262 KB or more,
-so with over 30 it can be refused as too large. That limit was lower before the MACs.
+The commit of 2 TiB has 23.8 MB if 16 other shards were down throughout, and passes (`TestTheCommitOfTheLongestBodyFits`). With over 30 such shards it was refused, which is [fixed](long-commit-lists-excluded-shards.md).

@@ -1,0 +1,31 @@
+package chunks_test
+
+import (
+	"context"
+	"testing"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/rig"
+)
+
+// The chunk is recorded as those beyond a body's first 64 GiB are.
+func TestASmallReadDeepInALongBodyFetchesLittle(t *testing.T) {
+	knownbug.Open(t, "long-body-makes-small-reads-large")
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		w, fetched := newWriter(c), 0
+		written, _ := w.write(w.newSlabWriter(1), make([]byte, chunks.MaxLength))
+		chunks.Condense(written.Chunk)
+		c.Overhear = func(from string, _, response rpc.Message) {
+			if read, ok := response.(*store.PooledBuffer); ok && from == "gateway-1" {
+				fetched += len(read.Frames)
+			}
+		}
+		part := chunks.Part{Extent: &entry.Extent{Chunk: written.Chunk, Length: 64 << 10}, Into: make([]byte, 64<<10)}
+		c.Must(w.Client.Read(context.Background(), []chunks.Part{part}))
+		c.Check(fetched > 0 && fetched <= 512<<10, "a read of 64 KiB fetched %d bytes", fetched)
+	})
+}
