@@ -33,6 +33,9 @@ func TestADrainIsRefusedForLackOfRoomThoughNoRecordCanBeRead(t *testing.T) {
 // drawCopies has one of nine stores with equal disks falsify its reports, and checks what it then holds.
 func drawCopies(t *testing.T, falsify func(*inspect.Report), diskBytes int64) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	rig.Play(t, rig.Shape{Stores: 9, Shards: 2}, func(c *rig.Cluster) {
 		liar := c.Meta.Roster().Node("store-9").Incarnation
 		c.Overhear = func(_ string, _, response rpc.Message) {

@@ -8,6 +8,9 @@ import (
 
 // An append rewrites its file's entry, which has all of the file's names.
 func TestAppendsToFilesWithManyNamesShareTheBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	const files, mostBytes = 32, 4 << 20
 	m := newMetered()
 	var appends []*Command
