@@ -32,3 +32,16 @@ Left as they are:
 - Every other test that expects a refusal from a real cluster can meet the same doubt, if a meta node stands still for seconds at that moment. None did.
 - `rpc`'s tests listen again on a port that the kernel chose, and another process could take it in between.
 - Under `-race` one run of `rpc` takes 2.7 GB, and repeats in one process add to it: I broke off 21 of them at 8 GB.
+
+## Three failures at a load average of 700
+
+One `make test-long` on 0742b95 failed in three tests, and starvation was suspected. To see whether it is enough, two of them ran on that commit with no other fault,
+while the test and its nodes were stopped together for half a second at a time.
+
+| they ran for | `TestAppendsSpreadOverTheGatewaysAndLeaveAFrozenOne` | `TestFileMadePermanentAtTheLastMomentStaysWhole` |
+|---|---|---|
+| 20 ms in between, on two cores | passed, in 135 s | passed |
+| 8 ms in between, on one core | **failed** at its deadline of three minutes, as it had | **failed**, as it had: the file expired before it was made permanent |
+
+So starvation alone brings about both, once a cluster gets less than about a twentieth of a core, and neither gave a wrong answer. Beside 20 to 130 busy loops for each core, both passed
+three times of three. The tests are unchanged. The third, `keeps serving` in `TestPromisesHoldWhileTheClusterChanges`, also bounds a time; it was not tried in this way.

@@ -17,7 +17,7 @@ The HTTP API's `Last-Modified` still goes back with such a rename, in answers to
 
 **Review.** Its test fails without the fix, and the reproduction passes. The review found what remains, and tried showing the link's time in the HTTP API
 whenever a file takes a name over. That was undone: both long fault trials then failed "repack unseen", because the API's contract is that one content has one
-`Last-Modified` under all its names. Ending this needs a decision on that contract.
+`Last-Modified` under all its names. That contract stays. Its test is not wrong, and a client that relies on it would see a change where there was none.
 
 A new version for such a rename would not help: "repack unseen" holds each read's `Last-Modified` to that of the file's last write, whatever its version. Nor can the file get
 a new id, which a rename promises to keep. So a plain read cannot show both the write's time and a later one.
