@@ -1,0 +1,16 @@
+# After meta nodes had resumed from memory, the newest folders were taken for old ones
+
+**How it showed.** An independent review reverted the meta nodes to snapshots of their memory. They stopped, as they should, and acknowledged nothing. But once the newest
+folders were put back, the status called those an old copy too, and no group started. It took five stores, and a revert within a second or two of the last change.
+
+**Cause.** Resumed nodes keep their timeline, and do not ask the stores before they commit. They tell the stores of their new entries. Those that know of the lost change object,
+but the others take the new points, as those follow from their own. So some stores have a point that only the wrong log contains, and one objection stops the right one.
+
+**Why it is open.** To the newest folders, such a store looks like one that witnessed an acknowledged change while the other stores were out of reach. Outvoting it would lose that change.
+
+One fix was tried: a change first asks the stores, as a read does, and tells them only if none doubts. That costs each change another round trip, and the test still failed. The leader's
+round of each second tells the stores too, and it would have to ask first as well. Even then a store could be misled whenever those that know better are silent. It was taken out again.
+
+**What an operator can do.** Put the newest folders back, and run `quarry recover --accept-loss`. On those it loses no acknowledged write.
+
+**Tests.** `TestTheNewestFoldersStartAfterMetaNodesHaveResumedFromMemory`, which is expected to fail, and `TestARecoveryLosesNothingAfterResumedMetaNodesHaveMisledStores`.
