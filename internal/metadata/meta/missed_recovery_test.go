@@ -8,46 +8,60 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 )
 
-// pollAfterRecovery polls a cluster whose meta-3 has missed a recovery, and remembers what has become of meta-1 before that.
-func pollAfterRecovery(t *testing.T, metas int, remember func(*roster.Roster)) {
-	t.Helper()
-	cluster := config.Cluster{Shards: 1, Replicas: 3}
-	for i := range metas {
-		name := fmt.Sprint("meta-", i+1)
-		cluster.Founders = append(cluster.Founders, config.Founder{ID: uint64(i + 1), Name: name, Role: config.Meta, Rack: name, Address: name})
-	}
-	recovered, lost := roster.Founding(cluster).Recover(100), roster.Founding(cluster).Recover(50)
-	remember(lost)
-	network := metaRosters{byName: map[string]*roster.Roster{}}
-	for _, f := range cluster.Founders {
-		network.byName[f.Name] = recovered
-	}
-	network.byName["meta-3"] = lost
-	if err := sim.NewWorld(1).Run(func(p *sim.Process) {
-		client := NewClient(p, network, cluster)
-		client.VetMetaNodes(config.Node{})
-		client.adopt(recovered)
-		for _, which := range []string{"first", "next"} {
-			if !client.vetting.poll(context.Background(), "") || client.Roster().Version != recovered.Version {
-				t.Errorf("the %s poll fails, or leaves version %d", which, client.Roster().Version)
-			}
-		}
-	}); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func rememberRemoval(r *roster.Roster) { r.Removed = append(r.Removed, r.Node("meta-1")) }
-
+// meta-3 has an older roster than its peers, in which meta-1 was removed or revived. If
+// no recovery has undone that, meta-1 is a thief, and the later roster is forged.
 func TestAMetaNodeThatMissedARecoveryIsOutvoted(t *testing.T) {
-	t.Run("a removal", func(t *testing.T) { pollAfterRecovery(t, 4, rememberRemoval) })
-	t.Run("a revival", func(t *testing.T) { pollAfterRecovery(t, 4, func(r *roster.Roster) { r.Node("meta-1").RevivedAt = 1 }) })
-}
-
-func TestOneOfThreeMetaNodesThatMissedARecoveryIsOutvoted(t *testing.T) {
-	knownbug.Open(t, "missed-recovery-fails-polls")
-	pollAfterRecovery(t, 3, rememberRemoval)
+	endings := map[string]func(*roster.Roster){
+		"a removal": func(r *roster.Roster) { r.Removed = append(r.Removed, r.Node("meta-1")) },
+		"a revival": func(r *roster.Roster) { r.Node("meta-1").RevivedAt = 1 },
+	}
+	for name, c := range map[string]struct {
+		metas int
+		// stores has each store's roster. Any other word is a store that is down.
+		stores   []string
+		outvoted bool
+	}{
+		"by two meta nodes":               {4, []string{"down", "down", "down"}, true},
+		"by one, and most stores":         {3, []string{"later", "later", "down"}, true},
+		"not by one, and one store":       {3, []string{"later", "down", "down"}, false},
+		"not against the stores":          {3, []string{"later", "older", "older"}, false},
+		"not with stores that merely lag": {3, []string{"oldest", "oldest", "oldest"}, false},
+	} {
+		for ending, end := range endings {
+			t.Run(name+"/"+ending, func(t *testing.T) {
+				cluster := config.Cluster{Shards: 1, Replicas: 3}
+				found := func(role config.Role, count int) {
+					for i := range count {
+						name := fmt.Sprint(role, "-", i+1)
+						cluster.Founders = append(cluster.Founders, config.Founder{ID: uint64(len(cluster.Founders) + 1), Name: name, Role: role, Rack: name, Address: name})
+					}
+				}
+				found(config.Meta, c.metas)
+				found(config.Store, len(c.stores))
+				first := roster.Founding(cluster)
+				rosters := map[string]*roster.Roster{"later": first.Recover(100), "older": first.Recover(50), "oldest": first.Recover(10)}
+				end(rosters["older"])
+				network := metaRosters{byName: map[string]*roster.Roster{
+					"meta-1": rosters["later"], "meta-2": rosters["later"], "meta-3": rosters["older"], "meta-4": rosters["later"],
+				}}
+				for i, has := range c.stores {
+					network.byName[fmt.Sprint("store-", i+1)] = rosters[has]
+				}
+				if err := sim.NewWorld(1).Run(func(p *sim.Process) {
+					client := NewClient(p, network, cluster)
+					client.VetMetaNodes(config.Node{})
+					client.adopt(rosters["later"])
+					for _, which := range []string{"first", "next"} {
+						if passed := client.vetting.poll(context.Background(), ""); passed != c.outvoted || client.Roster().Version != rosters["later"].Version {
+							t.Errorf("the %s poll passes: %v, and leaves version %d", which, passed, client.Roster().Version)
+						}
+					}
+				}); err != nil {
+					t.Fatal(err)
+				}
+			})
+		}
+	}
 }

@@ -204,6 +204,9 @@ func (v *vetting) survey(ctx context.Context, lead string) bool {
 			targets = append(targets, heard.said.Targets[:min(len(heard.said.Targets), maxLeads)]...)
 		}
 	}
+	if anyIsContradicted(believed) {
+		believed = unaccused(v.withoutOutvotedByStores(ctx, known, withoutOutvoted(voices), believed))
+	}
 	switch {
 	case len(believed) == 0:
 		return false

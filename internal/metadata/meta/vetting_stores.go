@@ -61,6 +61,17 @@ func (v *vetting) passOnStoresWord(ctx context.Context, known *roster.Roster, be
 	return true
 }
 
+// withoutOutvotedByStores decides between a meta node that has missed a recovery, and one that contradicts it. The second
+// may have a thief's forged roster, but then the stores would know what the first does.
+func (v *vetting) withoutOutvotedByStores(ctx context.Context, known *roster.Roster, voices, believed []voice) []voice {
+	ctx, cancel := v.client.rt.WithTimeout(ctx, objectionTimeout)
+	defer cancel()
+	stores, most := v.askStores(ctx, known, func(voice) bool { return false })
+	return slices.DeleteFunc(voices, func(heard voice) bool {
+		return len(heard.contradictedBy(believed)) > 0 && len(heard.contradictedBy(stores)) >= most
+	})
+}
+
 // askStores returns some stores' answers, and how many must agree. It waits for no more once so many are as wished.
 func (v *vetting) askStores(ctx context.Context, known *roster.Roster, wished func(voice) bool) (voices []voice, most int) {
 	ctx, cancel := context.WithCancel(ctx)

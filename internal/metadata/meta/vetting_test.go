@@ -20,7 +20,7 @@ type metaRosters struct {
 func (n metaRosters) Call(_ context.Context, text string, _ rpc.Route, _, message rpc.Message) error {
 	target, _ := rpc.ParseTarget(text)
 	known := n.byName[target.Name]
-	if known == nil {
+	if known == nil || target.RevivedAt > known.Node(target.Name).GetRevivedAt() { // It lacks that certificate.
 		return rpc.ErrNotSent
 	}
 	switch answer := message.(type) {
