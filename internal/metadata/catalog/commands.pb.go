@@ -2822,7 +2822,9 @@ type LeaveSlab struct {
 	Slab   uint64                 `protobuf:"varint,1,opt,name=slab,proto3" json:"slab,omitempty"`
 	Writer uint64                 `protobuf:"varint,2,opt,name=writer,proto3" json:"writer,omitempty"`
 	// Where the last chunk ends that all copies have.
-	Length        int64 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	Length int64 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// The record as it was made, in case the home shard has gone back since.
+	Record        *Slab `protobuf:"bytes,120,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2876,6 +2878,13 @@ func (x *LeaveSlab) GetLength() int64 {
 		return x.Length
 	}
 	return 0
+}
+
+func (x *LeaveSlab) GetRecord() *Slab {
+	if x != nil {
+		return x.Record
+	}
+	return nil
 }
 
 // CloseSlab records that the shards which may name a slab have fenced it, except the silent ones.
@@ -3922,11 +3931,12 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
-	"\x06forced\x18P \x01(\bR\x06forced\"O\n" +
+	"\x06forced\x18P \x01(\bR\x06forced\"}\n" +
 	"\tLeaveSlab\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x03R\x06length\"\xb8\x01\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\x12,\n" +
+	"\x06record\x18x \x01(\v2\x14.quarry.catalog.SlabR\x06record\"\xb8\x01\n" +
 	"\tCloseSlab\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x18\n" +
@@ -4168,23 +4178,24 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	44, // 52: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
 	38, // 53: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
 	51, // 54: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	3,  // 55: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	42, // 56: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 57: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	49, // 58: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	42, // 59: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	36, // 60: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	52, // 61: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	53, // 62: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	39, // 63: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	54, // 64: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	14, // 65: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	55, // 66: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	39, // 55: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 56: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	42, // 57: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 58: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	49, // 59: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	42, // 60: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	36, // 61: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	52, // 62: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	53, // 63: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	39, // 64: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	54, // 65: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	14, // 66: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	55, // 67: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }

@@ -85,6 +85,9 @@ func (t *slabTable) save(slab *Slab) {
 	} else {
 		t.w.Set(slabQueue.key(slab.Id), nil)
 	}
+	if slab.State == SlabState_SLAB_STATE_CONDEMNED && t.skipped(slab.Id) {
+		t.forget(slab.Id) // Its copies stay, as files in the lost part of the log may need them.
+	}
 }
 
 func (t *slabTable) create(c *Slab) *Result {
@@ -97,17 +100,27 @@ func (t *slabTable) create(c *Slab) *Result {
 	if !c.Code.Known() || c.Code.Striped() && (c.Kind != SlabKind_SLAB_KIND_PACK || len(c.Copies) != c.Code.Width()) {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
-	slab := &Slab{Id: t.newID(), Kind: c.Kind, Code: c.Code, Writer: c.Writer, Serial: c.Serial, ExcludedShards: c.ExcludedShards}
-	for i, place := range c.Copies {
-		slab.Copies = append(slab.Copies, &Copy{Store: place.GetStore(), Id: slab.Code.CopyID(i, slab.NextCopy)})
-		slab.NextCopy++
-	}
+	slab := firstRecord(t.newID(), c.Writer, c)
 	t.save(slab)
 	return &Result{Slab: slab}
 }
 
+func firstRecord(id, writer uint64, c *Slab) *Slab {
+	slab := &Slab{Id: id, Kind: c.Kind, Code: c.Code, Writer: writer, Serial: c.Serial, ExcludedShards: c.ExcludedShards}
+	for i, place := range c.Copies {
+		slab.Copies = append(slab.Copies, &Copy{Store: place.GetStore(), Id: slab.Code.CopyID(i, slab.NextCopy)})
+		slab.NextCopy++
+	}
+	return slab
+}
+
+// leave also makes a record again that was lost with the end of the log, as shards that have not gone back may name the slab.
 func (t *slabTable) leave(c *LeaveSlab) {
-	if slab := t.get(c.Slab); slab != nil && slab.State == SlabState_SLAB_STATE_OPEN && slab.Writer == c.Writer {
+	slab := t.get(c.Slab)
+	if r := c.Record; slab == nil && r != nil && r.Kind != SlabKind_SLAB_KIND_PACK && r.Code.Known() && !r.Code.Striped() && t.skipped(c.Slab) {
+		slab = firstRecord(c.Slab, c.Writer, r)
+	}
+	if slab != nil && slab.State == SlabState_SLAB_STATE_OPEN && slab.Writer == c.Writer {
 		slab.WrittenLength = new(c.Length)
 		t.save(slab)
 	}
@@ -138,6 +151,8 @@ func (t *slabTable) close(c *CloseSlab) *Result {
 		slab.State, slab.Length, slab.Holders = SlabState_SLAB_STATE_CLOSED, c.Length, c.Holders
 		if slab.Kind == SlabKind_SLAB_KIND_PACK {
 			slab.Gaps = t.backRefs.gaps(slab.Id)
+		} else if t.skipped(slab.Id) { // The chunks of lost files may come last.
+			slab.Length = max(slab.Length, slab.GetWrittenLength())
 		}
 	}
 	slab.WrittenLength = nil

@@ -54,6 +54,7 @@ func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
 		response, _, err = c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Node: node}, attemptTimeout)
 	}
 	if c.adopt(response.GetRoster()); err == nil {
+		c.giveUpIfLost(ctx, known, response)
 		c.informedOnce.Do(func() { close(c.informed) })
 	}
 	return err
@@ -86,6 +87,9 @@ func (c *Client) proposeToRoot(ctx context.Context, command *roster.Command) (re
 
 // roster takes heartbeats, and answers with a roster delta.
 func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response, error) {
+	if request.MaybeLost {
+		return s.replaceLostRoster(ctx, request.Version)
+	}
 	s.relocations.hear(request.Node, s.client.Roster())
 	var view *raftgroup.View
 	var err error
@@ -109,7 +113,7 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 	// The machine publishes its roster before the entries in it count as applied.
 	current := s.applied.Load()
 	if current.Version <= request.Version {
-		return &Response{}, nil
+		return &Response{RosterVersion: current.Version}, nil
 	}
 	return current.since(request.Version), nil
 }

@@ -101,6 +101,10 @@ type Response struct {
 	Files  []uint64       `protobuf:"varint,7,rep,packed,name=files,proto3" json:"files,omitempty"`
 	// How many nodes the roster leaves out, because the sender has them as they are.
 	UnchangedNodes uint32 `protobuf:"varint,8,opt,name=unchanged_nodes,json=unchangedNodes,proto3" json:"unchanged_nodes,omitempty"`
+	// To a heartbeat: the version of the leader's roster.
+	RosterVersion uint64 `protobuf:"varint,120,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	// The roster is the present one, though its version is below the sender's.
+	ReplacesLostRoster bool `protobuf:"varint,121,opt,name=replaces_lost_roster,json=replacesLostRoster,proto3" json:"replaces_lost_roster,omitempty"`
 	// Of the first command to take effect under the key that a command to the root group has.
 	Receipt *roster.Receipt `protobuf:"bytes,20,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// To a ProposeAllRequest: one for each proposal.
@@ -197,6 +201,20 @@ func (x *Response) GetUnchangedNodes() uint32 {
 		return x.UnchangedNodes
 	}
 	return 0
+}
+
+func (x *Response) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *Response) GetReplacesLostRoster() bool {
+	if x != nil {
+		return x.ReplacesLostRoster
+	}
+	return false
 }
 
 func (x *Response) GetReceipt() *roster.Receipt {
@@ -1021,6 +1039,8 @@ type RosterRequest struct {
 	Node *roster.Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The heartbeats of nodes that have nothing new to say, by their ids.
 	Alive []uint64 `protobuf:"varint,3,rep,packed,name=alive,proto3" json:"alive,omitempty"`
+	// The sender has found its version ahead of the leader's, and asks whether it comes from a lost part of the log.
+	MaybeLost bool `protobuf:"varint,120,opt,name=maybe_lost,json=maybeLost,proto3" json:"maybe_lost,omitempty"`
 	// See ForwardedRequest.
 	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1076,6 +1096,13 @@ func (x *RosterRequest) GetAlive() []uint64 {
 		return x.Alive
 	}
 	return nil
+}
+
+func (x *RosterRequest) GetMaybeLost() bool {
+	if x != nil {
+		return x.MaybeLost
+	}
+	return false
 }
 
 func (x *RosterRequest) GetForwardTo() uint64 {
@@ -1540,7 +1567,7 @@ var File_internal_metadata_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xfd\x03\n" +
+	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xd6\x04\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x120\n" +
@@ -1549,7 +1576,9 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x06roster\x18\x05 \x01(\v2\x15.quarry.roster.RosterR\x06roster\x12\x12\n" +
 	"\x04scan\x18\x06 \x01(\x04R\x04scan\x12\x14\n" +
 	"\x05files\x18\a \x03(\x04R\x05files\x12'\n" +
-	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\x120\n" +
+	"\x0funchanged_nodes\x18\b \x01(\rR\x0eunchangedNodes\x12%\n" +
+	"\x0eroster_version\x18x \x01(\x04R\rrosterVersion\x120\n" +
+	"\x14replaces_lost_roster\x18y \x01(\bR\x12replacesLostRoster\x120\n" +
 	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12)\n" +
 	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
 	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x124\n" +
@@ -1619,11 +1648,13 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\bR\x03due\x12#\n" +
 	"\roverdue_nanos\x18\x03 \x01(\x03R\foverdueNanos\x12#\n" +
-	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\"\x87\x01\n" +
+	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\"\xa6\x01\n" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
 	"\x05alive\x18\x03 \x03(\x04R\x05alive\x12\x1d\n" +
+	"\n" +
+	"maybe_lost\x18x \x01(\bR\tmaybeLost\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18( \x01(\x04R\tforwardTo\"\x15\n" +
 	"\x13AcknowledgedRequest\"\x0f\n" +

@@ -34,6 +34,8 @@ func (m *Response) CloneVT() *Response {
 	r.Leader = m.Leader
 	r.Scan = m.Scan
 	r.UnchangedNodes = m.UnchangedNodes
+	r.RosterVersion = m.RosterVersion
+	r.ReplacesLostRoster = m.ReplacesLostRoster
 	r.Lateness = m.Lateness
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*catalog.Result, len(rhs))
@@ -387,6 +389,7 @@ func (m *RosterRequest) CloneVT() *RosterRequest {
 	}
 	r := new(RosterRequest)
 	r.Version = m.Version
+	r.MaybeLost = m.MaybeLost
 	r.ForwardTo = m.ForwardTo
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *roster.Node }); ok {
@@ -725,6 +728,12 @@ func (this *Response) EqualVT(that *Response) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Committed, that.Committed) {
+		return false
+	}
+	if this.RosterVersion != that.RosterVersion {
+		return false
+	}
+	if this.ReplacesLostRoster != that.ReplacesLostRoster {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1135,6 +1144,9 @@ func (this *RosterRequest) EqualVT(that *RosterRequest) bool {
 	if this.ForwardTo != that.ForwardTo {
 		return false
 	}
+	if this.MaybeLost != that.MaybeLost {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1432,6 +1444,25 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacesLostRoster {
+		i--
+		if m.ReplacesLostRoster {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.RosterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RosterVersion))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Committed != nil {
 		if vtmsg, ok := interface{}(m.Committed).(interface {
@@ -2371,6 +2402,18 @@ func (m *RosterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaybeLost {
+		i--
+		if m.MaybeLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ForwardTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardTo))
 		i--
@@ -2999,6 +3042,12 @@ func (m *Response) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RosterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RosterVersion))
+	}
+	if m.ReplacesLostRoster {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3310,6 +3359,9 @@ func (m *RosterRequest) SizeVT() (n int) {
 	}
 	if m.ForwardTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForwardTo))
+	}
+	if m.MaybeLost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3936,6 +3988,45 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RosterVersion", wireType)
+			}
+			m.RosterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RosterVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesLostRoster", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesLostRoster = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5638,6 +5729,26 @@ func (m *RosterRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaybeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaybeLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7092,6 +7203,45 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RosterVersion", wireType)
+			}
+			m.RosterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RosterVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesLostRoster", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesLostRoster = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8792,6 +8942,26 @@ func (m *RosterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaybeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaybeLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

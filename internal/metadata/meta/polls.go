@@ -58,8 +58,9 @@ type heldRequest struct {
 	point   *timeline.Point
 	began   time.Duration
 	agreed  int
-	doubted bool
-	done    func(doubted bool)
+	// outcome is what the stores together make of it.
+	outcome verdict
+	done    func(verdict)
 }
 
 type polledStore struct {
@@ -74,7 +75,7 @@ type polledStore struct {
 }
 
 // add neither blocks nor calls the host, and neither may done.
-func (p *polls) add(point *timeline.Point, done func(doubted bool)) {
+func (p *polls) add(point *timeline.Point, done func(verdict)) {
 	p.change(func() {
 		p.tickets++
 		p.waiting = append(p.waiting, &heldRequest{ticket: p.tickets, point: point, began: p.server.rt.Elapsed(), done: done})
@@ -98,7 +99,10 @@ func (p *polls) change(change func()) {
 	}
 	p.mu.Unlock()
 	for _, w := range ended {
-		w.done(w.doubted || p.server.lifetime.Err() != nil)
+		if p.server.lifetime.Err() != nil {
+			w.outcome = doubts
+		}
+		w.done(w.outcome)
 	}
 }
 
@@ -130,7 +134,7 @@ func (p *polls) takeDecided() (ended []*heldRequest) {
 	_, settled := p.choose(p.enough + mostSpares)
 	p.waiting = slices.DeleteFunc(p.waiting, func(w *heldRequest) bool {
 		if w.agreed >= p.enough {
-			w.doubted = false // Whether that store stops the groups is decided elsewhere.
+			w.outcome = agrees // Whether that store stops the groups is decided elsewhere.
 		} else if w.ticket > settled && p.waited(w) < longestPoll {
 			return false
 		}
@@ -197,9 +201,10 @@ func (p *polls) send(store *polledStore, points *timeline.Points, last uint64) {
 		p.change(func() {
 			for _, w := range p.waiting {
 				if w.ticket > store.settled && w.ticket <= last {
-					v := verdicts[slices.Index(points.Points, points.Of(w.point.Group))]
-					if w.doubted = w.doubted || v == doubts; v == agrees {
+					if v := verdicts[slices.Index(points.Points, points.Of(w.point.Group))]; v == agrees {
 						w.agreed++
+					} else if v == doubts {
+						w.outcome = doubts
 					}
 				}
 			}

@@ -56,6 +56,7 @@ func (c *Client) heartbeatThrough(ctx context.Context, relay string, account *ro
 		return false
 	}
 	c.adopt(response.Roster)
+	c.giveUpIfLost(ctx, known, response)
 	c.groups[roster.RootGroup].leader.Store(response.Leader)
 	c.groups[roster.RootGroup].missedAt.Store(0)
 	return true
@@ -78,6 +79,7 @@ func (s *Server) relay(ctx context.Context, request *RosterRequest) (*Response, 
 		return nil, heartbeat.err
 	}
 	response := &Response{Leader: s.client.groups[roster.RootGroup].leader.Load()}
+	response.RosterVersion = max(heartbeat.response.RosterVersion, heartbeat.response.Roster.GetVersion())
 	if heartbeat.response.Roster.GetVersion() > request.Version {
 		response.Roster, response.UnchangedNodes = heartbeat.response.Roster, heartbeat.response.UnchangedNodes
 	}

@@ -125,7 +125,7 @@ func (v *vetting) Call(ctx context.Context, target string, route rpc.Route, requ
 // changesMetaNodes reports whether adopting the response's roster would change whom a poll asks.
 func (r *Response) changesMetaNodes(known *roster.Roster) bool {
 	next := r.Roster
-	if next.GetVersion() <= known.Version {
+	if next == nil || next.Version <= known.Version && !r.ReplacesLostRoster {
 		return false
 	}
 	if len(next.Groups) != len(known.Groups) || !slices.Equal(next.Groups[roster.RootGroup].Holders(), known.Groups[roster.RootGroup].Holders()) {

@@ -29,8 +29,8 @@ func (s *Server) proposeWitnessed(entries []raftgroup.Proposal) {
 				entry.Done(result, err)
 				return
 			}
-			s.changePolls.add(response.Committed, func(doubted bool) {
-				if doubted {
+			s.changePolls.add(response.Committed, func(v verdict) {
+				if v == doubts {
 					entry.Done(nil, raftgroup.ErrUnknown)
 				} else {
 					entry.Done(result, nil)
@@ -77,10 +77,16 @@ func isForClients(q *catalog.Query) bool {
 
 // readWitnessed is the host's Read, which asks the stores while it asks the followers.
 func (s *Server) readWitnessed(ctx context.Context, group uint32) (*raftgroup.View, error) {
-	polled, doubted := make(chan struct{}), false
+	view, _, err := s.readWithVerdict(ctx, group)
+	return view, err
+}
+
+// readWithVerdict also tells whether enough stores have agreed, or the read has gone on without them.
+func (s *Server) readWithVerdict(ctx context.Context, group uint32) (*raftgroup.View, verdict, error) {
+	polled, stores := make(chan struct{}), silent
 	poll := func() {
-		s.readPolls.add(&timeline.Point{Group: group}, func(d bool) {
-			doubted = d
+		s.readPolls.add(&timeline.Point{Group: group}, func(v verdict) {
+			stores = v
 			close(polled)
 		})
 	}
@@ -90,16 +96,16 @@ func (s *Server) readWitnessed(ctx context.Context, group uint32) (*raftgroup.Vi
 	}
 	view, err := s.host.Read(ctx, group)
 	if err != nil {
-		return nil, err
+		return nil, silent, err
 	}
 	if !leading {
 		poll()
 	}
-	if !s.rt.Wait(ctx, polled, task.Forever) || doubted {
+	if !s.rt.Wait(ctx, polled, task.Forever) || stores == doubts {
 		view.Close()
-		return nil, &raftgroup.NotLeaderError{}
+		return nil, doubts, &raftgroup.NotLeaderError{}
 	}
-	return view, nil
+	return view, stores, nil
 }
 
 func (s *Server) compareForReads(ctx context.Context, w *witness, groups []*timeline.Point) []verdict {

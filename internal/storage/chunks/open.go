@@ -39,14 +39,14 @@ func (s *openSlab) release() {
 	}
 }
 
-// reportLength lets a slab that many shards may name be closed while one of them is down. Few reports
-// can wait at a time, because a home that takes none records no new slab either.
+// reportLength lets a slab that many shards may name be closed while one of them is down, and gives
+// its home the record back if that has lost it. Few reports can wait at a time, because a home that takes none records no new slab either.
 func (s *openSlab) reportLength() {
 	const longestReport = time.Hour
 	c := s.client
 	ctx, cancel := c.rt.WithTimeout(context.Background(), longestReport)
 	defer cancel()
-	leave := &catalog.LeaveSlab{Slab: s.record.Id, Writer: s.record.Writer, Length: s.length}
+	leave := &catalog.LeaveSlab{Slab: s.record.Id, Writer: s.record.Writer, Length: s.length, Record: s.record}
 	// If it never arrives, the reclaimer asks the stores.
 	for backoff := (task.Backoff{First: time.Second, Longest: 10 * time.Second}); ; {
 		_, err := c.meta.Do(ctx, entry.ShardOf(leave.Slab), &catalog.Command{Kind: &catalog.Command_LeaveSlab{LeaveSlab: leave}})

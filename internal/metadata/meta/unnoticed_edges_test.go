@@ -1,0 +1,118 @@
+package meta_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/rig"
+)
+
+// writeIntoAForgottenSlab has a gateway open a slab, and puts back only the machine of that slab's home, unnoticed.
+// It appends to a file of another shard a pause before, while that machine is starting, and after. It returns the file's name.
+func writeIntoAForgottenSlab(c *rig.Cluster, pause time.Duration) (name string) {
+	c.Must(c.Repacker.Pause(context.Background()))
+	c.Sleep(20 * time.Second)
+	backups := map[string]machines{}
+	for _, node := range allMetas {
+		backups[node] = backUpMachines(c, []string{node})
+	}
+	var home uint32
+	c.Overhear = func(_ string, _, response rpc.Message) {
+		if answer, ok := response.(*meta.Response); ok && home == 0 && len(answer.Results) > 0 && answer.Results[0].Slab != nil {
+			home = entry.ShardOf(answer.Results[0].Slab.Id)
+		}
+	}
+	cutMetasFromStores(c)
+	for shard := uint32(1); shard <= 3; shard++ { // Each learns that the stores are silent, or the slab would be opened in several.
+		c.Must(c.Write(catalog.Verb_VERB_PUT, c.NameIn(shard), 0, nil))
+	}
+	c.Must(c.Append("default/first", []byte("opens the slab")))
+	known := c.Meta.Roster()
+	node := known.NodeByID(known.Groups[home].Replicas[0]).Name
+	name = c.NameIn(home%3 + 1)
+	c.Must(c.Append(name, []byte("before ")))
+	c.Sleep(pause)
+	restartMachines(c, []string{node}, backups[node])
+	c.Heal()
+	c.Must(c.Append(name, []byte("during ")))
+	c.Until("the shard's start", time.Minute, func() bool { return c.Write(catalog.Verb_VERB_PUT, c.NameIn(home), 0, nil) == nil })
+	c.Must(c.Append(name, []byte("after")))
+	return name
+}
+
+func wantAllChunks(c *rig.Cluster, name string) {
+	found, err := c.Inspector.Fsck(context.Background())
+	c.Check(err == nil && found.MissingChunks == 0, "fsck finds %+v: %v", found, err)
+	c.Check(string(c.Read(name)) == "before during after", "the file is damaged")
+}
+
+var oneShardEach = rig.Shape{Metas: 3, Shards: 3}
+
+func TestAShardThatGoesBackUnnoticedCostsNoOtherShardItsBytes(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, oneShardEach, func(c *rig.Cluster) {
+		name := writeIntoAForgottenSlab(c, 0)
+		slabs := c.Copies("store-1")
+		c.Sleep(time.Minute)
+		wantAllChunks(c, name)
+		c.Must(c.Repacker.Resume(context.Background()))
+		c.Sleep(15 * time.Minute)
+		wantAllChunks(c, name)
+		// The newest folder may yet be put back, and need that slab.
+		c.Check(len(slabs) > 0 && slices.Contains(c.Copies("store-1"), slabs[0]), "the store had %v, and has %v", slabs, c.Copies("store-1"))
+	})
+}
+
+// The writer has left the slab in the lost part. It is the same if the writer dies before it has.
+func TestAForgottenSlabThatNoWriterHasOpenCostsNoOtherShardItsBytes(t *testing.T) {
+	knownbug.Open(t, "recent-meta-backup-loses-writes")
+	rig.Play(t, oneShardEach, func(c *rig.Cluster) {
+		name := writeIntoAForgottenSlab(c, 11*time.Second)
+		c.Sleep(time.Minute)
+		wantAllChunks(c, name)
+	})
+}
+
+// The lost part has a start of its own, which no store has heard of.
+func TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollbackWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
+	const month = 30 * 24 * time.Hour
+	for _, skews := range [][2]time.Duration{{month, 0}, {0, -month}} {
+		t.Run(fmt.Sprint(skews), func(t *testing.T) {
+			rig.Play(t, replicated, func(c *rig.Cluster) {
+				change := func(command *roster.Command) {
+					c.Until("a change of the roster", 20*time.Second, func() bool {
+						_, err := c.Meta.ChangeRoster(context.Background(), command)
+						return err == nil
+					})
+				}
+				change(&roster.Command{Kind: &roster.Command_AddKey{AddKey: &roster.AddKey{Key: &roster.Key{Id: "key"}}}})
+				backup, before := quietBackup(c), c.Meta.Roster().Version
+				stores := backUp(c, allStores)
+				restartMachines(c, allMetas, backup)
+				skewMetas(c, skews[0])
+				c.Until("the start", time.Minute, func() bool { return c.Meta.Roster().Version > before+1<<20 })
+				c.Sleep(5 * time.Second)
+
+				forEachNode(allMetas, c.CutPower)
+				restart(c, allStores, stores)
+				restartMachines(c, allMetas, backup)
+				skewMetas(c, skews[1])
+				change(&roster.Command{Kind: &roster.Command_RevokeKey{RevokeKey: "key"}})
+				for _, n := range c.Meta.Roster().Nodes {
+					c.Until(n.Name+" to follow", 10*time.Second, func() bool { return len(c.Assembled(n.Name).Meta.Roster().Keys) == 0 })
+				}
+				c.Until("health", time.Minute, c.Healthy)
+			})
+		})
+	}
+}
