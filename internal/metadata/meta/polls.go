@@ -39,8 +39,8 @@ type polls struct {
 	server *Server
 	// ask returns a verdict for each point.
 	ask func(context.Context, *witness, []*timeline.Point) []verdict
-	// most stores are enough, even if they are no majority.
-	most int
+	// needed tells how many of so many stores are enough.
+	needed func(stores int) int
 
 	mu sync.Mutex
 	// stores and enough follow from roster.
@@ -148,13 +148,17 @@ func (p *polls) takeDecided() (ended []*heldRequest) {
 		p.stopHedge()
 		p.stopHedge = nil
 	}
-	if first := ended[0]; p.waited(first) >= hedgeAfter { // The stores that it has not waited for go to the end of the line.
+	if first := ended[0]; p.waited(first) >= hedgeAfter { // The stores that it has not waited for go to the end of the panel.
 		late := func(store *polledStore) bool { return store.settled < first.ticket }
 		early := func(store *polledStore) bool { return !late(store) }
-		p.stores = slices.Concat(slices.DeleteFunc(slices.Clone(p.stores), late), slices.DeleteFunc(p.stores, early))
+		panel := p.panel()
+		copy(panel, slices.Concat(slices.DeleteFunc(slices.Clone(panel), late), slices.DeleteFunc(slices.Clone(panel), early)))
 	}
 	return ended
 }
+
+// panel is the front of the line. The stores behind it stand in only for those that are silent or very late.
+func (p *polls) panel() []*polledStore { return p.stores[:min(len(p.stores), panelSize)] }
 
 // choose returns the first stores of the line, and the last ticket that so many of them have all settled.
 // A silent one is still asked, but not counted.
@@ -232,7 +236,7 @@ func (p *polls) askAgainLater(store *polledStore, points *timeline.Points) {
 }
 
 // followRoster lines up the stores that serve and count at a restart. Neighbours
-// in that line are in different racks, and each meta node begins at another place.
+// in that line are in different racks, and each meta node begins at another place of the panel.
 func (p *polls) followRoster() {
 	known := p.server.client.Roster()
 	if known == p.roster {
@@ -243,7 +247,7 @@ func (p *polls) followRoster() {
 		before[store.node.Name] = store
 	}
 	all, inRack, rank := witnessesIn(known), map[string]int{}, map[*polledStore]int{}
-	p.roster, p.enough, p.stores = known, min(len(all)/2+1, p.most), nil
+	p.roster, p.enough, p.stores = known, p.needed(len(all)), nil
 	for _, node := range all {
 		if !node.Serving() || slices.Contains(known.ExcusedWitnesses, node.Name) {
 			continue
@@ -257,8 +261,8 @@ func (p *polls) followRoster() {
 	slices.SortStableFunc(p.stores, func(a, b *polledStore) int {
 		return cmp.Or(cmp.Compare(rank[a], rank[b]), cmp.Compare(a.node.Rack, b.node.Rack))
 	})
-	if count := uint64(len(p.stores)); count > 0 {
+	if panel, count := p.panel(), uint64(len(p.panel())); count > 0 {
 		first := p.server.id % count * (mostTold + spareStores) % count
-		p.stores = slices.Concat(p.stores[first:], p.stores[:first])
+		copy(panel, slices.Concat(panel[first:], panel[:first]))
 	}
 }

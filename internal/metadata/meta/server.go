@@ -100,8 +100,8 @@ func Open(c Config) (*Server, error) {
 	s.witnesses, s.identity = sealingWitnesses{c.Witnesses, []byte(c.Node.WitnessKey)}, c.Identity
 	s.sealSecret = c.Node.WitnessKey
 	s.changedAt = make([]atomic.Uint64, entry.MaxShards+1)
-	s.changePolls = &polls{server: s, ask: s.tellChanges, most: mostTold}
-	s.readPolls = &polls{server: s, ask: s.compareForReads, most: mostAsked}
+	s.changePolls = &polls{server: s, ask: s.tellChanges, needed: toBeTold}
+	s.readPolls = &polls{server: s, ask: s.compareForReads, needed: toBeAsked}
 	s.heard = openHeardPoints(c.Log)
 	s.merger = s.newMerger()
 	s.relayed = task.NewBatcher(s.rt, relayLimits, s.passOn)

@@ -15,10 +15,19 @@ import (
 // a majority too. So does each read, as replicas that resume from memory have not restarted.
 
 const (
-	// mostTold and mostAsked keep the cost the same in a cluster of any size.
-	mostTold  = 5
-	mostAsked = 3
+	// mostTold keeps the cost the same in a cluster of any size.
+	mostTold = 5
+	// panelSize is how many stores all meta nodes turn to first, so that those asked include one that was told.
+	panelSize = 2*mostTold - 1
 )
+
+// toBeTold is how many of the stores must have a change.
+func toBeTold(stores int) int { return min(stores/2+1, mostTold) }
+
+// toBeAsked is how many must agree with a read: too many to miss those, and a majority where that is cheap.
+func toBeAsked(stores int) int {
+	return max(min(stores, panelSize)-toBeTold(stores)+1, min(stores/2+1, 3))
+}
 
 // proposeWitnessed starts to commit some entries, and holds back the answer to each change until the stores know of it.
 func (s *Server) proposeWitnessed(entries []raftgroup.Proposal) {
