@@ -54,10 +54,10 @@ type polls struct {
 }
 
 type heldRequest struct {
-	ticket  uint64
-	point   *timeline.Point
-	began   time.Duration
-	agreed  int
+	ticket uint64
+	point  *timeline.Point
+	began  time.Duration
+	agreed int
 	// outcome is what the stores together make of it.
 	outcome verdict
 	done    func(verdict)

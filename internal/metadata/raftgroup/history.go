@@ -113,11 +113,15 @@ func (g *group) point(index, term uint64) *timeline.Point {
 // resume from snapshots of their memory stay in their timeline, and perhaps in their term.
 func (g *group) contradicts(p *timeline.Point) bool {
 	term, logged := g.log.termAt(p.Index)
-	if !logged || p.Recoveries < g.history.GetRecoveries() {
+	if p.Recoveries < g.history.GetRecoveries() {
 		return false
 	}
 	stamp := g.log.stampAt(p.Index)
-	return term != p.Term || stamp != 0 && p.Stamp != 0 && stamp != p.Stamp
+	differs := logged && (term != p.Term || stamp != 0 && p.Stamp != 0 && stamp != p.Stamp)
+	if differs && p.Index <= g.applied.Index && g.history.Contains(p, g.applied.Index) {
+		g.host.refuted.add(p)
+	}
+	return differs || g.host.refuted.has(p)
 }
 
 // stampAt returns the number in an entry's payload, or zero if the log does not have it.

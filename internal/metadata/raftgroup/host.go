@@ -19,6 +19,7 @@ type Host struct {
 	wal       *wal.Log[write]
 	marks     *marks
 	sequences sequences
+	refuted   refutedPoints
 	outbox    *outbox
 	cadence   cadence
 	appliers  *appliers
@@ -58,6 +59,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.spawnLocked(h.runTicker)
 	h.spawnLocked(h.runCheckpoints)
 	h.spawnLocked(h.runWitnessReports)
+	h.spawnLocked(h.keepRefuted)
 	h.mu.Unlock()
 
 	err := h.wal.Run(ctx)

@@ -66,7 +66,8 @@ func Open(config Config) (*Host, error) {
 		wantWitnessReport: task.NewSignal(),
 		newLead:           task.NewSignal(),
 	}
-	h.sequences.heard = map[uint64]uint64{}
+	h.sequences.start, h.sequences.peers = uint32(clocks.boot), map[uint64]peerSequence{}
+	h.refuted.open(config.Dir)
 	h.outbox = newOutbox(config, clocks, marks, &h.sequences)
 	h.cadence.host, h.cadence.wake = h, task.NewSignal()
 	h.appliers = newAppliers(h)

@@ -89,7 +89,8 @@ func (o *outbox) send(p peerBatch) {
 	if address == "" {
 		return
 	}
-	envelope := &Envelope{From: o.config.ID, Messages: p.messages, Sequence: o.marks.sequence.Load(), HeardSequence: o.sequences.of(p.to)}
+	envelope := &Envelope{From: o.config.ID, Messages: p.messages, Sequence: o.marks.sequence.Load()}
+	o.sequences.sign(envelope, p.to)
 	o.clocks.sign(envelope, p.to)
 	// An envelope that is refused is one more that was lost.
 	_ = o.config.Network.Send(address, rpc.Route{Name: envelopeRoute, Class: rpc.Small}, envelope)

@@ -37,6 +37,9 @@ type Envelope struct {
 	// The sequence of the sender's marks, and the highest that it has heard from the receiver.
 	Sequence      uint64 `protobuf:"varint,30,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	HeardSequence uint64 `protobuf:"varint,31,opt,name=heard_sequence,json=heardSequence,proto3" json:"heard_sequence,omitempty"`
+	// The count of the receiver's envelopes that the sender has had, and the latest such count that it has heard.
+	Received      uint64 `protobuf:"fixed64,120,opt,name=received,proto3" json:"received,omitempty"`
+	HeardReceived uint64 `protobuf:"fixed64,121,opt,name=heard_received,json=heardReceived,proto3" json:"heard_received,omitempty"`
 	// How much of elapsed_nanos went by in leaps, without the ticks in between.
 	LeaptNanos    int64 `protobuf:"varint,10,opt,name=leapt_nanos,json=leaptNanos,proto3" json:"leapt_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -139,6 +142,20 @@ func (x *Envelope) GetSequence() uint64 {
 func (x *Envelope) GetHeardSequence() uint64 {
 	if x != nil {
 		return x.HeardSequence
+	}
+	return 0
+}
+
+func (x *Envelope) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+func (x *Envelope) GetHeardReceived() uint64 {
+	if x != nil {
+		return x.HeardReceived
 	}
 	return 0
 }
@@ -1091,7 +1108,7 @@ var File_internal_metadata_raftgroup_raftgroup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\x97\x03\n" +
+	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\xda\x03\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
@@ -1102,7 +1119,9 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\techo_boot\x18\b \x01(\x06R\bechoBoot\x12(\n" +
 	"\x10echo_heard_nanos\x18\t \x01(\x03R\x0eechoHeardNanos\x12\x1a\n" +
 	"\bsequence\x18\x1e \x01(\x04R\bsequence\x12%\n" +
-	"\x0eheard_sequence\x18\x1f \x01(\x04R\rheardSequence\x12\x1f\n" +
+	"\x0eheard_sequence\x18\x1f \x01(\x04R\rheardSequence\x12\x1a\n" +
+	"\breceived\x18x \x01(\x06R\breceived\x12%\n" +
+	"\x0eheard_received\x18y \x01(\x06R\rheardReceived\x12\x1f\n" +
 	"\vleapt_nanos\x18\n" +
 	" \x01(\x03R\n" +
 	"leaptNanosJ\x04\b\x04\x10\x05\"\xf4\x04\n" +

@@ -34,6 +34,8 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.EchoHeardNanos = m.EchoHeardNanos
 	r.Sequence = m.Sequence
 	r.HeardSequence = m.HeardSequence
+	r.Received = m.Received
+	r.HeardReceived = m.HeardReceived
 	r.LeaptNanos = m.LeaptNanos
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
@@ -405,6 +407,12 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.HeardSequence != that.HeardSequence {
+		return false
+	}
+	if this.Received != that.Received {
+		return false
+	}
+	if this.HeardReceived != that.HeardReceived {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -897,6 +905,22 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeardReceived != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HeardReceived))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.Received != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Received))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.HeardSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardSequence))
@@ -1859,6 +1883,12 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.HeardSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardSequence))
 	}
+	if m.Received != 0 {
+		n += 10
+	}
+	if m.HeardReceived != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2419,6 +2449,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Received", wireType)
+			}
+			m.Received = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Received = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 121:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardReceived", wireType)
+			}
+			m.HeardReceived = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeardReceived = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4715,6 +4765,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Received", wireType)
+			}
+			m.Received = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Received = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 121:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardReceived", wireType)
+			}
+			m.HeardReceived = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeardReceived = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
