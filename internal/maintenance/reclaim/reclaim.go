@@ -118,7 +118,7 @@ func (s *shardGC) look() *workList {
 	if !a.Sweep {
 		s.sweepsBehind = 0
 	}
-	if !a.Sweep && len(a.slabs)+len(a.localWork)+len(a.OutboxMessages)+len(a.StalledTransactions) == 0 {
+	if !a.Sweep && len(a.slabs)+len(a.localWork)+len(a.OutboxMessages)+len(a.StalledTransactions) == 0 && !s.isAheadOfTheRoster(a.PendingGC) {
 		return nil
 	}
 	return a
@@ -152,6 +152,9 @@ func (s *shardGC) pass(ctx context.Context, work *workList) (again bool) {
 	add(len(unfenced), func() error { return s.close(ctx, unfenced) })
 	add(len(closed), func() error { return s.seal(ctx, closed) })
 	add(len(condemned), func() error { return s.delete(ctx, condemned) })
+	if s.isAheadOfTheRoster(pendingGC) {
+		jobs = append(jobs, func() error { return s.giveUpLostRules(ctx, pendingGC) })
+	}
 	errs := make([]error, len(jobs))
 	task.Each(s.Runtime, len(jobs), len(jobs), func(i int) { errs[i] = jobs[i]() })
 	err := errors.Join(errs...)

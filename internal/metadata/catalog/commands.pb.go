@@ -346,6 +346,7 @@ type Command struct {
 	//	*Command_ScrubbedTo
 	//	*Command_AdoptRules
 	//	*Command_RecheckRules
+	//	*Command_GiveUpRules
 	//	*Command_ContinueEdit
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -767,6 +768,15 @@ func (x *Command) GetRecheckRules() *RecheckRules {
 	return nil
 }
 
+func (x *Command) GetGiveUpRules() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_GiveUpRules); ok {
+			return x.GiveUpRules
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetContinueEdit() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ContinueEdit); ok {
@@ -958,6 +968,11 @@ type Command_RecheckRules struct {
 	RecheckRules *RecheckRules `protobuf:"bytes,37,opt,name=recheck_rules,json=recheckRules,proto3,oneof"`
 }
 
+type Command_GiveUpRules struct {
+	// The revision of rules that the root group has lost.
+	GiveUpRules uint64 `protobuf:"varint,120,opt,name=give_up_rules,json=giveUpRules,proto3,oneof"`
+}
+
 type Command_ContinueEdit struct {
 	// Takes this file's pending edit one step further.
 	ContinueEdit uint64 `protobuf:"varint,45,opt,name=continue_edit,json=continueEdit,proto3,oneof"`
@@ -1046,6 +1061,8 @@ func (*Command_ScrubbedTo) isCommand_Kind() {}
 func (*Command_AdoptRules) isCommand_Kind() {}
 
 func (*Command_RecheckRules) isCommand_Kind() {}
+
+func (*Command_GiveUpRules) isCommand_Kind() {}
 
 func (*Command_ContinueEdit) isCommand_Kind() {}
 
@@ -3716,7 +3733,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xda\x11\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\x80\x12\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
@@ -3768,7 +3785,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"scrubbedTo\x128\n" +
 	"\vadopt_rules\x18$ \x01(\v2\x15.quarry.entry.RuleSetH\x00R\n" +
 	"adoptRules\x12C\n" +
-	"\rrecheck_rules\x18% \x01(\v2\x1c.quarry.catalog.RecheckRulesH\x00R\frecheckRules\x12%\n" +
+	"\rrecheck_rules\x18% \x01(\v2\x1c.quarry.catalog.RecheckRulesH\x00R\frecheckRules\x12$\n" +
+	"\rgive_up_rules\x18x \x01(\x04H\x00R\vgiveUpRules\x12%\n" +
 	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEditB\x06\n" +
 	"\x04kind\"\x80\x02\n" +
 	"\x06Target\x12\x12\n" +
@@ -4247,6 +4265,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_ScrubbedTo)(nil),
 		(*Command_AdoptRules)(nil),
 		(*Command_RecheckRules)(nil),
+		(*Command_GiveUpRules)(nil),
 		(*Command_ContinueEdit)(nil),
 	}
 	file_internal_metadata_catalog_commands_proto_msgTypes[20].OneofWrappers = []any{}

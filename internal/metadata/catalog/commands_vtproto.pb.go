@@ -449,6 +449,15 @@ func (m *Command_RecheckRules) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_GiveUpRules) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_GiveUpRules)(nil)
+	}
+	r := new(Command_GiveUpRules)
+	r.GiveUpRules = m.GiveUpRules
+	return r
+}
+
 func (m *Command_ContinueEdit) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_ContinueEdit)(nil)
@@ -2305,6 +2314,23 @@ func (this *Command_RestoreCopy) EqualVT(thatIface isCommand_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_GiveUpRules) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_GiveUpRules)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.GiveUpRules != that.GiveUpRules {
+		return false
 	}
 	return true
 }
@@ -4507,6 +4533,20 @@ func (m *Command_RestoreCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_GiveUpRules) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_GiveUpRules) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GiveUpRules))
+	i--
+	dAtA[i] = 0x7
+	i--
+	dAtA[i] = 0xc0
 	return len(dAtA) - i, nil
 }
 func (m *Target) MarshalVT() (dAtA []byte, err error) {
@@ -7541,6 +7581,15 @@ func (m *Command_RestoreCopy) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_GiveUpRules) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.GiveUpRules))
+	return n
+}
 func (m *Target) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10122,6 +10171,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_RestoreCopy{RestoreCopy: v}
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GiveUpRules", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_GiveUpRules{GiveUpRules: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17661,6 +17730,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_RestoreCopy{RestoreCopy: v}
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GiveUpRules", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_GiveUpRules{GiveUpRules: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

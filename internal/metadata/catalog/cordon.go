@@ -11,6 +11,11 @@ func (t *slabTable) cordonStores(c *CordonedStores) {
 	}
 }
 
+// giveUpCordons lets those of any roster take their place.
+func (t *slabTable) giveUpCordons() {
+	save(t.w, cordonedSpace.key(), &CordonedStores{Stores: load[CordonedStores](t.r, cordonedSpace.key()).GetStores()})
+}
+
 func (t *slabTable) cordoned(copies ...*Copy) bool {
 	stores := load[CordonedStores](t.r, cordonedSpace.key()).GetStores()
 	return slices.ContainsFunc(copies, func(c *Copy) bool {

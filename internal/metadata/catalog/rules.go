@@ -54,6 +54,16 @@ func (t *ruleTable) adopt(rules *entry.RuleSet) {
 	save(t.w, ruleSetSpace.key(), rules)
 }
 
+// giveUp lets any rule set take the place of one revision, and reports whether that is the present one.
+func (t *ruleTable) giveUp(revision uint64) bool {
+	if t.current().GetRevision() != revision {
+		return false
+	}
+	t.ruleSet = &entry.RuleSet{Rules: t.current().GetRules()}
+	save(t.w, ruleSetSpace.key(), t.ruleSet)
+	return true
+}
+
 func (t *ruleTable) queueChanged(these, others *entry.RuleSet) {
 	for _, rule := range these.GetRules() {
 		same := func(r *entry.Rule) bool { return r.Prefix == rule.Prefix && r.ColdAfter == rule.ColdAfter }

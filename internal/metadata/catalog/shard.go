@@ -198,6 +198,10 @@ func (s *Shard) apply(command *Command) *Result {
 		s.slabs.scrubbedTo(c.ScrubbedTo)
 	case *Command_AdoptRules:
 		s.rules.adopt(c.AdoptRules)
+	case *Command_GiveUpRules:
+		if s.rules.giveUp(c.GiveUpRules) {
+			s.slabs.giveUpCordons()
+		}
 	case *Command_RecheckRules:
 		s.rules.queueRecheck(c.RecheckRules)
 	case *Command_ContinueEdit:

@@ -102,6 +102,7 @@ func TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollbackWhateverTheClocksSay(t
 				skewMetas(c, skews[0])
 				c.Until("the start", time.Minute, func() bool { return c.Meta.Roster().Version > before+1<<20 })
 				c.Sleep(5 * time.Second)
+				lost := &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: c.Meta.Roster().RuleSet}}
 
 				forEachNode(allMetas, c.CutPower)
 				restart(c, allStores, stores)
@@ -112,7 +113,31 @@ func TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollbackWhateverTheClocksSay(t
 					c.Until(n.Name+" to follow", 10*time.Second, func() bool { return len(c.Assembled(n.Name).Meta.Roster().Keys) == 0 })
 				}
 				c.Until("health", time.Minute, c.Healthy)
+
+				// A gateway hands its rules to a shard that seems to lack them, and may have done so before it followed.
+				_, err := c.Meta.Do(context.Background(), 1, lost)
+				c.Must(err)
+				c.Until("the shard to follow", 20*time.Second, func() bool {
+					answer, err := c.Meta.Ask(context.Background(), 1, &catalog.Query{Kind: &catalog.Query_PendingGc{PendingGc: &catalog.Page{}}})
+					return err == nil && answer.PendingGc.RulesRevision == c.Meta.Roster().RuleSet.Revision
+				})
 			})
 		})
 	}
+}
+
+func TestAVersionIsNotIssuedAgainAfterAnUnnoticedRollback(t *testing.T) {
+	knownbug.Open(t, "recent-meta-backup-loses-writes")
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		c.Must(c.Append("default/log", []byte("old")))
+		var lost *catalog.Info
+		unnoticed(c, quietBackup(c), func() {
+			c.Must(c.Write(catalog.Verb_VERB_OVERWRITE, "default/log", 0, []byte("one")))
+			lost = c.Stat("default/log")
+		})
+		c.Until("health", time.Minute, c.Healthy)
+		c.Must(c.Write(catalog.Verb_VERB_OVERWRITE, "default/log", 0, []byte("two")))
+		now := c.Stat("default/log")
+		c.Check(now.Version != lost.Version && now.RewriteVersion != lost.RewriteVersion, "two contents have version %d", now.Version)
+	})
 }

@@ -106,6 +106,7 @@ var shardCommands = kindsOf(&catalog.Command{}, map[string]rule{
 	"abandon_copy":          by(metas),
 	"release_copy":          by(metas),
 	"restore_copy":          by(metas),
+	"give_up_rules":         by(metas),
 	"cordon_stores":         by(metas),
 	"scrubbed_to":           by(metas),
 	"offer_code":            by(metas),
