@@ -58,3 +58,9 @@ While a replica of the root group is silent, or if there is only one, each node 
 
 [Rescues](bugs/stopped-home-stops-repair.md) add two queries to protocol 4, and send nothing while all shards are up and no store is draining. A pause of repacking does not stop them.
 [Removing dead stores](bugs/removal-gives-up-kept-copies.md) waits until a repacker has rewritten each slab that was repaired without a second source. Neither was timed.
+
+## The edges of a rollback
+
+None of this was measured. A round of reads [asks four or five stores](bugs/memory-snapshot-of-one-meta-node.md) where there are seven or more, and in a large cluster nine stores answer all meta nodes.
+Raft's envelopes have 20 bytes more, and a shard's log [about 70 for each slab](bugs/rollback-reissues-slab-ids.md). Shards have [one more command](bugs/rollback-freezes-roster.md), and a fork one more file.
+A restart without a majority of the stores [needs all that are not excused](bugs/restart-waits-for-dead-stores.md).

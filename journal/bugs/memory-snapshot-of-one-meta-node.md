@@ -22,8 +22,19 @@ Its tests are `TestMetaNodesThatAllResumeFromMemorySnapshotsDenyNoWrite`, `TestM
 It costs up to three calls to stores for each round of reads, without an fsync, and eight bytes in a point.
 
 **What remains.** Reads must go on without most stores, so reverted nodes that reach no store which knows better give old answers. They are then exactly like paused nodes whose stores are down.
-`TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite` shows it, and is expected to fail. In a cluster of over five stores, the three that are asked may not have heard of the last seconds.
-A log that has passed the lost entries can be told from the right one only while it still has those indexes, which is until its second restart.
+`TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite` shows it, and is expected to fail. It is the same with over nine stores, if five of the first nine could not be told, until the others have heard.
+A fork that meets no store which knows better before it has dropped that part of its log passes for good.
 
 **Review.** The reproduction passes. By reading: a reverted node also goes unnoticed if it writes more often before it hears from a peer than that peer had known it to.
 A review of the second fix got an old answer from reverted nodes that could reach every store, because an earlier outage had left those counted as silent. That is [mended](recent-meta-backup-loses-writes.md).
+
+**Third fix,** for three edges.
+
+- With seven stores or more, the three that a read asked could all have missed a change. A read now asks one more than may have missed it, and all meta nodes turn to the same nine stores first, of which five are told and five asked.
+  `TestMetaNodesThatResumeFromMemoryAskAStoreThatWasTold` and `TestAllMetaNodesOfALargeClusterTellTheSameNineStores`.
+  A round of reads costs four calls with seven or eight stores, and five with more. In a large cluster nine stores bear all those calls, and the fsyncs for which clients wait.
+- A fork that the stores had stopped started at its second restart, which drops the entries that show it. A replica now keeps such points in `log/REFUTED`. `TestAForkIsRecognizedHoweverOftenItRestarts`.
+- A reverted leader could pass the number that its peers knew by writing alone. Envelopes now also count those that came the other way, which only that peer can raise. That is 20 bytes more in each.
+  `TestARevertedNodeIsNoticedHoweverMuchItHasWrittenAlone` checks the counts alone, as the simulation's snapshots are followed by a restart.
+
+The marked test had stopped showing the bug, through [a fault of its own](../replaced-tests.md).

@@ -36,6 +36,7 @@ changes of that moment wait one second, or two. Stores have two more files, and 
 everything that is up is as it would be had the change never been made, so no rule at the start can tell. The change would have to be refused. But deletes must go on without stores, and writes with any three,
 so that would trade a promise which holds for a case that the promises exclude. Likewise five stores are no majority of eleven, and telling a majority of hundreds in every commit is not affordable.
 `TestWholeMachinesThatGoBackDenyNoWriteThatNoStoreCouldBeToldOf` shows it, and is expected to fail.
+What such a rollback can still spoil is under [slab ids](rollback-reissues-slab-ids.md), and one more way to it under [dead stores](restart-waits-for-dead-stores.md).
 
 **Review.** Sixty power cuts of five meta nodes under load, at random moments, never made a current folder look old, and left no orphan. Four things were mended:
 

@@ -10,9 +10,16 @@
 
 **Cost.** Every node gets the whole roster once after most replicas of the root group have restarted.
 
-**What remains.** If whole machines go back unnoticed past the start of a timeline, and their clocks were ahead then or are behind now, the versions may still be too low.
-
 **Review.** The floor followed only the clock, also in a recovery, which before had needed none. If the meta nodes had restarted since the backup with clocks over 13 days ahead,
 or were recovered with clocks that far behind, the recovered roster's version lay below the lost one. Gateways then kept revoked keys for as long as the clocks had been wrong by.
 Each `Point` now carries its timeline's floor, and a recovery goes on above the highest that a store or gateway has seen (`TestARecoveryPassesTheLostFloorsWhateverTheClocksSay`).
 That adds eight bytes to the entry that begins a timeline, and as many to a point.
+
+**Second fix.** If whole machines went back unnoticed past the start of a timeline, and their clocks were ahead then or are behind now, the new versions were still too low. Nodes kept revoked keys, and shards kept lost rules.
+
+- The answer to a heartbeat names the leader's version. A node that is ahead of it asks again, and takes the lower roster if the followers and enough stores confirm that it is the latest (`meta/lostroster.go`).
+  A group's first timeline replaces no roster, as it may be a founding by mistake.
+- A shard's leader whose rules are ahead of the root group's gives them up, with its cordons (`reclaim/lostrules.go`).
+- Raising the leader's version to a node's was the other way. But one lying node could then use up all versions.
+
+`TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollbackWhateverTheClocksSay` shows both. It costs three fields and a command, and no call while the clocks are right but a rare one after an election.

@@ -15,9 +15,21 @@
 
 **Cost.** After most replicas of a shard have restarted, each writer's first commit there waits for two renewals and a lookup. If the home shard of an open slab is silent, that takes two seconds, and an upload in that slab must be repeated. Ids then take nine bytes in a record, not four or five. A cluster can be recovered 1,023 times, not 4,095. The entry that begins a timeline, `History`, `Lease`, `Renew` and `Result` have one more field each, and shards one more kind of record.
 
-**What remains.** Slabs that only the lost part knew stay on the stores. If only some shards' machines go back, the others accept chunks in such a slab until its writer next renews its leases, which takes two seconds in a small cluster.
-
 **Review.** The gateways', the maintenance's and both APIs' tests also pass with all ids above 2⁶³, and ids reach JSON only as strings. One backup can be recovered from twice
 (`TestOneBackupCanBeRecoveredFromTwice`). But a file's ETag came from its version, so a later write got the ETag of a lost one, and conditions and caches took one content for the other.
 The ETag now counts on from the floor (`TestAnETagIsNotIssuedAgainAfterAnUnnoticedRollback`), which makes it up to 12 characters longer after a restart, and a file's record six bytes.
 The numbers of versions may still repeat. See also [the floor of a recovery](rollback-freezes-roster.md).
+
+**Second fix.** If only some shards' machines went back, the others took chunks in a forgotten slab while its home was down, and for two seconds after. Those writes were lost.
+No check in a commit can prevent that, as shards must go on without each other. So the record is made again: a gateway that leaves a slab sends the record with its length, and the home takes it if the id is one that it has skipped.
+Such a slab is closed at its whole length, and in the end is forgotten without being deleted, since the right folders may need it. `TestAShardThatGoesBackUnnoticedCostsNoOtherShardItsBytes` shows it.
+It costs about 70 bytes in the log for each slab, and a field.
+
+**What remains.** Slabs that only the lost part knew stay on the stores. Two things have a test that is expected to fail:
+
+- The record returns when the gateway leaves the slab: at its next write, or within ten seconds, or thirty for an upload. Until then other gateways cannot read those chunks.
+  If the gateway dies first, or had left the slab before the rollback, nobody has the record. It could be rebuilt from the stores' files and the other shards' holds, which was not tried.
+  `TestAForgottenSlabThatNoWriterHasOpenCostsNoOtherShardItsBytes`.
+- A lost version's number is used again, also in `Quarry-Rewrite-Version`. An unnoticed rollback looks like any power cut, so versions would have to skip to the floor after each of those.
+  One line does that, and passes `TestAVersionIsNotIssuedAgainAfterAnUnnoticedRollback`. It was not kept: the fault tests hold each write to a step of exactly one, which is how they find a write that was applied twice, and clients can do the same.
+  No condition of a request rests on these numbers, and a reader that resumes by them is misled by a lost append whatever they are.
