@@ -31,5 +31,5 @@ It costs about 70 bytes in the log for each slab, and a field.
   If the gateway dies first, or had left the slab before the rollback, nobody has the record. It could be rebuilt from the stores' files and the other shards' holds, which was not tried.
   `TestAForgottenSlabThatNoWriterHasOpenCostsNoOtherShardItsBytes`.
 - A lost version's number is used again, also in `Quarry-Rewrite-Version`. An unnoticed rollback looks like any power cut, so versions would have to skip to the floor after each of those.
-  One line does that, and passes `TestAVersionIsNotIssuedAgainAfterAnUnnoticedRollback`. It was not kept: the fault tests hold each write to a step of exactly one, which is how they find a write that was applied twice, and clients can do the same.
+  One line does that, and passes `TestAVersionIsNotIssuedAgainAfterAnUnnoticedRollback`. It was not kept: the model of the fault tests holds each write to a step of exactly one, which is how it finds a write that was applied twice, and clients can do the same.
   No condition of a request rests on these numbers, and a reader that resumes by them is misled by a lost append whatever they are.
