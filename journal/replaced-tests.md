@@ -663,3 +663,8 @@ Someone who did not write the change has checked it, and accepts it as it is.
 
 `snapshotAllMetas` in `meta/witnessed_test.go` returned before the copies of the machines listened. The next write then also waited in a snapshot, which carried it out again after the revert.
 So `TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite` found the file or not, as the timing fell, and had come to pass in 20 runs of 20. The helper now waits a second. No check has changed.
+
+## A node that was to miss a removal could hear of it
+
+In `TestARemovedNodeGetsNothingThroughAMetaNodeThatMissedItsRemoval`, the forwarding node asks the others for a roster at random. Whether it missed the removal was luck, and any change of timing could fail the test's own precondition.
+The test now takes the roster out of the answers to that node. Its checks are the same.

@@ -266,6 +266,9 @@ func (c *Client) missedFor(group uint32) time.Duration {
 // IsDown reports whether this process's attempts at a shard have gone on failing for longer than
 // any election takes. A failure after which nobody has asked again does not show that.
 func (c *Client) IsDown(shard uint32) bool {
+	if int(shard) >= len(c.groups) {
+		return false // A writer has made up a slab's id.
+	}
 	g := &c.groups[shard]
 	first := g.missedAt.Load()
 	return first != 0 && time.Duration(g.lastMissedAt.Load()-first) > longOutage

@@ -34,6 +34,11 @@ func TestARemovedNodeGetsNothingThroughAMetaNodeThatMissedItsRemoval(t *testing.
 		c.Check(rpc.ReasonOf(err) == rpc.Forbidden, "a repacker asked for a listing, and got: %v", err)
 
 		c.CutPower(thief.Name)
+		c.Overhear = func(from string, _, response rpc.Message) {
+			if answer, ok := response.(*meta.Response); ok && from == forwarder.Name {
+				answer.Roster = nil // It asks the meta nodes at random, and would in time get the leader's.
+			}
+		}
 		c.Cut(forwarder.Name, root.Name)
 		c.Cut(root.Name, forwarder.Name)
 		for _, n := range c.Meta.Roster().Nodes {
