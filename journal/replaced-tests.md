@@ -663,6 +663,7 @@ Someone who did not write the change has checked it, and accepts it as it is.
 
 `snapshotAllMetas` in `meta/witnessed_test.go` returned before the copies of the machines listened. The next write then also waited in a snapshot, which carried it out again after the revert.
 So `TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite` found the file or not, as the timing fell, and had come to pass in 20 runs of 20. The helper now waits a second. No check has changed.
+In `TestMetaNodesThatResumeFromMemoryDoNotWriteOverALostChange` that repeat was the change after the revert, so the test now makes one itself.
 
 ## A node that was to miss a removal could hear of it
 

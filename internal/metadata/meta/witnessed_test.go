@@ -105,6 +105,7 @@ func TestMetaNodesThatResumeFromMemoryDoNotWriteOverALostChange(t *testing.T) {
 		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
 		cutMetasFromStores(c)
 		revert()
+		_ = c.Write(catalog.Verb_VERB_PUT, "default/other", 0, nil) // The stores are told of changes, but not of renewals.
 		for range 50 {
 			_, _ = c.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_Renew{Renew: &catalog.Renew{}}})
 		}
