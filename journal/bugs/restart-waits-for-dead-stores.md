@@ -39,3 +39,5 @@ A start without a majority of all stores now needs every store that counts, so a
 
 The same history with all three stores down stays open, as no rule tells it from the first case above. The folders and the three stores are then the same in both. So either the restart beside long-dead stores must wait, or the three that have
 returned must refuse writes while those that count are down, and the guarantees promise writes with any three. `TestOldMachinesDoNotStartOnAllTheStoresThatCountedInTheirTime` shows it, and is expected to fail.
+
+A tie-breaker, by which half suffices if it has one chosen store, fails on paper too: the two histories only need their stores renamed, since changes go on with the other half.
