@@ -741,3 +741,69 @@ The added line starts any node that has ended between two attempts at an order. 
 - 1,000 new seeds of each of the three simulations, from 12000001: passed.
 - 2,000 more of `TestReshaping`, from 12100001: two FAILED. 12100855 is [a storm](bugs/simulation-storms.md), which is open. 12101991 was [the checker's mistake](replaced-tests.md#the-simulations-contested-repack).
 - `make race` on e0bb6b7, on a starved machine: FAILED `TestALongPipelinedUploadKeepsItsTail/6000` again, whose limit was then [replaced](replaced-tests.md). All else passed, as did `make test-tools` and `make models`.
+- The review's own reproductions: 122 of 123 pass. `restart-waits-for-dead-stores` still shows.
+
+## The CI and the check on 51acaee
+
+`.ci/run` passed in a fresh clone, in 29 minutes.
+
+Someone who had not written the code ran the check, unchanged, once, with the new seed 634. **All eleven parts held,** and no file was lost or unreadable.
+The part with disks in turn got through only one of its two episodes.
+
+A second reader accepted [the line that was added](#eleven-minutes-without-a-meta-node) to a private copy of the checker for the second run of seed 47364: it starts only nodes that have ended, and changes no limit, load or verdict.
+
+## The check of the promises on dd4d159
+
+dd4d159 is 51acaee with the protocol's number raised. Someone who had not written the code ran the check once, with the new seed 213032 and 24 GB for the disks, at a load average of up to 500.
+**All eleven parts held,** and no file was lost or unreadable.
+
+| part | faults | appends saved | verdict |
+|---|--:|--:|---|
+| three replicas | 106 | 2,538,332 | held |
+| long faults | 24 | 729,640 | held |
+| five replicas, nine stores in three racks | 54 | 504,171 | held |
+| old and empty disks in turn | 6 | 120,883 | held, but only one episode fitted. On a7fc72b each then ran by itself, and held |
+| the six parts with old meta disks | 1 each | 32,330 to 54,402 | held: the cluster stopped, and with the right folders back had lost nothing |
+| three stores of five empty | 1 | 68,494 | held. No slab was left without a copy, so this says nothing of such slabs |
+
+`faultload` ran on the same commit, with seed 84648 and the same 24 nodes and 18 faults as before, at a load average of 300 to 500. **It passed:** in 163,985 operations, the 37 promises other than `full cluster` were exercised, and held.
+
+All of `test/faults` passed on a7fc72b, in 694 s. The drills had ended after about 320 s.
+
+### What neither had tried
+
+These ran on real processes. All but those marked *quiet* had the drills' light load beside them, and their record was judged as a drill's is. The first three are now drills.
+
+| promises | steps | commit | result |
+|---|---|---|---|
+| 26, 41 | users fill three stores, another program takes the last byte of one, and all nodes restart | dd4d159 | passed. **Failed** on 0742b95, still full after ten minutes: `full-store-never-deletes-again`. A first draft without that last byte passed on both |
+| 20, 21, 115 | meta nodes start on a backup of the stopped machines, on empty folders, and on those as founders | dd4d159 | passed, as on 0742b95 |
+| 94 to 96, 103, 104 | a `Producer`, `AppendAll` and `quarry append` give up after 200 ms, in a storm | dd4d159 | passed, as on 0742b95. It fails if the client is made to hide its doubt |
+| 41 | logs fill three stores, or seven in stripes, until no write has been taken for 70 s. Then two storms, a restart of all and an empty disk, and half of the logs are deleted | dd4d159 | passed: an eighth of what they had held could be written again within a minute. A first run ended on a mistake in its own steps |
+| 25, 27 | two meta nodes of five stay down, all gateways and stores restart, and two stores lose their disks in turn; three such pairs | dd4d159 | passed: each file of a running shard could be read throughout, and writes went on |
+| 110 | seven `quarry node` commands are each killed up to twelve times, at random moments, and run again | dd4d159 | passed |
+| 111 | three meta nodes of five die, 100 s apart | dd4d159 | passed: the replicas moved off the first two, and every shard took writes |
+| 29 | a rack of three is lost, with one store of three | dd4d159 | every file could be read, and writes got 503 ([below](#the-promises-that-fixes-were-said-to-narrow)). In a first run some reads went to that rack's gateway |
+| 57, 58 | eight playlists are put as ffmpeg does, up to 100 times a second, through storms, pauses and a cut of 35 s | fd89129 | none went back. The run **failed** its last look, 30 s after the last put, when two were still behind. A second, which watched them, saw them catch up in order at about 60 puts a second, and passed |
+| 97, 105 | twelve pipes into `quarry append` while all meta nodes and a gateway are paused for twelve minutes; *quiet* | fd89129 | passed: each line was stored exactly once. Eight named some as perhaps stored twice, and exited with 7 |
+| 13, 61 | the three drills of abandoned requests, with `-freeze 16m` | fd89129 | passed |
+| 23 | three stores of six are down for six minutes, and two more for the backup of the meta machines. The other four take a write, and the backup starts beside those two; *quiet* | dd4d159 | **failed**: the saved file got 404. 0742b95 waits instead, and so does fd89129, which has [the fix](bugs/restart-waits-for-dead-stores.md). A first draft let the two stores hear of later changes, and they stopped the backup |
+
+The first runs of the playlists, the pipes and the long freeze were void: the shell that had started each ended during a pause, and the paused nodes died with it.
+The three new drills passed three times on fd89129, and three times on a7fc72b, twice of those on two cores. They take 30 to 90 s each, beside the long trials.
+
+Still tried by neither, only by the tests of their own packages: speed and shares (34 to 37, 39), formats (43), repair while a shard is down beyond the case above (32), S3's hosts, refusals and copies onto itself (83, 86, 93),
+the client's choice of a gateway and its behaviour under overload (98, 99), the command line's names and exit codes (100, 101, 106), and certificates (120, 122 to 125). No run on one machine sets a clock (24).
+
+### The promises that fixes were said to narrow
+
+| promise | is its wording broken? |
+|---|---|
+| 13, 57 | No. An abandoned request that would undo a later one is now refused, and 57 allows a refusal. What remains of 13 is in the known issues |
+| 23 | **It was,** as shown above, and aba0655 mends that case. With all three of the stores that counted, and none of the three excused, old machines still start. That is open, under `recent-meta-backup-loses-writes` |
+| 25, 27 | No. A shard that runs has two meta nodes up, or the root group has one replica. A node that reaches only one of them is cut off, which may cost time |
+| 29 | Yes, if the other racks have fewer than three stores, as on 0742b95. Promises 17 and 26 forbid a write on two, so no fix can keep them all |
+| 41 | Not in any run |
+| 67 | **Yes,** beyond the first 64 GiB of one body: `long-body-makes-small-reads-large`, which is open. This was found by reading |
+| 89 | Yes, for the seven fields in which tools describe the old content, which a change of the content drops. Keeping them was itself [the bug](bugs/stale-metadata-hides-an-overwrite.md), by which `rclone move` lost data, so it is no known issue. All other metadata stays |
+| 105 | No. More cases now end in "perhaps stored twice" and exit code 7, which the promise allows |
