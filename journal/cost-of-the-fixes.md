@@ -64,3 +64,7 @@ While a replica of the root group is silent, or if there is only one, each node 
 None of this was measured. A round of reads [asks four or five stores](bugs/memory-snapshot-of-one-meta-node.md) where there are seven or more, and in a large cluster nine stores answer all meta nodes.
 Raft's envelopes have 20 bytes more, and a shard's log [about 70 for each slab](bugs/rollback-reissues-slab-ids.md). Shards have [one more command](bugs/rollback-freezes-roster.md), and a fork one more file.
 A restart without a majority of the stores [needs all that are not excused](bugs/restart-waits-for-dead-stores.md).
+
+
+**Two clocks that part.** While a meta node is down and the others' counters have parted, a file that has expired by only one of them gets 503, also after a leap that was ridden out
+before. Files and receipts that are written then are kept longer, by the distance between the clocks. There is a new kind of log entry, and entries have two new fields (format 8). No new messages.

@@ -669,3 +669,8 @@ In `TestMetaNodesThatResumeFromMemoryDoNotWriteOverALostChange` that repeat was 
 
 In `TestARemovedNodeGetsNothingThroughAMetaNodeThatMissedItsRemoval`, the forwarding node asks the others for a roster at random. Whether it missed the removal was luck, and any change of timing could fail the test's own precondition.
 The test now takes the roster out of the answers to that node. Its checks are the same.
+## `TestASuspensionIsNoticedThoughTheOnlyFollowerWasPaused`
+
+It was marked as expected to fail, and wanted a leader to tell the one true time. No system can pass both it and `TestAFollowerWhoseClocksLeapDoesNotMoveTheTimeWhileANodeIsDown`, as the leader sees
+the same in both. It now wants the true time between the leader's two bounds, under either leader, and one time again once the clock is set. What users see is checked by
+`TestNoFileExpiresEarlyOrIsServedLateWhileTwoClocksPart`.

@@ -1,19 +1,21 @@
-# Two monotonic clocks part while the third node is down (open)
+# Two monotonic clocks parted while the third node was down
 
-**How it showed.** It is what remains of [leaps](leaping-leader-expires-files-early.md) and [suspensions](suspended-leader-expires-files-early.md). With one meta node of three down, the
-leader's counter gained 25 ms again and again, and the group's time gained as much. Or the leader's machine was suspended while its only follower was paused, and the time stayed behind.
+**How it showed.** It was what remained of [leaps](leaping-leader-expires-files-early.md) and [suspensions](suspended-leader-expires-files-early.md). With one meta node of three down, the
+leader's counter gained 25 ms again and again, and files expired early by the sum. Or the leader's machine was suspended while its only follower was paused, and new files were dated back.
 
-**Cause.** The missing clock is carried on by a monotonic clock, and here the two that are left disagree. Each case has a twin with the very same messages and ticks, in which the other
-node is the faulty one: a follower whose counter runs slow, and a follower whose clocks leap while both processes stall for a moment.
+**Cause.** The missing clock is carried on by the leader's monotonic clock, so one counter cast two votes. Each case has a twin with the very same messages and ticks, in which the other
+node is the faulty one: a follower whose counter runs slow, and a follower whose clocks leap. So no single time is right in both.
 
-**Fix.** No single time serves both twins. Round trips before each stamp, and bounds on each reading, were built, and mend these faults only while a third clock answers. The earlier time dates new
-files back in one twin, and the later one expires old files early in the other. Dating by the later and expiring by the earlier is never early, but late by any amount, where the promise is 100 ms.
-To refuse writes would stop a shard for one wrong clock and one node down, which it is promised to survive, and would do so whenever a time daemon slews a clock during an outage.
+**Fix.** Nodes count how far their monotonic clocks have parted (`raftgroup/parting.go`). If no majority of running nodes agrees, and that explains the difference, the leader stamps
+two bounds. The log's time is the earlier, so nothing is destroyed on one clock's word. A file that is written then keeps the doubt about its dates, and expires by the later ones; so do receipts.
+Between a file's earliest and latest expiry it gets 503 (`catalog/doubt.go`). All else is served, and the status says why.
 
-**Tests.** `TestAFastCounterDoesNotMoveTheTimeWhileANodeIsDown` and `TestASuspensionIsNoticedThoughTheOnlyFollowerWasPaused`, expected to fail.
+**Tests.** `TestNoFileExpiresEarlyOrIsServedLateWhileTwoClocksPart`, `TestTwoClocksFarApartRefuseOnlyWhatDependsOnThem`, `TestTheTimeLiesBetweenTwoClocksThatPart`,
+`TestAFastCounterDoesNotMoveTheTimeWhileANodeIsDown`, and `TestASuspensionIsNoticedThoughTheOnlyFollowerWasPaused`, which was [replaced](../replaced-tests.md).
+`TestAPlainSuspensionRaisesNoDoubt` and `TestClocksThatPartRaiseNoNeedlessDoubt` guard availability.
 
-**Cost.** None.
+**Cost.** The twins pay too: after a counter's leap with a node down, files that would expire within the leap get 503 until that clock is set or the node is back. Files and receipts
+of that time take their space for longer. A new kind of log entry and two fields of an entry change the format.
 
-**Review.** That shows that the time cannot stay within 100 ms, but not that files must expire early. Expiring by the slower clock is not enough, as files that it dates expire early once the third
-clock is back. Two fixes remain, and neither has been built. Each entry could carry both times, the later for dating and the earlier for expiring. Or a leader could answer 503 while its only peer's
-wall clock differs from its own and their monotonic clocks have parted since the third was heard. The second is the smaller, but stops a shard for a follower's leap, which it survives today.
+**What remains.** A counter that loses over a tenth of the time, and over 150 ms between two heartbeats, is taken for a suspended machine. If it is really the other that gains so much, in steps
+that none of its ticks shows, nothing tells the two apart, and to doubt every suspension would refuse what is served rightly today.

@@ -928,8 +928,11 @@ type Entry struct {
 	// and the latest that has changed only the expiry, the tier or the attributes.
 	WriteBeganAt      int64 `protobuf:"fixed64,70,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
 	AdjustmentBeganAt int64 `protobuf:"fixed64,71,opt,name=adjustment_began_at,json=adjustmentBeganAt,proto3" json:"adjustment_began_at,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// How much later than created_at and modified_at it may have been, if the shard's clocks had parted.
+	CreatedDoubt  int64 `protobuf:"varint,120,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
+	ModifiedDoubt int64 `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -1133,6 +1136,20 @@ func (x *Entry) GetWriteBeganAt() int64 {
 func (x *Entry) GetAdjustmentBeganAt() int64 {
 	if x != nil {
 		return x.AdjustmentBeganAt
+	}
+	return 0
+}
+
+func (x *Entry) GetCreatedDoubt() int64 {
+	if x != nil {
+		return x.CreatedDoubt
+	}
+	return 0
+}
+
+func (x *Entry) GetModifiedDoubt() int64 {
+	if x != nil {
+		return x.ModifiedDoubt
 	}
 	return 0
 }
@@ -1348,7 +1365,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\x95\a\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xe1\a\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1380,7 +1397,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\vedit_source\x18\x17 \x01(\x04H\x00R\n" +
 	"editSource\x88\x01\x01\x12$\n" +
 	"\x0ewrite_began_at\x18F \x01(\x10R\fwriteBeganAt\x12.\n" +
-	"\x13adjustment_began_at\x18G \x01(\x10R\x11adjustmentBeganAtB\x0e\n" +
+	"\x13adjustment_began_at\x18G \x01(\x10R\x11adjustmentBeganAt\x12#\n" +
+	"\rcreated_doubt\x18x \x01(\x03R\fcreatedDoubt\x12%\n" +
+	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubtB\x0e\n" +
 	"\f_edit_source\"\xb8\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +

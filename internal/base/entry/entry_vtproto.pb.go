@@ -267,6 +267,8 @@ func (m *Entry) CloneVT() *Entry {
 	r.Assembled = m.Assembled
 	r.WriteBeganAt = m.WriteBeganAt
 	r.AdjustmentBeganAt = m.AdjustmentBeganAt
+	r.CreatedDoubt = m.CreatedDoubt
+	r.ModifiedDoubt = m.ModifiedDoubt
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -766,6 +768,12 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if this.AdjustmentBeganAt != that.AdjustmentBeganAt {
+		return false
+	}
+	if this.CreatedDoubt != that.CreatedDoubt {
+		return false
+	}
+	if this.ModifiedDoubt != that.ModifiedDoubt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1492,6 +1500,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ModifiedDoubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedDoubt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.CreatedDoubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedDoubt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.AdjustmentBeganAt != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AdjustmentBeganAt))
@@ -2136,6 +2158,12 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.AdjustmentBeganAt != 0 {
 		n += 10
+	}
+	if m.CreatedDoubt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedDoubt))
+	}
+	if m.ModifiedDoubt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModifiedDoubt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4331,6 +4359,44 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AdjustmentBeganAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedDoubt", wireType)
+			}
+			m.CreatedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedDoubt", wireType)
+			}
+			m.ModifiedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModifiedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6827,6 +6893,44 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AdjustmentBeganAt = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedDoubt", wireType)
+			}
+			m.CreatedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedDoubt", wireType)
+			}
+			m.ModifiedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModifiedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,7 +36,7 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 		freeze.Adjusts = decide.Assembly.GetVerbatim() && decide.Assembly.CopyOf == held.Pointer.File
 		frozen, err := c.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
 		switch {
-		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED || meta.IsLate(frozen.Outcome):
+		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED || frozen.Outcome == catalog.Outcome_OUTCOME_TIME_UNKNOWN || meta.IsLate(frozen.Outcome):
 			return frozen, err
 		case frozen.Outcome == catalog.Outcome_OUTCOME_DONE:
 			decide.Replaced, replaced = held.Pointer, frozen.Info

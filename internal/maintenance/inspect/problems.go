@@ -123,7 +123,7 @@ func (o observation) clockProblems() []Problem {
 	}
 	return []Problem{{
 		fmt.Sprintf("Metadata groups cannot tell the time (%d of %d): their nodes' clocks disagree, and the node that could settle it is missing.", timeUnknown, len(o.roster.Groups)),
-		"They refuse writes, and reads of files that may have expired, rather than let a file expire early.",
+		"They refuse what depends on the time, such as reads of files that may have expired, and perhaps all writes, rather than let a file expire early.",
 		"Set the meta nodes' clocks, or bring back the one that is down.",
 	}}
 }

@@ -41,7 +41,11 @@ func (s *Shard) change(c *Change) *Result {
 		s.addTombstone(c.Target.Name, c.BeganAt)
 		return s.receipts.issue(c, nil)
 	}
-	if refusal := s.check(c, e, link); refusal != Outcome_OUTCOME_DONE {
+	refusal := s.check(c, e, link)
+	if (refusal == Outcome_OUTCOME_DONE || s.mayHaveExpired(e)) && s.restsOnDoubt(c, e) {
+		return s.receipts.issueRefusal(c, Outcome_OUTCOME_TIME_UNKNOWN)
+	}
+	if refusal != Outcome_OUTCOME_DONE {
 		refused := s.receipts.issueRefusal(c, refusal)
 		if refusal == Outcome_OUTCOME_CONDITION_FAILED {
 			refused.Info = c.describe(e, link)
@@ -101,6 +105,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 	case Verb_VERB_PUT:
 		s.layouts.empty(e)
 		e.CreatedAt, e.Expiry, e.Horizon = s.summary.Now, s.rules.expiryOf(c, c.Target.Name), 0
+		e.CreatedDoubt = s.doubt()
 		markRewritten(e, 0)
 		s.write(e, 0, c)
 	case Verb_VERB_OVERWRITE:
@@ -181,7 +186,7 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 	s.names.bind(name, &Pointer{File: id, Generation: id})
 	s.summary.Files++
 	e := &entry.Entry{
-		Id: id, CreatedAt: s.summary.Now, ModifiedAt: s.summary.Now, Expiry: expiry,
+		Id: id, CreatedAt: s.summary.Now, ModifiedAt: s.summary.Now, CreatedDoubt: s.doubt(), ModifiedDoubt: s.doubt(), Expiry: expiry,
 		Links:    []*entry.Link{{Name: name, Generation: id, Origin: id}},
 		Progress: &entry.Progress{Round: 1, Marks: 1},
 	}
@@ -192,7 +197,7 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 // write records a change of content, and lays its chunks over what was there.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 	// A lost part of the log may have had this version too, and its ETag must not name other content.
-	e.ContentVersion, e.ModifiedAt = s.summary.Floor+e.Version, s.summary.Now
+	e.ContentVersion, e.ModifiedAt, e.ModifiedDoubt = s.summary.Floor+e.Version, s.summary.Now, s.doubt()
 	if c.Verb != Verb_VERB_PUT_PART { // An upload's attributes describe the file that it will become.
 		e.Attributes = e.Attributes.AfterChange()
 	}

@@ -2018,8 +2018,11 @@ type Lifespan struct {
 	// That of the link that was asked about. A verbatim copy keeps it.
 	NamedAt int64 `protobuf:"varint,4,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
 	// The file has other links, and this one is a guest.
-	Linked        bool `protobuf:"varint,6,opt,name=linked,proto3" json:"linked,omitempty"`
-	Guest         bool `protobuf:"varint,7,opt,name=guest,proto3" json:"guest,omitempty"`
+	Linked bool `protobuf:"varint,6,opt,name=linked,proto3" json:"linked,omitempty"`
+	Guest  bool `protobuf:"varint,7,opt,name=guest,proto3" json:"guest,omitempty"`
+	// As in an Entry.
+	CreatedDoubt  int64 `protobuf:"varint,120,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
+	ModifiedDoubt int64 `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2094,6 +2097,20 @@ func (x *Lifespan) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Lifespan) GetCreatedDoubt() int64 {
+	if x != nil {
+		return x.CreatedDoubt
+	}
+	return 0
+}
+
+func (x *Lifespan) GetModifiedDoubt() int64 {
+	if x != nil {
+		return x.ModifiedDoubt
+	}
+	return 0
 }
 
 type ChosenPart struct {
@@ -3878,7 +3895,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\acopy_of\x18\x03 \x01(\x04R\x06copyOf\x126\n" +
 	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\x12\x1a\n" +
 	"\bverbatim\x18\x05 \x01(\bR\bverbatim\x12(\n" +
-	"\x04kept\x18\x06 \x01(\v2\x14.quarry.catalog.InfoR\x04kept\"\xc1\x01\n" +
+	"\x04kept\x18\x06 \x01(\v2\x14.quarry.catalog.InfoR\x04kept\"\x8d\x02\n" +
 	"\bLifespan\x12,\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
 	"\n" +
@@ -3887,7 +3904,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"modifiedAt\x12\x19\n" +
 	"\bnamed_at\x18\x04 \x01(\x03R\anamedAt\x12\x16\n" +
 	"\x06linked\x18\x06 \x01(\bR\x06linked\x12\x14\n" +
-	"\x05guest\x18\a \x01(\bR\x05guest\"6\n" +
+	"\x05guest\x18\a \x01(\bR\x05guest\x12#\n" +
+	"\rcreated_doubt\x18x \x01(\x03R\fcreatedDoubt\x12%\n" +
+	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubt\"6\n" +
 	"\n" +
 	"ChosenPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x10\n" +

@@ -768,6 +768,8 @@ func (m *Lifespan) CloneVT() *Lifespan {
 	r.NamedAt = m.NamedAt
 	r.Linked = m.Linked
 	r.Guest = m.Guest
+	r.CreatedDoubt = m.CreatedDoubt
+	r.ModifiedDoubt = m.ModifiedDoubt
 	if rhs := m.Expiry; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Expiry }); ok {
 			r.Expiry = vtpb.CloneVT()
@@ -2786,6 +2788,12 @@ func (this *Lifespan) EqualVT(that *Lifespan) bool {
 		return false
 	}
 	if this.Guest != that.Guest {
+		return false
+	}
+	if this.CreatedDoubt != that.CreatedDoubt {
+		return false
+	}
+	if this.ModifiedDoubt != that.ModifiedDoubt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5471,6 +5479,20 @@ func (m *Lifespan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ModifiedDoubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedDoubt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.CreatedDoubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedDoubt))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Guest {
 		i--
 		if m.Guest {
@@ -7976,6 +7998,12 @@ func (m *Lifespan) SizeVT() (n int) {
 	}
 	if m.Guest {
 		n += 2
+	}
+	if m.CreatedDoubt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedDoubt))
+	}
+	if m.ModifiedDoubt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModifiedDoubt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12575,6 +12603,44 @@ func (m *Lifespan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Guest = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedDoubt", wireType)
+			}
+			m.CreatedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedDoubt", wireType)
+			}
+			m.ModifiedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModifiedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20143,6 +20209,44 @@ func (m *Lifespan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Guest = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedDoubt", wireType)
+			}
+			m.CreatedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedDoubt", wireType)
+			}
+			m.ModifiedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModifiedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,7 +50,7 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 	case e.ExpiresAt() <= v.now:
 		// Saying "gone" now would let a leader with a slower clock bring it back.
 		return answered(Outcome_OUTCOME_TIME_UNCOMMITTED), nil
-	case e.ExpiresAt() <= v.latest:
+	case e.MayExpireAt() <= v.latest:
 		return answered(Outcome_OUTCOME_TIME_UNKNOWN), nil
 	case q.ConfinedTo != "" && q.ConfinedTo != e.Bucket():
 		return answered(Outcome_OUTCOME_OTHER_BUCKET), nil

@@ -72,10 +72,10 @@ func (s *Shard) raisesManyFor(e *entry.Entry, c *Change) bool {
 	case e == nil:
 		return false
 	case c.Verb == Verb_VERB_SET_EXPIRY:
-		expiry := s.rules.expiryOf(c, c.Target.Name).Deadline(e.CreatedAt, e.ModifiedAt)
+		expiry := s.rules.expiryOf(c, c.Target.Name).Deadline(e.CreatedAt+e.CreatedDoubt, e.ModifiedAt+e.ModifiedDoubt)
 		return expiry > e.Horizon && s.layouts.raisesMany(e, expiry, 0)
 	case c.editsLayout():
-		return s.layouts.raisesMany(e, e.Expiry.Deadline(e.CreatedAt, s.summary.Now), max(len(c.Chunks), 1))
+		return s.layouts.raisesMany(e, e.Expiry.Deadline(e.CreatedAt+e.CreatedDoubt, s.latestTime()), max(len(c.Chunks), 1))
 	}
 	return false
 }

@@ -79,7 +79,7 @@ func (v *View) list(q *List) *Answer {
 func (v *View) describeName(name string, binding *Binding) *Listed {
 	v.names.records.remember(name, decoded[*Binding]{record: binding})
 	switch e, link, redirect := v.locate(&Target{Name: name}); {
-	case redirect != nil || e != nil && e.ExpiresAt() <= v.latest:
+	case redirect != nil || e != nil && e.MayExpireAt() <= v.latest:
 		return &Listed{Name: name}
 	case e != nil:
 		info := describeAs(e, link)

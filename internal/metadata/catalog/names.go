@@ -38,7 +38,7 @@ func (t *nameTable) save(name string, binding *Binding) {
 func (t *nameTable) bind(name string, pointer *Pointer) {
 	binding := t.getOrNew(name)
 	if old := binding.Pointer; old != nil && entry.ShardOf(old.File) != t.Shard {
-		previous := &PreviousShard{Shard: entry.ShardOf(old.File), Until: t.summary.Now + int64(receiptsKeptAtMost)}
+		previous := &PreviousShard{Shard: entry.ShardOf(old.File), Until: t.latestTime() + int64(receiptsKeptAtMost)}
 		binding.PreviousShards = slices.DeleteFunc(binding.PreviousShards, func(f *PreviousShard) bool { return f.Shard == previous.Shard })
 		binding.PreviousShards = append(binding.PreviousShards, previous)
 		binding.Revision = t.newID()

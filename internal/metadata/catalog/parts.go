@@ -81,14 +81,14 @@ func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string
 	}
 	s.layouts.prepareToGrow(e, 2*len(edit.Moves)) // A repack may have joined a part with both its neighbours.
 	e.CreatedAt, e.Expiry, e.Assembled = s.summary.Now, s.rules.current().DefaultExpiry(name), true
-	if a.Inherited != nil {
-		e.CreatedAt, e.Expiry = a.Inherited.CreatedAt, a.Inherited.Expiry
+	if e.CreatedDoubt = s.doubt(); a.Inherited != nil {
+		e.CreatedAt, e.CreatedDoubt, e.Expiry = a.Inherited.CreatedAt, a.Inherited.CreatedDoubt, a.Inherited.Expiry
 	}
 	markRewritten(e, 0)
 	s.write(e, e.Size, &Change{})
 	if e.Attributes = a.Attributes; a.Inherited != nil {
 		if e.TierSetAt = s.summary.Now; a.Verbatim {
-			e.ModifiedAt = a.Inherited.ModifiedAt
+			e.ModifiedAt, e.ModifiedDoubt = a.Inherited.ModifiedAt, a.Inherited.ModifiedDoubt
 		}
 		s.coverExpiry(e)
 	}

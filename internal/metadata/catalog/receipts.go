@@ -67,7 +67,7 @@ func (p receiptPage) section(key []byte) byte {
 }
 
 func (l *receiptLog) openPage() receiptPage {
-	return receiptPage{receiptPeriod(l.summary.Now), l.index}
+	return receiptPage{receiptPeriod(l.latestTime()), l.index}
 }
 
 // receiptsIn yields each key of a page, with its encoded record.

@@ -42,6 +42,7 @@ type core struct {
 	// A View has none of these. spent is how much of its budget the log entry has used.
 	w     kv.Writer
 	index uint64
+	stamp Stamp
 	spent int
 }
 

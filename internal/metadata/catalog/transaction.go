@@ -96,12 +96,15 @@ func (s *Shard) freeze(c *Freeze) *Result {
 	if redirect := frozen(e, c.Transaction); redirect != nil {
 		return redirect
 	}
+	if s.mayHaveExpired(e) {
+		return ended(Outcome_OUTCOME_TIME_UNKNOWN)
+	}
 	link := e.Link(c.Pointer.Generation)
 	link.FrozenBy = c.Transaction
 	s.entries.put(e.Id, e)
 	return &Result{Info: describeAs(e, link), Lifespan: &Lifespan{
 		Expiry: e.Expiry.CloneVT(), CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt, NamedAt: link.NamedAt,
-		Linked: len(e.Links) > 1, Guest: link.Guest,
+		CreatedDoubt: e.CreatedDoubt, ModifiedDoubt: e.ModifiedDoubt, Linked: len(e.Links) > 1, Guest: link.Guest,
 	}}
 }
 
@@ -141,6 +144,8 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return redirect
 	case superseded != nil:
 		return superseded
+	case s.mayHaveExpired(e):
+		return ended(Outcome_OUTCOME_TIME_UNKNOWN)
 	case c.Assembly != nil && e.EditPending():
 		return ended(Outcome_OUTCOME_EDIT_PENDING).about(e)
 	case c.Assembly != nil && s.exhausted() && s.layouts.raisesMany(e, entry.Never, 0):

@@ -36,6 +36,8 @@ type shardMachine struct {
 	changedAt *atomic.Uint64
 }
 
+func (m *shardMachine) SetStamp(stamp raftgroup.Stamp) { m.shard.SetStamp(catalog.Stamp(stamp)) }
+
 func (m *shardMachine) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
 	batch, err := m.decoder.Decode(command)
 	mustDecode(err)
@@ -75,7 +77,10 @@ var rosterKey = []byte("roster")
 type rootMachine struct {
 	server *Server
 	roster *roster.Roster
+	stamp  raftgroup.Stamp
 }
+
+func (m *rootMachine) SetStamp(stamp raftgroup.Stamp) { m.stamp = stamp }
 
 func (m *rootMachine) Apply(w kv.Writer, index uint64, now time.Time, encoded []byte) any {
 	var command roster.Command

@@ -96,6 +96,7 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 	if m.roster = before.Apply(command); m.roster == before && !before.Meets(command) {
 		return nil, lateness
 	}
+	now = now.Add(m.stamp.Doubt) // What is kept for a while counts from as late as it may be.
 	if command.Subject != "" && command.BeganAt > latest {
 		w.Set(subject, binary.BigEndian.AppendUint64(nil, uint64(command.BeganAt)))
 		w.Set(append(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), subjectSpace), dated(now, subject))

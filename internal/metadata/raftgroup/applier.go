@@ -131,6 +131,9 @@ func (a *applier) apply(jobs []job) {
 				a.beginTimeline(keys, o.index, o.term, number, command)
 				commands++
 			case kind == commandKind:
+				if machine, ok := a.machine.(StampedMachine); ok {
+					machine.SetStamp(decodeStamp(entry.Data))
+				}
 				o.result = a.machine.Apply(keys, o.index, a.advanceTime(int64(number)), command)
 				commands++
 			}

@@ -43,6 +43,7 @@ type clocks struct {
 	// leapt is how far that clock had leapt when it showed tickedAt, at the last tick.
 	leapt, tickedAt time.Duration
 	leap            leapCheck
+	parted          partings
 	// jumpedAt is when some clock was last seen to jump ahead.
 	jumpedAt       time.Duration
 	ownOffsetNanos int64
@@ -63,6 +64,7 @@ type peerClock struct {
 	reading
 	roundTrip
 	leapWitness
+	comparison
 	// This node has been sending it envelopes from askedSince to askedAt, without an answer or a long pause.
 	askedSince, askedAt time.Duration
 	// settingNanos is its wall clock less its monotonic one. It changes only when the former is set.
@@ -147,6 +149,7 @@ func (c *clocks) hear(e *Envelope) {
 	if doubt := c.inDoubt(monotonic); c.checksLeap(monotonic) || doubt {
 		return
 	}
+	c.measureParting(p, e, monotonic)
 	elapsed, before, setting := monotonic+c.stoodStill, p.reading, e.ClockUnixNanos-e.ElapsedNanos
 	p.offsetNanos -= max(p.settingNanos-setting, 0) // A clock that was set back has not just been slow to arrive.
 	// Nor has one that is behind even by a round trip.
@@ -179,7 +182,8 @@ func (c *clocks) timeOf(p *peerClock, agreed reading, elapsed time.Duration) int
 
 // tell returns the time by the voters' clocks, in Unix nanoseconds: the latest that a
 // majority has reached, or the local one if that is close to it. If it cannot tell,
-// now is zero and latest is as late as it may be. Otherwise the two are the same.
+// now is zero and latest is as late as it may be. Otherwise the two are the same,
+// unless the nodes' monotonic clocks have parted (see parting.go).
 func (c *clocks) tell(group uint32, voters []uint64) (now, latest int64) {
 	times := make([]int64, 0, 8)
 	c.mu.Lock()
@@ -221,6 +225,9 @@ func (c *clocks) tell(group uint32, voters []uint64) (now, latest int64) {
 	c.agreed = reading{known: true, offsetNanos: reached - int64(elapsed), takenAt: elapsed, heardAt: elapsed}
 	c.groups[group] = groupTime{reading: c.agreed, passOnUntil: elapsed + clockMemory}
 	reached = min(reached, slices.Max(times)) // What was carried on cannot be ahead of every clock.
+	if earliest, latest := c.widen(voters, own, reached, elapsed); time.Duration(latest-earliest) > clockTolerance {
+		return earliest, latest
+	}
 	if time.Duration(own-reached).Abs() <= clockTolerance {
 		return own, own
 	}

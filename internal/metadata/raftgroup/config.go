@@ -50,6 +50,17 @@ type Machine interface {
 	Flush(w kv.Writer)
 }
 
+// Stamp is what a leader has said about the time of a command.
+type Stamp struct {
+	// UnixNanos has been reached, and may lie before an earlier stamp. It is zero if the leader could not tell.
+	UnixNanos int64
+	// Doubt is how much later it may have been (see parting.go).
+	Doubt time.Duration
+}
+
+// StampedMachine is a Machine that wants each command's whole stamp, before Apply.
+type StampedMachine interface{ SetStamp(Stamp) }
+
 // PointedResult is a result of Apply that wants to know where its entry stands, before its proposer gets it.
 type PointedResult interface{ SetPoint(*timeline.Point) }
 

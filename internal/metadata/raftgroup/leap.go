@@ -76,6 +76,9 @@ func (c *clocks) checksLeap(monotonic time.Duration) bool {
 		return true
 	}
 	slices.Sort(answers)
+	if gained := answers[len(answers)/2]; gained > 0 {
+		c.part(c.self, gained) // Or it was paused while its peer was suspended.
+	}
 	c.stoodStill, c.leap.length = c.stoodStill-answers[len(answers)/2], 0
 	return false
 }

@@ -95,9 +95,12 @@ func (g *group) askAll() {
 }
 
 // stamp returns the time for a command, which may be zero, unless it is worth waiting for.
-func (g *group) stamp() (unixNanos int64, ok bool) {
+func (g *group) stamp() (stamp Stamp, ok bool) {
 	now, latest := g.host.clocks.tell(g.id, g.known.members.voters)
-	return now, latest != untilWitnessed
+	if now != 0 {
+		stamp = Stamp{UnixNanos: now, Doubt: time.Duration(latest - now)}
+	}
+	return stamp, latest != untilWitnessed
 }
 
 func (g *group) releaseHeld() {
@@ -114,9 +117,9 @@ func (g *group) releaseHeld() {
 	}
 }
 
-func (g *group) proposeCommand(p Proposal, stamp int64) error {
+func (g *group) proposeCommand(p Proposal, stamp Stamp) error {
 	return g.propose(p.Done, func() error {
-		return g.node.Propose(encodePayload(commandKind, uint64(stamp), p.Command))
+		return g.node.Propose(encodeCommand(stamp, p.Command))
 	})
 }
 

@@ -18,7 +18,7 @@ type View struct {
 	kv.Snapshot
 	Index uint64
 	// Now is a time that has been reached, and Latest one that has not been passed.
-	// They differ only while the leader cannot tell the time.
+	// They differ only while the leader cannot tell the time, or is in doubt about it.
 	Now, Latest time.Time
 }
 

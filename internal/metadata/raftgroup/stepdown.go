@@ -19,8 +19,8 @@ func (g *group) tickLeadership() {
 	case g.writes.stalled(g.ticks):
 		g.stepDown("the disk has stalled", raftpb.MsgHeartbeatResp)
 	default:
-		now, ok := g.stamp() // The heartbeats pass it on.
-		g.lead.timeUnknown = now == 0 && ok
+		stamp, ok := g.stamp() // The heartbeats pass it on.
+		g.lead.timeUnknown = ok && (stamp.UnixNanos == 0 || stamp.Doubt > 0)
 		g.proposeConfirmations()
 		g.node.Tick()
 	}

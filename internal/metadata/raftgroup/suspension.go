@@ -96,9 +96,14 @@ func (c *clocks) inDoubt(monotonic time.Duration) bool {
 	}
 	slices.Sort(answers)
 	missed := min(answers[len(answers)/2], lived)
+	drifted := false
 	for _, p := range c.peers {
+		drifted = drifted || p.missed > 0 && p.mayHaveDrifted(p.missed, c.doubtSince)
 		p.mostAhead, p.boundsFrom = p.mostAhead+max(missed, p.missed), c.doubtSince
 		p.missed = 0
+	}
+	if drifted && missed > 0 {
+		c.part(c.self, -missed) // Or the peer's clock ran fast while it was out of touch.
 	}
 	c.stoodStill, c.doubtSince = c.stoodStill+missed, 0
 	return false
