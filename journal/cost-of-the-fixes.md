@@ -68,3 +68,7 @@ A restart without a majority of the stores [needs all that are not excused](bugs
 
 **Two clocks that part.** While a meta node is down and the others' counters have parted, a file that has expired by only one of them gets 503, also after a leap that was ridden out
 before. Files and receipts that are written then are kept longer, by the distance between the clocks. There is a new kind of log entry, and entries have two new fields (format 8). No new messages.
+
+**Clocks that were set back.** A call on buckets, keys or the cluster takes two commits instead of one, unless its gateway has lately made another. So does a put, delete or rename of a name that was written since its gateway
+last heard the shard's time, while the clocks catch up and for a few seconds after a whole shard has restarted. A change is about 15 bytes longer in the log. The shard's summary and
+the root group's records have new fields (format 8).

@@ -18,8 +18,9 @@ The gateway woke, and all three were in force again.
 
 **Cost.** A command that changes nothing needs a commit. One that has waited for over 115 s gets 503. The protocol has new fields, and the root group a new kind of record.
 
-**What remains.** The root group's commands are dated by the shards' clocks. A gateway that has heard no shard since it started checks their age and their sender
-itself, so that a key can still be revoked. For the same reason a root group that cannot tell the time checks only the order, and not the age.
+**Without a time.** The root group's commands are dated by the shards' clocks. A gateway that had heard no shard checked age and sender itself, so a freeze after that check still let an old command through.
+Now each command must also name the log index of the last one about its subject, or of the last that was forgotten. It learns that from a refusal, and uses it only if its sender is still there or it is the
+later of the two ([how](set-back-clocks-admit-late-requests.md)). That needs no clock, and may cost a second commit (`TestAGatewayThatHasHeardNoShardUndoesNothingAfterItsOwnCheck`).
 
 **Review.** The reproduction passes. An abandoned change of a bucket's rules, and an abandoned deletion, are dropped also after a later call that succeeded
 without changing anything. Nothing was found.

@@ -1,19 +1,24 @@
-# After the clocks were set back, late requests undid newer writes (partly open)
+# After the clocks were set back, late requests undid newer writes
 
 **How it showed.** Most of a shard's clocks were set back by an hour. For that hour, a put that had lain in a paused gateway, and whose sender had left, replaced a later one.
+A first fix had the gateway notice that the time stood still. It missed a pause before it had noticed or after its check, and all commands to the root group.
 
-**Cause.** A shard's time never falls, so it stood still, and all requests seemed simultaneous.
+**Cause.** A gateway dates a request by counting on from the last time that it has heard. A shard's time never falls, so it stood still, and the request seemed later than any write.
 
-**Fix.** A gateway that hears one time for half a second knows that it stands still. A request that has then waited for over a second, and whose sender has left, yields to every write of its name since the time stopped.
+**Fix.** The group judges (`catalog/setback.go`).
 
-**Tests.** `TestAnAbandonedRequestUndoesNothingAfterTheClocksWereSetBack`.
+- A leader marks the first stamp after its clocks fell by over half a second against its monotonic one, or after a start in which nobody told it the time. The shard remembers that moment.
+- Each request says which time its gateway had really heard. If that is from before the moment, any write of the name since then refuses it.
+- The refusal says how long ago that write began. The gateway sends the request again if its sender is still there, or if it arrived later than that write. The second try passes no newer write, however long it is held up.
+- Until the clocks have caught up, the shard's time crawls at a ten-thousandth of their speed, so that writes have an order and an age. At full speed it would stay ahead for ever, and files would expire early.
+- The root group does the same by log index, always. That also covers [a gateway that has heard no shard](late-admin-request-undoes-a-later-one.md).
 
-**Cost.** Such a request is also dropped if that write came before it. It was never acknowledged.
+**Tests.** `TestNoSetbackLetsAnAbandonedRequestUndoALaterOne`, `TestAnAbandonedRequestUndoesNothingJustAsTheClocksAreSetBack`, `TestAnAbandonedRequestUndoesNothingAfterTheClocksWereSetBack`,
+`TestAGatewayThatFreezesAfterItsCheckUndoesNothingWhileTheClocksCatchUp`, `TestALateCommandUndoesNothingAfterTheClocksWereSetBack`. That no wanted write is lost:
+`TestAbandonedRequestsKeepTheirOrderWhileTheClocksCatchUp`, `TestABusyFileCanBeReplacedWhileTheClocksCatchUp`, `TestOneTimeHeardTwiceShedsNoWrite`.
 
-**What remains.** This check is the gateway's own, so a pause just after it is not covered, nor one that begins before the gateway has heard that
-(`TestAnAbandonedRequestUndoesNothingJustAsTheClocksAreSetBack`, expected to fail). Nor are commands to the root group.
-All of it takes a majority of clocks that was wrong, which the guarantees exclude. A whole fix has not been tried. The shard would have to judge: while its stamps are behind its time,
-it would number its writes, and take a change of a name written since then only with a number that a sender who is still there has fetched.
+**Cost.** One more commit for such a request, and for many commands to the root group. New fields in commands, the shard's summary and the root group's records.
 
-**Review.** The fix caused a new loss, with right clocks. It took any two equal times for a standstill, but commands of one log entry share their time. A whole upload that then waited for a second,
-and whose sender had left as ffmpeg does, was dropped in favour of an earlier one. Now the time must stay for half a second (`TestOneTimeHeardTwiceShedsNoWrite`).
+**What remains.** All of this is about a majority of clocks that was wrong, which the guarantees exclude. Requests that are less than half a second apart can still change places if the clocks are
+set back by less than that. A request's deadline is still counted on, so it is too generous by as long as its gateway had not heard the shard when it arrived. That matters only if the gateway then
+stands still a second time, after its own check and for over twelve minutes.

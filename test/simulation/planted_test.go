@@ -166,10 +166,10 @@ func plantedOutageBugs() []plantedBug {
 	return []plantedBug{
 		{"a request outlives its receipt", wrongAnswer, []edit{
 			{"metadata/catalog/late.go", "if deadline == 0 ||", "if true ||"},
-			{"metadata/catalog/late.go", "if awaitedAt == 0 ||", "if true ||"},
+			{"metadata/catalog/late.go", "case command.GetAwaitedAt() == 0:", "case true:"},
 		}},
 		{"an abandoned request is never superseded", `abandoned request has undone`, []edit{
-			{"metadata/catalog/late.go", "if awaitedAt == 0 ||", "if true ||"},
+			{"metadata/catalog/late.go", "case command.GetAwaitedAt() == 0:", "case true:"},
 		}},
 		{"no store probes its disk", `overlooks the dead disk`, []edit{
 			{"storage/store/server.go", "s.engine.Probe(ctx, s.rt)", "s.rt.Wait(ctx, nil, task.Forever)"},

@@ -3,17 +3,21 @@ package files_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
-// A shard's time never falls, so it stands still until the clocks have caught up.
+// A shard's time never falls, so it crawls until the clocks have caught up.
 func TestAnAbandonedRequestUndoesNothingAfterTheClocksWereSetBack(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
@@ -61,7 +65,6 @@ func TestOneTimeHeardTwiceShedsNoWrite(t *testing.T) {
 
 // The gateway has had no time to hear that the shard's time stands still.
 func TestAnAbandonedRequestUndoesNothingJustAsTheClocksAreSetBack(t *testing.T) {
-	knownbug.Open(t, "set-back-clocks-admit-late-requests")
 	t.Parallel()
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const name = "default/name"
@@ -73,5 +76,98 @@ func TestAnAbandonedRequestUndoesNothingJustAsTheClocksAreSetBack(t *testing.T) 
 		putText(c, name, "newer")
 		err := changeIn(abandoned, c, textRequest(catalog.Verb_VERB_PUT, name, "late", ""))
 		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, name) == "newer", "a late put got %v", err)
+	})
+}
+
+// Each request arrives just after the clocks were set back, unheard of by the gateway. The setback may be
+// shorter than the shard was idle, or be over before the request is made.
+func TestNoSetbackLetsAnAbandonedRequestUndoALaterOne(t *testing.T) {
+	const name = "default/name"
+	lates := map[string]func() *files.Request{
+		"put":    func() *files.Request { return textRequest(catalog.Verb_VERB_PUT, name, "late", "") },
+		"delete": func() *files.Request { return &files.Request{Verb: catalog.Verb_VERB_DELETE, Name: name} },
+		"rename": func() *files.Request {
+			return &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: "default/other", Destination: name}
+		},
+	}
+	for _, setback := range []time.Duration{time.Second, 5 * time.Second, time.Hour} {
+		t.Run(fmt.Sprint(setback), func(t *testing.T) {
+			t.Parallel()
+			rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 2}, func(c *rig.Cluster) {
+				putText(c, "default/other", "other")
+				skew := time.Duration(0)
+				for _, verb := range slices.Sorted(maps.Keys(lates)) {
+					for _, wait := range []time.Duration{0, 10 * time.Second} {
+						putText(c, name, "old")
+						c.Sleep(1500 * time.Millisecond)
+						skew -= setback
+						for i := range 3 {
+							c.Processes[fmt.Sprint("meta-", i+1)].SetSkew(skew)
+						}
+						c.Sleep(400 * time.Millisecond)
+						abandoned := departingNow(c)
+						c.Sleep(300 * time.Millisecond)
+						putText(c, name, "newer")
+						c.Sleep(wait)
+						err := changeIn(abandoned, c, lates[verb]())
+						c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, name) == "newer", "a %s that was %v late got %v", verb, wait, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+// So ffmpeg's last playlist stands, although it does not wait for answers.
+func TestAbandonedRequestsKeepTheirOrderWhileTheClocksCatchUp(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const name = "default/playlist"
+		putText(c, name, "old")
+		c.Processes["meta-1"].SetSkew(-time.Hour)
+		c.Sleep(20 * time.Second)
+		var senders []context.Context
+		for range 4 {
+			senders = append(senders, departingNow(c))
+			c.Sleep(200 * time.Millisecond)
+		}
+		c.Sleep(3 * time.Second)
+		for _, i := range []int{0, 1, 3} {
+			c.Must(changeIn(senders[i], c, textRequest(catalog.Verb_VERB_PUT, name, fmt.Sprint(i), "")))
+		}
+		err := changeIn(senders[2], c, textRequest(catalog.Verb_VERB_PUT, name, "2", ""))
+		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, name) == "3", "an earlier put got %v", err)
+	})
+}
+
+func TestAGatewayThatFreezesAfterItsCheckUndoesNothingWhileTheClocksCatchUp(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const name = "default/name"
+		putText(c, name, "old")
+		c.Processes["meta-1"].SetSkew(-time.Hour)
+		c.Sleep(20 * time.Second)
+		late := c.AbandonedAfterACheck(func() { putText(c, name, "newest") })
+		putText(c, name, "newer")
+		err := changeIn(late, c, textRequest(catalog.Verb_VERB_PUT, name, "late", ""))
+		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, name) == "newest", "a late put got %v", err)
+	})
+}
+
+func TestABusyFileCanBeReplacedWhileTheClocksCatchUp(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const name = "default/log"
+		putText(c, name, "old")
+		c.Processes["meta-1"].SetSkew(-time.Hour)
+		task.Each(c.Runtime, 4, 4, func(i int) {
+			for range 20 {
+				if i == 0 {
+					putText(c, name, "new")
+				} else {
+					c.Must(c.Append(name, []byte("x")))
+				}
+			}
+		})
 	})
 }

@@ -20,7 +20,8 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 	}()
 
 	home := entry.ShardOfName(t.Destination, c.meta.Shards())
-	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: c.rosterVersionFor(t.Destination), AwaitedAt: w.term.Times(home).AwaitedAt}
+	times := w.term.Times(home)
+	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: c.rosterVersionFor(t.Destination), AwaitedAt: times.AwaitedAt, HeardAt: times.HeardAt}
 	locked, err := c.meta.Do(ctx, home, &catalog.Command{Kind: &catalog.Command_Lock{Lock: lock}})
 	if locked.GetOutcome() == catalog.Outcome_OUTCOME_STALE_ROSTER {
 		return &catalog.Result{Outcome: catalog.Outcome_OUTCOME_ABORTED}, c.keepBucket(ctx, t.Destination)
@@ -32,7 +33,8 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 	var replaced *catalog.Info
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination}
-		freeze.AwaitedAt = w.term.Times(entry.ShardOf(held.Pointer.File)).AwaitedAt
+		times = w.term.Times(entry.ShardOf(held.Pointer.File))
+		freeze.AwaitedAt, freeze.HeardAt = times.AwaitedAt, times.HeardAt
 		freeze.Adjusts = decide.Assembly.GetVerbatim() && decide.Assembly.CopyOf == held.Pointer.File
 		frozen, err := c.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
 		switch {
@@ -55,7 +57,8 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 		replaced = replaced.Confined()
 	}
 	decide.Unmet = !w.request.DestinationConditions.Met(replaced)
-	times := w.term.Times(entry.ShardOf(t.Id))
+	times = w.term.Times(entry.ShardOf(t.Id))
+	decide.HeardAt, decide.Age = times.HeardAt, times.Age
 	decide.Deadline, decide.BeganAt, decide.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
 	result, err := w.take(c.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
 	switch {

@@ -1210,9 +1210,12 @@ type Change struct {
 	// How long a link or a rename asks to be left alone, in nanoseconds.
 	Patience int64 `protobuf:"varint,80,opt,name=patience,proto3" json:"patience,omitempty"`
 	// See late.go.
-	Deadline      int64 `protobuf:"fixed64,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	BeganAt       int64 `protobuf:"fixed64,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
-	AwaitedAt     int64 `protobuf:"fixed64,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	Deadline  int64 `protobuf:"fixed64,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	BeganAt   int64 `protobuf:"fixed64,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	AwaitedAt int64 `protobuf:"fixed64,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	// A time that the shard had reached by awaited_at, whatever has become of its clocks, and how long ago the request began (setback.go).
+	HeardAt       int64 `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Age           int64 `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1397,6 +1400,20 @@ func (x *Change) GetBeganAt() int64 {
 func (x *Change) GetAwaitedAt() int64 {
 	if x != nil {
 		return x.AwaitedAt
+	}
+	return 0
+}
+
+func (x *Change) GetHeardAt() int64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
+func (x *Change) GetAge() int64 {
+	if x != nil {
+		return x.Age
 	}
 	return 0
 }
@@ -1586,6 +1603,7 @@ type SwitchRepack struct {
 	Deadline      int64                  `protobuf:"varint,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	BeganAt       int64                  `protobuf:"varint,4,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	AwaitedAt     int64                  `protobuf:"varint,5,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	HeardAt       int64                  `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1655,6 +1673,13 @@ func (x *SwitchRepack) GetAwaitedAt() int64 {
 	return 0
 }
 
+func (x *SwitchRepack) GetHeardAt() int64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
 // Lock keeps a transaction's destination as it is, and returns where it leads.
 type Lock struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1664,6 +1689,7 @@ type Lock struct {
 	Roster uint64 `protobuf:"varint,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	// As in a Change.
 	AwaitedAt     int64 `protobuf:"varint,70,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	HeardAt       int64 `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1726,6 +1752,13 @@ func (x *Lock) GetAwaitedAt() int64 {
 	return 0
 }
 
+func (x *Lock) GetHeardAt() int64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
 // Freeze stops requests that had already looked the destination up.
 type Freeze struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1735,7 +1768,8 @@ type Freeze struct {
 	Name      string `protobuf:"bytes,70,opt,name=name,proto3" json:"name,omitempty"`
 	AwaitedAt int64  `protobuf:"varint,71,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
 	// The transaction would leave the file's content as it is, and change only its attributes and tier.
-	Adjusts       bool `protobuf:"varint,72,opt,name=adjusts,proto3" json:"adjusts,omitempty"`
+	Adjusts       bool  `protobuf:"varint,72,opt,name=adjusts,proto3" json:"adjusts,omitempty"`
+	HeardAt       int64 `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,6 +1839,13 @@ func (x *Freeze) GetAdjusts() bool {
 	return false
 }
 
+func (x *Freeze) GetHeardAt() int64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
 // Decide commits a transaction if it can, and otherwise aborts it.
 type Decide struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1822,6 +1863,8 @@ type Decide struct {
 	Deadline      int64 `protobuf:"varint,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	BeganAt       int64 `protobuf:"varint,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	AwaitedAt     int64 `protobuf:"varint,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	HeardAt       int64 `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Age           int64 `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1915,6 +1958,20 @@ func (x *Decide) GetBeganAt() int64 {
 func (x *Decide) GetAwaitedAt() int64 {
 	if x != nil {
 		return x.AwaitedAt
+	}
+	return 0
+}
+
+func (x *Decide) GetHeardAt() int64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
+func (x *Decide) GetAge() int64 {
+	if x != nil {
+		return x.Age
 	}
 	return 0
 }
@@ -3576,7 +3633,9 @@ type Result struct {
 	// To Recall.
 	Receipt *Receipt `protobuf:"bytes,71,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// With a Change's RETIRED, for the next Target.
-	WriteBeganAt  int64 `protobuf:"varint,72,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
+	WriteBeganAt int64 `protobuf:"varint,72,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
+	// With SUPERSEDED, if the request may not be older after all.
+	Rival         *Rival `protobuf:"bytes,120,opt,name=rival,proto3" json:"rival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3744,6 +3803,86 @@ func (x *Result) GetWriteBeganAt() int64 {
 	return 0
 }
 
+func (x *Result) GetRival() *Rival {
+	if x != nil {
+		return x.Rival
+	}
+	return nil
+}
+
+// Rival is the last write before a request that its group could not date.
+type Rival struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long ago it began, at least.
+	Age int64 `protobuf:"varint,1,opt,name=age,proto3" json:"age,omitempty"`
+	// A second try passes this write with the first, and all that have been made with the second.
+	// They are times in a shard, and log indexes in the root group.
+	Mark       int64 `protobuf:"varint,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	LatestMark int64 `protobuf:"varint,3,opt,name=latest_mark,json=latestMark,proto3" json:"latest_mark,omitempty"`
+	// What the root group's clocks showed.
+	Stamp         int64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rival) Reset() {
+	*x = Rival{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rival) ProtoMessage() {}
+
+func (x *Rival) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rival.ProtoReflect.Descriptor instead.
+func (*Rival) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Rival) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Rival) GetMark() int64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
+func (x *Rival) GetLatestMark() int64 {
+	if x != nil {
+		return x.LatestMark
+	}
+	return 0
+}
+
+func (x *Rival) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 var File_internal_metadata_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
@@ -3814,7 +3953,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12$\n" +
-	"\x0ewrite_began_at\x18F \x01(\x03R\fwriteBeganAt\"\xaa\x06\n" +
+	"\x0ewrite_began_at\x18F \x01(\x03R\fwriteBeganAt\"\xd7\x06\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -3843,7 +3982,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bdeadline\x18F \x01(\x10R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18G \x01(\x10R\abeganAt\x12\x1d\n" +
 	"\n" +
-	"awaited_at\x18H \x01(\x10R\tawaitedAt\"<\n" +
+	"awaited_at\x18H \x01(\x10R\tawaitedAt\x12\x19\n" +
+	"\bheard_at\x18x \x01(\x10R\aheardAt\x12\x10\n" +
+	"\x03age\x18y \x01(\x03R\x03age\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"R\n" +
@@ -3854,27 +3995,30 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\"\x8e\x01\n" +
+	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\"\xa9\x01\n" +
 	"\fSwitchRepack\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18\x04 \x01(\x03R\abeganAt\x12\x1d\n" +
 	"\n" +
-	"awaited_at\x18\x05 \x01(\x03R\tawaitedAt\"s\n" +
+	"awaited_at\x18\x05 \x01(\x03R\tawaitedAt\x12\x19\n" +
+	"\bheard_at\x18x \x01(\x10R\aheardAt\"\x8e\x01\n" +
 	"\x04Lock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06roster\x18\x03 \x01(\x04R\x06roster\x12\x1d\n" +
 	"\n" +
-	"awaited_at\x18F \x01(\x03R\tawaitedAt\"\xaa\x01\n" +
+	"awaited_at\x18F \x01(\x03R\tawaitedAt\x12\x19\n" +
+	"\bheard_at\x18x \x01(\x10R\aheardAt\"\xc5\x01\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x12\n" +
 	"\x04name\x18F \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"awaited_at\x18G \x01(\x03R\tawaitedAt\x12\x18\n" +
-	"\aadjusts\x18H \x01(\bR\aadjusts\"\xc0\x02\n" +
+	"\aadjusts\x18H \x01(\bR\aadjusts\x12\x19\n" +
+	"\bheard_at\x18x \x01(\x10R\aheardAt\"\xed\x02\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -3886,7 +4030,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bdeadline\x18F \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x1d\n" +
 	"\n" +
-	"awaited_at\x18H \x01(\x03R\tawaitedAt\"\x8d\x02\n" +
+	"awaited_at\x18H \x01(\x03R\tawaitedAt\x12\x19\n" +
+	"\bheard_at\x18x \x01(\x10R\aheardAt\x12\x10\n" +
+	"\x03age\x18y \x01(\x03R\x03age\"\x8d\x02\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x128\n" +
 	"\n" +
@@ -4013,7 +4159,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x81\x06\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xae\x06\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -4038,7 +4184,14 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aediting\x18\x1e \x01(\x04R\aediting\x12\x12\n" +
 	"\x04time\x18F \x01(\x03R\x04time\x121\n" +
 	"\areceipt\x18G \x01(\v2\x17.quarry.catalog.ReceiptR\areceipt\x12$\n" +
-	"\x0ewrite_began_at\x18H \x01(\x03R\fwriteBeganAt*\xd1\x01\n" +
+	"\x0ewrite_began_at\x18H \x01(\x03R\fwriteBeganAt\x12+\n" +
+	"\x05rival\x18x \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"d\n" +
+	"\x05Rival\x12\x10\n" +
+	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x12\n" +
+	"\x04mark\x18\x02 \x01(\x03R\x04mark\x12\x1f\n" +
+	"\vlatest_mark\x18\x03 \x01(\x03R\n" +
+	"latestMark\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp*\xd1\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vVERB_APPEND\x10\x00\x12\f\n" +
 	"\bVERB_PUT\x10\x01\x12\x12\n" +
@@ -4100,7 +4253,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                // 0: quarry.catalog.Verb
 	(Outcome)(0),             // 1: quarry.catalog.Outcome
@@ -4140,24 +4293,25 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*OutboxMessage)(nil),    // 35: quarry.catalog.OutboxMessage
 	(*Blocker)(nil),          // 36: quarry.catalog.Blocker
 	(*Result)(nil),           // 37: quarry.catalog.Result
-	(entry.Code)(0),          // 38: quarry.entry.Code
-	(*Slab)(nil),             // 39: quarry.catalog.Slab
-	(*CordonedStores)(nil),   // 40: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),    // 41: quarry.entry.RuleSet
-	(*Pointer)(nil),          // 42: quarry.catalog.Pointer
-	(*Conditions)(nil),       // 43: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 44: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 45: quarry.entry.Expiry
-	(entry.Tier)(0),          // 46: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 47: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 48: quarry.entry.Field
-	(*Info)(nil),             // 49: quarry.catalog.Info
-	(*Relabel)(nil),          // 50: quarry.catalog.Relabel
-	(*Lease)(nil),            // 51: quarry.catalog.Lease
-	(*Binding)(nil),          // 52: quarry.catalog.Binding
-	(*Transaction)(nil),      // 53: quarry.catalog.Transaction
-	(*Hold)(nil),             // 54: quarry.catalog.Hold
-	(*Receipt)(nil),          // 55: quarry.catalog.Receipt
+	(*Rival)(nil),            // 38: quarry.catalog.Rival
+	(entry.Code)(0),          // 39: quarry.entry.Code
+	(*Slab)(nil),             // 40: quarry.catalog.Slab
+	(*CordonedStores)(nil),   // 41: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),    // 42: quarry.entry.RuleSet
+	(*Pointer)(nil),          // 43: quarry.catalog.Pointer
+	(*Conditions)(nil),       // 44: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 45: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 46: quarry.entry.Expiry
+	(entry.Tier)(0),          // 47: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 48: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 49: quarry.entry.Field
+	(*Info)(nil),             // 50: quarry.catalog.Info
+	(*Relabel)(nil),          // 51: quarry.catalog.Relabel
+	(*Lease)(nil),            // 52: quarry.catalog.Lease
+	(*Binding)(nil),          // 53: quarry.catalog.Binding
+	(*Transaction)(nil),      // 54: quarry.catalog.Transaction
+	(*Hold)(nil),             // 55: quarry.catalog.Hold
+	(*Receipt)(nil),          // 56: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -4174,12 +4328,12 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	19, // 11: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
 	20, // 12: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
 	21, // 13: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	38, // 14: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	39, // 14: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
 	9,  // 15: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
 	22, // 16: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
 	23, // 17: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
 	24, // 18: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	39, // 19: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	40, // 19: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
 	25, // 20: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
 	26, // 21: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
 	27, // 22: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
@@ -4189,50 +4343,51 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	32, // 26: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
 	31, // 27: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
 	31, // 28: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	40, // 29: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	41, // 29: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
 	33, // 30: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	41, // 31: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	42, // 31: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
 	34, // 32: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	42, // 33: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	43, // 33: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
 	0,  // 34: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
 	4,  // 35: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	43, // 36: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	44, // 37: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	45, // 38: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	46, // 39: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	47, // 40: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	48, // 41: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	42, // 42: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	42, // 43: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	44, // 36: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	45, // 37: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	46, // 38: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	47, // 39: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	48, // 40: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	49, // 41: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	43, // 42: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	43, // 43: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
 	13, // 44: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
 	15, // 45: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	47, // 46: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	48, // 46: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
 	14, // 47: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	49, // 48: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	45, // 49: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	42, // 50: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	50, // 51: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	44, // 52: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	38, // 53: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	51, // 54: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	39, // 55: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	50, // 48: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	46, // 49: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	43, // 50: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	51, // 51: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	45, // 52: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	39, // 53: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	52, // 54: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	40, // 55: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
 	3,  // 56: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	42, // 57: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	43, // 57: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
 	1,  // 58: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	49, // 59: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	42, // 60: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	50, // 59: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	43, // 60: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
 	36, // 61: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	52, // 62: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	53, // 63: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	39, // 64: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	54, // 65: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	53, // 62: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	54, // 63: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	40, // 64: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	55, // 65: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
 	14, // 66: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	55, // 67: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	56, // 67: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	38, // 68: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -4295,7 +4450,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

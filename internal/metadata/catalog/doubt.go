@@ -17,6 +17,8 @@ type Stamp struct {
 	UnixNanos int64
 	// Doubt is how much later it may have been.
 	Doubt time.Duration
+	// SetBack is set if the clocks may have been set back since the last stamp.
+	SetBack bool
 }
 
 // SetStamp goes before Apply.

@@ -15,7 +15,7 @@ import (
 //	awaited_at  When its sender was last known to want it. If a request that began later has
 //	            written the name, it is SUPERSEDED. A sender that is still there only needs a newer time.
 //
-// A time that is zero is not checked.
+// A time that is zero is not checked. For clocks that were set back, see setback.go.
 
 const (
 	// KeyedTerm is how long a request with an idempotency key may take. It may be a repeat
@@ -34,16 +34,29 @@ func (c *core) late(deadline int64) *Result {
 }
 
 // superseded returns the refusal of a command whose sender has not been heard of since another began, or nil.
-func (c *core) superseded(awaitedAt, otherBeganAt int64) *Result {
+func (c *core) superseded(command awaited, otherBeganAt int64) *Result {
 	forgotten := c.summary.Now - int64(receiptsKeptAtLeast) // Older tombstones may be gone.
-	if awaitedAt == 0 || awaitedAt >= max(otherBeganAt, forgotten) {
+	var rival *Rival
+	switch {
+	case command.GetAwaitedAt() == 0:
 		return nil
+	case command.GetAwaitedAt() < forgotten:
+	case otherBeganAt <= max(c.awaitedAt(command), forgotten):
+		return nil
+	case c.misdated(command):
+		rival = &Rival{Age: c.summary.since(otherBeganAt), Mark: otherBeganAt, LatestMark: c.summary.Now}
 	}
-	return &Result{Outcome: Outcome_OUTCOME_SUPERSEDED, Time: c.summary.Now}
+	return &Result{Outcome: Outcome_OUTCOME_SUPERSEDED, Time: c.summary.Now, Rival: rival}
 }
 
-// dated keeps a gateway's estimate of when a request began from lying in the future.
-func (c *core) dated(beganAt int64) int64 { return min(beganAt, c.summary.Now) }
+// dated keeps a gateway's estimate of when a request began from lying in the future. While
+// the log's time crawls, only the request's age is of use. Without one, it counts as new.
+func (c *core) dated(beganAt, age int64) int64 {
+	if beganAt > 0 && c.summary.crawls() {
+		return max(c.summary.Now-max(age, 0)/Slowdown, c.summary.SetBack.GetFrom())
+	}
+	return min(beganAt, c.summary.Now)
+}
 
 // adjusts is true of the changes that leave a file's content and names alone.
 func (c *Change) adjusts() bool {
@@ -58,18 +71,18 @@ func (s *Shard) changeSuperseded(c *Change, e *entry.Entry) *Result {
 	case c.Verb == Verb_VERB_PUT_PART && e == nil:
 		return nil
 	case c.Verb == Verb_VERB_PUT_PART:
-		return s.superseded(c.AwaitedAt, load[Part](s.r, partKey(e, c.Offset)).GetBeganAt())
+		return s.superseded(c, load[Part](s.r, partKey(e, c.Offset)).GetBeganAt())
 	}
-	last := max(s.lastWrite(c.Target.Name, s.pointerOf(c.Target), c.AwaitedAt), e.GetWriteBeganAt())
+	last := max(s.lastWrite(c.Target.Name, s.pointerOf(c.Target), s.awaitedAt(c)), e.GetWriteBeganAt())
 	if c.adjusts() {
 		last = max(last, e.GetAdjustmentBeganAt())
 	}
-	return s.superseded(c.AwaitedAt, last)
+	return s.superseded(c, last)
 }
 
 // noteChange has a file remember a change that is being made. A part has a record of its own.
 func (s *Shard) noteChange(e *entry.Entry, c *Change) {
-	switch began := s.dated(c.BeganAt); {
+	switch began := s.dated(c.BeganAt, c.Age); {
 	case c.adjusts():
 		e.AdjustmentBeganAt = max(e.AdjustmentBeganAt, began)
 	case c.Verb != Verb_VERB_PUT_PART:
@@ -117,7 +130,7 @@ func (c *core) tombstone(name string, since int64) int64 {
 
 // addTombstone keeps the time of the last write to a name whose file is going.
 func (c *core) addTombstone(name string, beganAt int64) {
-	beganAt = c.dated(beganAt)
+	beganAt = c.dated(beganAt, 0)
 	period := receiptPeriod(beganAt)
 	if beganAt <= 0 || period < oldestReceiptPeriod(c.summary.Now) || entry.IsUpload(name) || c.tombstone(name, beganAt) > beganAt {
 		return
@@ -157,9 +170,9 @@ func (s *Shard) switchRepack(c *SwitchRepack) *Result {
 	if refused := s.late(c.Deadline); refused != nil {
 		return refused
 	}
-	if refused := s.superseded(c.AwaitedAt, s.summary.RepackSwitchBeganAt); refused != nil {
+	if refused := s.superseded(c, s.summary.RepackSwitchBeganAt); refused != nil {
 		return refused
 	}
-	s.summary.RepackPaused, s.summary.RepackSwitchBeganAt = c.Paused, max(s.summary.RepackSwitchBeganAt, s.dated(c.BeganAt))
+	s.summary.RepackPaused, s.summary.RepackSwitchBeganAt = c.Paused, max(s.summary.RepackSwitchBeganAt, s.dated(c.BeganAt, 0))
 	return s.receipts.issue(&Change{Key: c.Key}, nil)
 }

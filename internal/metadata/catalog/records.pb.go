@@ -177,7 +177,8 @@ type Summary struct {
 	// When the latest request began that has paused or resumed repacking.
 	RepackSwitchBeganAt int64 `protobuf:"varint,71,opt,name=repack_switch_began_at,json=repackSwitchBeganAt,proto3" json:"repack_switch_began_at,omitempty"`
 	// Where the counters went on when the latest timeline began.
-	Floor         uint64 `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor         uint64   `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
+	SetBack       *SetBack `protobuf:"bytes,120,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +393,13 @@ func (x *Summary) GetFloor() uint64 {
 		return x.Floor
 	}
 	return 0
+}
+
+func (x *Summary) GetSetBack() *SetBack {
+	if x != nil {
+		return x.SetBack
+	}
+	return nil
 }
 
 // Pointer leads from a name to one link of a file.
@@ -2285,11 +2293,74 @@ func (x *CordonedStores) GetStores() []string {
 	return nil
 }
 
+// SetBack is about the last time that a shard's clocks were set back (setback.go).
+type SetBack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log's time has crawled between these.
+	From  int64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// What the clocks showed at the end of that.
+	Stamp         int64 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetBack) Reset() {
+	*x = SetBack{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetBack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetBack) ProtoMessage() {}
+
+func (x *SetBack) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
+func (*SetBack) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SetBack) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *SetBack) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *SetBack) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xfd\x06\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xb1\a\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2319,7 +2390,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x11last_hold_died_at\x18( \x01(\x04R\x0elastHoldDiedAt\x12)\n" +
 	"\x10latest_tombstone\x18F \x01(\x03R\x0flatestTombstone\x123\n" +
 	"\x16repack_switch_began_at\x18G \x01(\x03R\x13repackSwitchBeganAt\x12\x14\n" +
-	"\x05floor\x18\x1f \x01(\x04R\x05floor\"=\n" +
+	"\x05floor\x18\x1f \x01(\x04R\x05floor\x122\n" +
+	"\bset_back\x18x \x01(\v2\x17.quarry.catalog.SetBackR\asetBack\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +
@@ -2502,7 +2574,11 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	" \x03(\rR\x0eexcludedShards\"O\n" +
 	"\x0eCordonedStores\x12%\n" +
 	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12\x16\n" +
-	"\x06stores\x18\x02 \x03(\tR\x06stores*K\n" +
+	"\x06stores\x18\x02 \x03(\tR\x06stores\"I\n" +
+	"\aSetBack\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\x03R\x05stamp*K\n" +
 	"\bSlabKind\x12\x15\n" +
 	"\x11SLAB_KIND_STAGING\x10\x00\x12\x14\n" +
 	"\x10SLAB_KIND_UPLOAD\x10\x01\x12\x12\n" +
@@ -2526,7 +2602,7 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
@@ -2554,42 +2630,44 @@ var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(*InventoryDigest)(nil),  // 23: quarry.catalog.InventoryDigest
 	(*NewChunk)(nil),         // 24: quarry.catalog.NewChunk
 	(*CordonedStores)(nil),   // 25: quarry.catalog.CordonedStores
-	(entry.Tier)(0),          // 26: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 27: quarry.entry.Attributes
-	(*entry.Extent)(nil),     // 28: quarry.entry.Extent
-	(entry.Code)(0),          // 29: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 30: quarry.entry.Chunk
+	(*SetBack)(nil),          // 26: quarry.catalog.SetBack
+	(entry.Tier)(0),          // 27: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 28: quarry.entry.Attributes
+	(*entry.Extent)(nil),     // 29: quarry.entry.Extent
+	(entry.Code)(0),          // 30: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 31: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
-	3,  // 0: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
-	4,  // 1: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	26, // 2: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	27, // 3: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	27, // 4: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	28, // 5: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	11, // 6: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	6,  // 7: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	3,  // 8: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	13, // 9: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	3,  // 10: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	15, // 11: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	27, // 12: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	26, // 13: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	29, // 14: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	18, // 15: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 16: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 17: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	20, // 18: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	20, // 19: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	21, // 20: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	29, // 21: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	20, // 22: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	30, // 23: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	26, // 0: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	3,  // 1: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
+	4,  // 2: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
+	27, // 3: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	28, // 4: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	28, // 5: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	29, // 6: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	11, // 7: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	6,  // 8: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	3,  // 9: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	13, // 10: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	3,  // 11: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	15, // 12: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	28, // 13: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	27, // 14: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	30, // 15: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	18, // 16: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 17: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 18: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	20, // 19: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	20, // 20: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	21, // 21: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	30, // 22: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	20, // 23: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	31, // 24: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -2605,7 +2683,7 @@ func file_internal_metadata_catalog_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,7 +55,7 @@ func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []
 	if now.Unix() > s.summary.Now/int64(time.Second) {
 		s.summary.RepacksFrom = s.repacks.oldest(now.UnixNano())
 	}
-	if !now.IsZero() {
+	if s.followClocks(); !now.IsZero() {
 		s.summary.Now = max(s.summary.Now, now.UnixNano())
 	}
 	results := make([]*Result, len(batch.Commands))

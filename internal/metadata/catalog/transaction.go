@@ -63,7 +63,7 @@ func (t *Transaction) stalled(now int64) bool {
 }
 
 func (s *Shard) lock(c *Lock) *Result {
-	if refused := s.superseded(c.AwaitedAt, s.tombstone(c.Name, c.AwaitedAt)); refused != nil {
+	if refused := s.superseded(c, s.tombstone(c.Name, s.awaitedAt(c))); refused != nil {
 		return refused
 	}
 	return s.names.lock(c)
@@ -83,11 +83,11 @@ func (t *nameTable) lock(c *Lock) *Result {
 }
 
 func (s *Shard) freeze(c *Freeze) *Result {
-	e, last := s.entries.live(c.Pointer.GetFile()), s.lastWrite(c.Name, c.Pointer, c.AwaitedAt)
+	e, last := s.entries.live(c.Pointer.GetFile()), s.lastWrite(c.Name, c.Pointer, s.awaitedAt(c))
 	if c.Adjusts {
 		last = max(last, e.GetAdjustmentBeganAt())
 	}
-	if refused := s.superseded(c.AwaitedAt, last); refused != nil {
+	if refused := s.superseded(c, last); refused != nil {
 		return refused
 	}
 	if e == nil || e.Link(c.Pointer.GetGeneration()) == nil {
@@ -137,7 +137,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	}
 	source, redirect := e.Link(t.Source.Generation), frozen(e, t.Id)
 	parts, hasParts := s.parts.chosen(e, c.Assembly)
-	switch superseded := s.superseded(c.AwaitedAt, e.WriteBeganAt); {
+	switch superseded := s.superseded(c, e.WriteBeganAt); {
 	case source == nil:
 		return nil
 	case redirect != nil:
@@ -170,7 +170,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		link.NamedAt = original.NamedAt
 	}
 	s.entries.setLinks(e, append(e.Links, link))
-	e.WriteBeganAt = max(e.WriteBeganAt, s.dated(c.BeganAt))
+	e.WriteBeganAt = max(e.WriteBeganAt, s.dated(c.BeganAt, c.Age))
 	e.Version++
 	if c.Assembly != nil {
 		s.assemble(e, parts, c.Assembly, t.Destination)
@@ -205,7 +205,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 // names. So the upload goes, and the file gets its attributes and tier as it thaws. Nobody sees the file until then.
 func (s *Shard) commitRelabel(t *Transaction, upload *entry.Entry, link *entry.Link, c *Decide) *Result {
 	a := c.Assembly
-	t.Relabel = &Relabel{Version: a.Kept.Version, Attributes: a.Attributes, Tier: upload.Tier, BeganAt: s.dated(c.BeganAt)}
+	t.Relabel = &Relabel{Version: a.Kept.Version, Attributes: a.Attributes, Tier: upload.Tier, BeganAt: s.dated(c.BeganAt, c.Age)}
 	info := a.Kept.CloneVT()
 	info.Version, info.Tag, info.Tier = info.Version+1, a.Attributes.GetTag(), upload.Tier
 	info.NamedAt = a.Inherited.GetNamedAt()
@@ -221,7 +221,7 @@ func (s *Shard) relabel(e *entry.Entry, r *Relabel) {
 	if e.Version != r.Version { // A late copy of the Freeze has frozen it again.
 		return
 	}
-	e.Attributes, e.WriteBeganAt = r.Attributes, max(e.WriteBeganAt, s.dated(r.BeganAt))
+	e.Attributes, e.WriteBeganAt = r.Attributes, max(e.WriteBeganAt, s.dated(r.BeganAt, 0))
 	s.alter(e, &Change{Verb: Verb_VERB_SET_ATTRIBUTES, Tier: r.Tier})
 }
 

@@ -65,6 +65,8 @@ type Client struct {
 	informedOnce sync.Once
 	// refreshes bounds the calls under way that may be answered with a copy of the roster.
 	refreshes *flow.Limit
+
+	lastRootAnswer atomic.Pointer[rootAnswer]
 }
 
 type groupClient struct {

@@ -86,7 +86,7 @@ func (m *rootMachine) Apply(w kv.Writer, index uint64, now time.Time, encoded []
 	var command roster.Command
 	response := &Response{}
 	if mustDecode(command.UnmarshalVT(encoded)); command.Receipt != nil {
-		response.Receipt, response.Lateness = m.applyOnce(w, index, now, &command)
+		m.applyOnce(w, index, now, &command, response)
 	} else {
 		m.roster = m.roster.Apply(&command)
 	}

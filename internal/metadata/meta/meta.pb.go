@@ -112,7 +112,9 @@ type Response struct {
 	// TOO_LATE or SUPERSEDED, if a command to the root group or an AcceptLossRequest was refused for that.
 	Lateness catalog.Outcome `protobuf:"varint,70,opt,name=lateness,proto3,enum=quarry.catalog.Outcome" json:"lateness,omitempty"`
 	// Where a proposal stands in its group's log, unless it only renews leases.
-	Committed     *timeline.Point `protobuf:"bytes,90,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed *timeline.Point `protobuf:"bytes,90,opt,name=committed,proto3" json:"committed,omitempty"`
+	// As in a shard's result.
+	Rival         *catalog.Rival `protobuf:"bytes,129,opt,name=rival,proto3" json:"rival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *Response) GetLateness() catalog.Outcome {
 func (x *Response) GetCommitted() *timeline.Point {
 	if x != nil {
 		return x.Committed
+	}
+	return nil
+}
+
+func (x *Response) GetRival() *catalog.Rival {
+	if x != nil {
+		return x.Rival
 	}
 	return nil
 }
@@ -1567,7 +1576,7 @@ var File_internal_metadata_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xd6\x04\n" +
+	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\x84\x05\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x120\n" +
@@ -1582,7 +1591,8 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12)\n" +
 	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
 	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x124\n" +
-	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\"\xdb\x01\n" +
+	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\x12,\n" +
+	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"\xdb\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -1738,10 +1748,11 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(*roster.Receipt)(nil),        // 27: quarry.roster.Receipt
 	(catalog.Outcome)(0),          // 28: quarry.catalog.Outcome
 	(*timeline.Point)(nil),        // 29: quarry.timeline.Point
-	(*catalog.Query)(nil),         // 30: quarry.catalog.Query
-	(*roster.Node)(nil),           // 31: quarry.roster.Node
-	(*catalog.FileQuery)(nil),     // 32: quarry.catalog.FileQuery
-	(*raftgroup.LogEnd)(nil),      // 33: quarry.raftgroup.LogEnd
+	(*catalog.Rival)(nil),         // 30: quarry.catalog.Rival
+	(*catalog.Query)(nil),         // 31: quarry.catalog.Query
+	(*roster.Node)(nil),           // 32: quarry.roster.Node
+	(*catalog.FileQuery)(nil),     // 33: quarry.catalog.FileQuery
+	(*raftgroup.LogEnd)(nil),      // 34: quarry.raftgroup.LogEnd
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
@@ -1752,20 +1763,21 @@ var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
 	28, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
 	29, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
-	2,  // 8: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	30, // 9: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	31, // 10: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
-	32, // 11: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	32, // 12: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
-	13, // 13: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	31, // 14: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	29, // 15: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	33, // 16: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	30, // 8: quarry.meta.Response.rival:type_name -> quarry.catalog.Rival
+	2,  // 9: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
+	31, // 10: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	32, // 11: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
+	33, // 12: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	33, // 13: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	13, // 14: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	32, // 15: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	29, // 16: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	34, // 17: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_meta_meta_proto_init() }

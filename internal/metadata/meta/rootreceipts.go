@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/kv"
@@ -19,10 +20,16 @@ import (
 //
 // Such a command is refused when it is late, by the rules of catalog/late.go. For
 // that, each subject has a record of when the latest request about it began.
+//
+// Those times are the shards', which a gateway may not have heard, and which may have been set back. So the
+// record also has the log index of that request, and a command is refused unless it names that index or
+// a later one. Its gateway learns it from the refusal or an earlier answer, and may use it as catalog/setback.go lays out.
 const (
 	receiptSpace = 'k'
 	subjectSpace = 's'
 	receiptQueue = 'q'
+	// forgottenKey has the log index of the last command whose records have been dropped.
+	forgottenKey = 'f'
 
 	rootReceiptLife = catalog.IdempotencyWindow + 2*time.Minute
 )
@@ -47,6 +54,12 @@ func (c *Client) ChangeRosterOnce(ctx context.Context, command *roster.Command) 
 	}
 }
 
+// rootAnswer says that the root group's log had reached an index by a moment of Elapsed. Later requests may name that index at once.
+type rootAnswer struct {
+	index   uint64
+	heardAt time.Duration
+}
+
 // proposeInTime is proposeToRoot within the term of the context's request.
 func (c *Client) proposeInTime(ctx context.Context, command *roster.Command) (response *Response, repeated bool, err error) {
 	term := c.NewTerm(ctx, string(command.Receipt.GetKey()))
@@ -59,57 +72,104 @@ func (c *Client) proposeInTime(ctx context.Context, command *roster.Command) (re
 			}
 		}
 		command.Deadline, command.BeganAt, command.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
+		p, refused := term.passes[roster.RootGroup]
+		if last := c.lastRootAnswer.Load(); !refused && last != nil && last.heardAt <= term.awaited {
+			p.mark = int64(last.index)
+		}
+		command.Age, command.AfterIndex, command.GraceFrom, command.GraceUntil = term.age(), uint64(p.mark), p.stamp, p.stamp+int64(p.grace)
 		response, again, err := c.proposeToRoot(ctx, command)
+		c.lastRootAnswer.Store(&rootAnswer{response.GetCommitted().GetIndex(), c.rt.Elapsed()})
 		if repeated = repeated || again; !IsLate(response.GetLateness()) {
 			return response, repeated, err
 		}
-		if err := term.Reconsider(ctx, &catalog.Result{Outcome: response.Lateness}); err != nil {
+		if err := term.Reconsider(ctx, &catalog.Result{Outcome: response.Lateness, Rival: response.Rival}); err != nil {
 			return nil, repeated, err
 		}
 	}
 }
 
-// applyOnce returns the receipt of the first command with this one's key to take effect, or says that it is late.
-func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, command *roster.Command) (first *roster.Receipt, lateness catalog.Outcome) {
+// applyOnce answers with the receipt of the first command with this one's key to take effect, or says that it is late.
+func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, command *roster.Command, response *Response) {
 	dropOldReceipts(w, now)
 	key := append([]byte{receiptSpace}, command.Receipt.Key...)
 	if w.Get(key, func(value []byte) {
-		first = &roster.Receipt{}
-		if err := first.UnmarshalVT(value); err != nil {
+		response.Receipt = &roster.Receipt{}
+		if err := response.Receipt.UnmarshalVT(value); err != nil {
 			panic(fmt.Sprintf("meta: a stored receipt is damaged: %v", err))
 		}
 	}) {
-		return first, lateness
+		return
 	}
 	subject := append([]byte{subjectSpace}, command.Subject...)
-	latest := beganAt(w, subject)
-	if !now.IsZero() && latest > now.UnixNano() {
-		latest = 0 // The clocks have been set back.
+	last := loadSubject(w, subject)
+	if !now.IsZero() && last.beganAt > now.UnixNano() {
+		last.beganAt = 0 // The clocks have been set back.
 	}
-	switch {
+	switch rival := m.rivalOf(w, index, now, command, last); {
 	case command.Deadline != 0 && !now.IsZero() && now.UnixNano() > command.Deadline:
-		return nil, catalog.Outcome_OUTCOME_TOO_LATE
-	case command.AwaitedAt != 0 && command.AwaitedAt < latest:
-		return nil, catalog.Outcome_OUTCOME_SUPERSEDED
+		response.Lateness = catalog.Outcome_OUTCOME_TOO_LATE
+		return
+	case command.AwaitedAt != 0 && command.AwaitedAt < last.beganAt:
+		response.Lateness = catalog.Outcome_OUTCOME_SUPERSEDED
+		return
+	case rival != nil:
+		response.Lateness, response.Rival = catalog.Outcome_OUTCOME_SUPERSEDED, rival
+		return
 	}
 	before := m.roster
 	if m.roster = before.Apply(command); m.roster == before && !before.Meets(command) {
-		return nil, lateness
+		return
 	}
-	now = now.Add(m.stamp.Doubt) // What is kept for a while counts from as late as it may be.
-	if command.Subject != "" && command.BeganAt > latest {
-		w.Set(subject, binary.BigEndian.AppendUint64(nil, uint64(command.BeganAt)))
-		w.Set(append(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), subjectSpace), dated(now, subject))
+	issued := now.Add(m.stamp.Doubt) // What is kept for a while counts from as late as it may be.
+	if command.Subject != "" {
+		next := subjectRecord{beganAt: max(last.beganAt, command.BeganAt), index: index}
+		if !now.IsZero() {
+			next.ownBeganAt = max(last.ownBeganAt, issued.UnixNano()-command.Age)
+		}
+		w.Set(subject, next.encode())
+		w.Set(append(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), subjectSpace), dated(issued, subject))
 	}
 	w.Set(key, rpc.Marshal(command.Receipt))
-	w.Set(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), dated(now, key))
-	return command.Receipt, lateness
+	w.Set(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), dated(issued, key))
+	response.Receipt = command.Receipt
 }
 
-// beganAt reads the record of a subject, or returns zero.
-func beganAt(r kv.Reader, subject []byte) (unixNanos int64) {
-	r.Get(subject, func(value []byte) { unixNanos = int64(binary.BigEndian.Uint64(value)) })
-	return unixNanos
+// rivalOf returns nil if a command is known to come after the last about its subject, and after all that have been forgotten.
+func (m *rootMachine) rivalOf(r kv.Reader, index uint64, now time.Time, command *roster.Command, last subjectRecord) *catalog.Rival {
+	mark, stamp := last.index, m.stamp.UnixNanos
+	r.Get([]byte{forgottenKey}, func(value []byte) { mark = max(mark, binary.BigEndian.Uint64(value)) })
+	inGrace := command.GraceFrom != 0 && command.GraceFrom <= stamp && stamp <= command.GraceUntil
+	if command.Age == 0 || command.Kind == nil || command.AfterIndex >= mark || inGrace {
+		return nil
+	}
+	rival := &catalog.Rival{Mark: int64(mark), LatestMark: int64(index), Stamp: stamp}
+	if command.AfterIndex >= last.index {
+		rival.Age = int64(rootReceiptLife)
+	} else if !now.IsZero() && last.ownBeganAt != 0 {
+		rival.Age = max(now.UnixNano()-last.ownBeganAt, 0)
+	}
+	return rival
+}
+
+// subjectRecord is about the requests that have had a subject.
+type subjectRecord struct {
+	// The latest began at these times: by the shards' clocks, and by the root group's. Either is zero if it was not known.
+	beganAt, ownBeganAt int64
+	// index is where the last stands in the log.
+	index uint64
+}
+
+func (s subjectRecord) encode() []byte {
+	value := binary.BigEndian.AppendUint64(nil, uint64(s.beganAt))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, uint64(s.ownBeganAt)), s.index)
+}
+
+func loadSubject(r kv.Reader, subject []byte) (s subjectRecord) {
+	r.Get(subject, func(value []byte) {
+		s.beganAt, s.ownBeganAt = int64(binary.BigEndian.Uint64(value)), int64(binary.BigEndian.Uint64(value[8:]))
+		s.index = binary.BigEndian.Uint64(value[16:])
+	})
+	return s
 }
 
 // dated is a place in the queue: seconds since 1970, or zero, and the key of a receipt or a subject.
@@ -129,9 +189,10 @@ func dropOldReceipts(w kv.Writer, now time.Time) {
 			w.Set(place, dated(now, key))
 		case now.Sub(time.Unix(issued, 0)) > rootReceiptLife:
 			// A subject that has been changed since has another place in the queue.
-			if key[0] != subjectSpace || beganAt(w, key) < time.Unix(issued, 0).Add(time.Minute).UnixNano() {
+			if key[0] != subjectSpace || loadSubject(w, key).index == binary.BigEndian.Uint64(place[1:]) {
 				w.Delete(key)
 			}
+			w.Set([]byte{forgottenKey}, slices.Clone(place[1:9]))
 			w.Delete(place)
 		default:
 			return false

@@ -15,20 +15,14 @@ const (
 	readingPause, readingSlack = time.Second, 10 * time.Millisecond
 	// driftDivisor bounds how fast two clocks part: by a thousandth.
 	driftDivisor = 1000
-	// stillAfter is how long a shard must keep one time for that to mean a fault. Commands
-	// of one log entry share theirs, and a new leader's clock may be a little behind.
-	stillAfter = time.Second / 2
 )
 
 // reading bounds by how much a shard's clock is ahead of this process's Elapsed.
 type reading struct {
 	heardAt     time.Duration
 	least, most int64
-	// unixNanos is what the shard said, and has been saying since firstHeardAt.
-	unixNanos    int64
-	firstHeardAt time.Duration
-	// still is set if the shard has kept that time for stillAfter.
-	still bool
+	// unixNanos is what the shard said at heardAt.
+	unixNanos int64
 }
 
 // shardTime is what a process has heard of a shard's clock. Its own wall clock plays no part.
@@ -46,7 +40,7 @@ func (c *Client) NoteTime(shard uint32, unixNanos int64, sent time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := c.rt.Elapsed()
-	next := reading{heardAt: now, least: unixNanos - int64(now), most: unixNanos - int64(sent), unixNanos: unixNanos, firstHeardAt: now}
+	next := reading{heardAt: now, least: unixNanos - int64(now), most: unixNanos - int64(sent), unixNanos: unixNanos}
 	if count := len(t.readings); count > 0 {
 		// A slow answer says little. So the last reading narrows it, unless one of the clocks has jumped.
 		last := &t.readings[count-1]
@@ -54,11 +48,8 @@ func (c *Client) NoteTime(shard uint32, unixNanos int64, sent time.Duration) {
 		if least, most := max(next.least, last.least-drift), min(next.most, last.most+drift); least <= most {
 			next.least, next.most = least, most
 		}
-		if last.unixNanos == unixNanos {
-			next.firstHeardAt, next.still = last.firstHeardAt, last.still || sent-last.firstHeardAt > stillAfter
-		}
-		if now-last.heardAt < readingPause && next.still == last.still && max(next.least-last.most, last.least-next.most) <= int64(readingSlack) {
-			next.heardAt = last.heardAt
+		if now-last.heardAt < readingPause && max(next.least-last.most, last.least-next.most) <= int64(readingSlack) {
+			next.heardAt, next.unixNanos = last.heardAt, last.unixNanos
 			*last = next
 			return
 		}
@@ -83,20 +74,16 @@ func (t *shardTime) at(moment time.Duration) (earliest, latest int64) {
 	return 0, 0
 }
 
-// stoodAt returns the time at which the shard's clock has first been heard to stand still since a moment, or zero.
-// It does so after most of its nodes' clocks were set back.
-func (t *shardTime) stoodAt(moment time.Duration) (unixNanos int64) {
+// heardBy returns the last time that the shard was heard to have reached by a moment. If there is none, that is the least time.
+func (t *shardTime) heardBy(moment time.Duration) (unixNanos int64) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for _, r := range slices.Backward(t.readings) {
-		if r.still {
-			unixNanos = r.unixNanos
-		}
 		if r.heardAt <= moment {
-			break
+			return r.unixNanos
 		}
 	}
-	return unixNanos
+	return 1
 }
 
 // timeAt bounds what a group's clock showed at a moment of this process. The shards stand in for

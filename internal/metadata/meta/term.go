@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
@@ -16,6 +17,8 @@ const (
 	// off for ever, the sender is presumed to stay for a grace, which grows with each try.
 	firstGrace, longestGrace = 5 * time.Millisecond, 2 * time.Second
 	mostSupersessions        = 16
+	// simultaneous keeps a request from being dropped for a rival that only seems later, as its own earlier step may.
+	simultaneous = 20 * time.Millisecond
 	// After a pause, a sender's hang-up may still be on its way behind the last of its bytes.
 	pausedAge, hangUpDelay = time.Second, 100 * time.Millisecond
 )
@@ -36,14 +39,22 @@ type Term struct {
 	length                time.Duration
 
 	supersessions int
+	// passes has what the request has been found to be later than, in the groups that could not date it.
+	passes map[uint32]pass
 	// These are of the last call of Times. If it was blind, no group had told its time yet.
 	group uint32
 	sent  time.Duration
 	blind bool
 }
 
+// pass lets a request by the writes up to a mark (see catalog.Rival), and by those of a grace after a stamp.
+type pass struct {
+	mark, stamp int64
+	grace       time.Duration
+}
+
 // Times are those of a Term, on one group's clock.
-type Times struct{ Deadline, BeganAt, AwaitedAt int64 }
+type Times struct{ Deadline, BeganAt, AwaitedAt, HeardAt, Age int64 }
 
 // NewTerm begins the term of a context's request, which may be the repeat of another if it has an idempotency key.
 func (c *Client) NewTerm(ctx context.Context, idempotencyKey string) Term {
@@ -93,14 +104,17 @@ func (t *Term) Times(group uint32) Times {
 	// Each errs on its safe side: no request takes effect too late, and none supersedes one that came after it.
 	began, _ := t.client.timeAt(group, t.began)
 	_, awaited := t.client.timeAt(group, t.awaited)
-	// While a shard's time stands still, all requests seem simultaneous. One that has waited and been given up yields to them all.
-	if t.sent-t.awaited > pausedAge {
-		if stood := t.client.groups[group].time.stoodAt(t.awaited); stood != 0 && t.sender.Left() {
-			awaited = min(awaited, stood-1)
+	heard := t.client.groups[group].time.heardBy(t.awaited)
+	if p, ok := t.passes[group]; ok && group != roster.RootGroup {
+		if heard = max(heard, p.mark+int64(p.grace/catalog.Slowdown)); p.grace == 0 {
+			awaited = heard // Counting on from before the clocks were set back would pass later writes too.
 		}
 	}
-	return Times{Deadline: start + int64(t.length), BeganAt: began, AwaitedAt: awaited}
+	return Times{Deadline: start + int64(t.length), BeganAt: began, AwaitedAt: awaited, HeardAt: heard, Age: t.age()}
 }
+
+// age is how long ago the request began, at the last call of Times. It is never zero.
+func (t *Term) age() int64 { return max(int64(t.sent-t.began), 1) }
 
 // IsLate reports whether an outcome is one for Reconsider.
 func IsLate(outcome catalog.Outcome) bool {
@@ -117,17 +131,37 @@ func (t *Term) Reconsider(ctx context.Context, refused *catalog.Result) error {
 		}
 		return ErrTooLate
 	}
-	if rt.Elapsed()-t.awaited > pausedAge {
-		task.Sleep(ctx, rt, hangUpDelay)
-	}
-	now := rt.Elapsed() // Read first, so that the sender was there at this moment or later.
-	if t.sender.Left() {
-		return ErrSuperseded
-	}
+	rival, heardAt := refused.Rival, rt.Elapsed()
 	if t.supersessions == mostSupersessions {
 		return fmt.Errorf("%w: later requests keep getting ahead of this one", ErrUnavailable)
 	}
-	t.awaited = now + min(firstGrace<<(2*t.supersessions), longestGrace)
 	t.supersessions++
+	if rival != nil && heardAt-t.start > t.length {
+		return ErrTooLate
+	}
+	if heardAt-t.awaited > pausedAge {
+		task.Sleep(ctx, rt, hangUpDelay)
+	}
+	now := rt.Elapsed() // Read first, so that the sender was there at this moment or later.
+	switch age := time.Duration(rival.GetAge()) + simultaneous; {
+	case !t.sender.Left():
+		t.awaited = now + min(firstGrace<<(2*(t.supersessions-1)), longestGrace)
+		if rival != nil {
+			t.setPass(pass{mark: rival.LatestMark, stamp: rival.Stamp, grace: t.awaited - heardAt})
+		}
+	case rival == nil || t.awaited < t.sent-age:
+		return ErrSuperseded
+	case t.awaited >= heardAt-age:
+		t.setPass(pass{mark: rival.Mark})
+	default: // The answer took too long to show which came first.
+	}
 	return nil
+}
+
+// setPass leaves the old map alone, as terms are copied.
+func (t *Term) setPass(p pass) {
+	passes := map[uint32]pass{}
+	maps.Copy(passes, t.passes)
+	passes[t.group] = p
+	t.passes = passes
 }

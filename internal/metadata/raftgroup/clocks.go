@@ -18,6 +18,8 @@ const (
 	// clockMemory is how long a reading outweighs later ones that are behind it.
 	// Those have usually just spent longer on the way.
 	clockMemory = 2 * time.Second
+	// setBackAfter is how far a group's time must fall behind the monotonic clock for that to mean that its clocks were set back.
+	setBackAfter = time.Second / 2
 	// untilWitnessed is the latest time of a node that can tell it again after about a round trip.
 	untilWitnessed = math.MaxInt64 - 1
 	// maxPeers bounds the peers of which anything is remembered.
@@ -57,6 +59,28 @@ type groupTime struct {
 	reading
 	// passOnUntil is how long after telling the time itself this node passes it on.
 	passOnUntil time.Duration
+	// toldNanos is the offset of what was told, which is no more than some clock showed.
+	toldNanos int64
+	// setBack is set from when that has fallen until this node has put it into a stamp.
+	setBack bool
+}
+
+func (t groupTime) fellTo(offsetNanos int64) bool {
+	return t.setBack || t.known && time.Duration(t.toldNanos-offsetNanos) > setBackAfter
+}
+
+// takeSetBack reports, once, that a group's clocks may have been set back. Its
+// stamps need not show that, as more time may have passed between two of them.
+func (c *clocks) takeSetBack(group uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := c.groups[group]
+	if !t.setBack {
+		return false
+	}
+	t.setBack = false
+	c.groups[group] = t
+	return true
 }
 
 // peerClock is what is known of one peer's clocks.
@@ -163,7 +187,7 @@ func (c *clocks) hear(e *Envelope) {
 	for _, m := range e.Messages {
 		if m.AgreedUnixNanos != 0 && m.Group < maxGroups {
 			c.agreed = c.groups[m.Group].after(m.AgreedUnixNanos, elapsed)
-			c.groups[m.Group] = groupTime{reading: c.agreed}
+			c.groups[m.Group] = groupTime{reading: c.agreed, toldNanos: c.agreed.offsetNanos, setBack: c.groups[m.Group].fellTo(c.agreed.offsetNanos)}
 		}
 	}
 }
@@ -223,8 +247,10 @@ func (c *clocks) tell(group uint32, voters []uint64) (now, latest int64) {
 		return 0, latest
 	}
 	c.agreed = reading{known: true, offsetNanos: reached - int64(elapsed), takenAt: elapsed, heardAt: elapsed}
-	c.groups[group] = groupTime{reading: c.agreed, passOnUntil: elapsed + clockMemory}
 	reached = min(reached, slices.Max(times)) // What was carried on cannot be ahead of every clock.
+	// A node that has started, and has not been told the time, does not know what happened meanwhile.
+	told := reached - int64(elapsed)
+	c.groups[group] = groupTime{reading: c.agreed, passOnUntil: elapsed + clockMemory, toldNanos: told, setBack: !agreed.known || c.groups[group].fellTo(told)}
 	if earliest, latest := c.widen(voters, own, reached, elapsed); time.Duration(latest-earliest) > clockTolerance {
 		return earliest, latest
 	}

@@ -56,6 +56,8 @@ type Stamp struct {
 	UnixNanos int64
 	// Doubt is how much later it may have been (see parting.go).
 	Doubt time.Duration
+	// SetBack is set if the clocks may have been set back since the last stamp.
+	SetBack bool
 }
 
 // StampedMachine is a Machine that wants each command's whole stamp, before Apply.

@@ -68,7 +68,11 @@ func (p *comparison) mayHaveDrifted(by, monotonic time.Duration) bool {
 // widen takes the time that a majority has reached, counting the clocks that are carried on. Unless those that are there make up
 // that majority, the right one may be any of them that is off by no more than their monotonic clocks have parted since.
 func (c *clocks) widen(voters []uint64, own, reached int64, elapsed time.Duration) (earliest, latest int64) {
-	if len(c.parted) == 0 {
+	differs := func(node uint64) bool {
+		p := c.peers[node]
+		return p != nil && p.known && time.Duration(int64(elapsed)+p.offsetNanos-reached).Abs() > clockTolerance/2
+	}
+	if time.Duration(own-reached).Abs() <= clockTolerance/2 && !slices.ContainsFunc(voters, differs) { // Nearly always.
 		return reached, reached
 	}
 	live, partedThen := c.liveAmong(voters, elapsed-c.stoodStill)

@@ -11,9 +11,9 @@ const (
 	commandKind      = 1 // the number is the leader's stamp, in Unix nanoseconds, or zero
 	confirmationKind = 2 // the number is the incarnation that is confirmed
 	timelineKind     = 3 // the number is the new timeline's id, four bytes count the recoveries, eight are the time, and eight the witnessed floor
-	remarkedKind     = 4 // as commandKind, but the rest of the stamp goes before the command: eight bytes of doubt
+	remarkedKind     = 4 // as commandKind, but the rest of the stamp goes before the command: eight bytes of doubt, and one for a setback
 
-	remarkBytes          = 8
+	remarkBytes          = 9
 	payloadHeaderBytes   = 9
 	timelineCommandBytes = 20
 )
@@ -42,7 +42,10 @@ func encodeCommand(stamp Stamp, command []byte) []byte {
 	if stamp == (Stamp{UnixNanos: stamp.UnixNanos}) {
 		return encodePayload(commandKind, uint64(stamp.UnixNanos), command)
 	}
-	remark := binary.LittleEndian.AppendUint64(nil, uint64(stamp.Doubt))
+	remark := append(binary.LittleEndian.AppendUint64(nil, uint64(stamp.Doubt)), 0)
+	if stamp.SetBack {
+		remark[remarkBytes-1] = 1
+	}
 	return encodePayload(remarkedKind, uint64(stamp.UnixNanos), append(remark, command...))
 }
 
@@ -51,6 +54,7 @@ func decodeStamp(data []byte) Stamp {
 	stamp := Stamp{UnixNanos: int64(binary.LittleEndian.Uint64(data[1:]))}
 	if isRemarked(data) {
 		stamp.Doubt = time.Duration(binary.LittleEndian.Uint64(data[payloadHeaderBytes:]))
+		stamp.SetBack = data[payloadHeaderBytes+remarkBytes-1] != 0
 	}
 	return stamp
 }

@@ -1127,7 +1127,13 @@ type Command struct {
 	BeganAt   int64 `protobuf:"varint,72,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	AwaitedAt int64 `protobuf:"varint,73,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
 	// Random, on a command that ends a meta node's certificate. It replaces the roster's.
-	SealSalt      string `protobuf:"bytes,90,opt,name=seal_salt,json=sealSalt,proto3" json:"seal_salt,omitempty"`
+	SealSalt string `protobuf:"bytes,90,opt,name=seal_salt,json=sealSalt,proto3" json:"seal_salt,omitempty"`
+	// The order that needs no clock. How long ago the request began; zero is not checked. It comes after the
+	// commands up to a log index, and after any if its stamp lies within a grace.
+	Age           int64  `protobuf:"varint,120,opt,name=age,proto3" json:"age,omitempty"`
+	AfterIndex    uint64 `protobuf:"varint,121,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	GraceFrom     int64  `protobuf:"varint,122,opt,name=grace_from,json=graceFrom,proto3" json:"grace_from,omitempty"`
+	GraceUntil    int64  `protobuf:"varint,123,opt,name=grace_until,json=graceUntil,proto3" json:"grace_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1380,6 +1386,34 @@ func (x *Command) GetSealSalt() string {
 		return x.SealSalt
 	}
 	return ""
+}
+
+func (x *Command) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Command) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *Command) GetGraceFrom() int64 {
+	if x != nil {
+		return x.GraceFrom
+	}
+	return 0
+}
+
+func (x *Command) GetGraceUntil() int64 {
+	if x != nil {
+		return x.GraceUntil
+	}
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -2059,7 +2093,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xad\t\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xa0\n" +
+	"\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -2089,7 +2124,14 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\bbegan_at\x18H \x01(\x03R\abeganAt\x12\x1d\n" +
 	"\n" +
 	"awaited_at\x18I \x01(\x03R\tawaitedAt\x12\x1b\n" +
-	"\tseal_salt\x18Z \x01(\tR\bsealSaltB\x06\n" +
+	"\tseal_salt\x18Z \x01(\tR\bsealSalt\x12\x10\n" +
+	"\x03age\x18x \x01(\x03R\x03age\x12\x1f\n" +
+	"\vafter_index\x18y \x01(\x04R\n" +
+	"afterIndex\x12\x1d\n" +
+	"\n" +
+	"grace_from\x18z \x01(\x03R\tgraceFrom\x12\x1f\n" +
+	"\vgrace_until\x18{ \x01(\x03R\n" +
+	"graceUntilB\x06\n" +
 	"\x04kind\"C\n" +
 	"\x0fExcuseWitnesses\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\tR\x06stores\x12\x18\n" +

@@ -1,0 +1,65 @@
+package catalog
+
+import "time"
+
+// A gateway dates a request by counting on from the last time that it has heard of the shard. If the shard's
+// clocks have been set back since, that makes the request look later than writes which came after it. So the
+// shard remembers when they last were, and each request says which time its gateway had actually heard. If that
+// is no later, any write since then refuses the request. The refusal says how long ago that write began at
+// least. The gateway can tell by this which came first, and a second try passes that write and no later one.
+//
+// The log's time cannot fall, and must let the clocks catch up. Until they have, it crawls, so
+// that writes still have an order and an age.
+
+const (
+	// Slowdown is how much slower than the clocks the log's time runs while it is ahead of them.
+	Slowdown = 10_000
+	// setBackAfter is how far a stamp must fall for that to mean a fault. A new leader's clock may be a little behind.
+	setBackAfter = int64(time.Second / 2)
+)
+
+// followClocks moves the log's time on for the entry's stamp, if the clocks are or have been behind.
+func (c *core) followClocks() {
+	s, stamp := c.summary, c.stamp.UnixNanos
+	crawling, last := s.SetBack.GetUntil() == s.Now, s.Now
+	if crawling {
+		last = s.SetBack.GetStamp()
+	}
+	switch {
+	case stamp == 0 || s.Now == 0:
+	case c.stamp.SetBack || stamp < last-setBackAfter:
+		s.Now = max(s.Now+1, stamp)
+		s.SetBack = &SetBack{From: s.Now, Until: s.Now, Stamp: stamp}
+	case crawling && stamp < s.Now:
+		s.Now += max((stamp-last)/Slowdown, 1)
+		s.SetBack.Until, s.SetBack.Stamp = s.Now, max(stamp, last)
+	}
+}
+
+// crawls reports whether the log's time is ahead of the clocks.
+func (s *Summary) crawls() bool { return s.SetBack.GetUntil() == s.Now && s.SetBack.GetStamp() < s.Now }
+
+// since returns how long ago the log's time was at a moment, at least.
+func (s *Summary) since(moment int64) int64 {
+	crawled := max(s.SetBack.GetUntil()-max(moment, s.SetBack.GetFrom()), 0)
+	return s.Now - moment + crawled*(Slowdown-1)
+}
+
+// awaited is a command that is superseded by later writes.
+type awaited interface {
+	GetAwaitedAt() int64
+	GetHeardAt() int64
+}
+
+// misdated reports whether the clocks have been set back since a command's gateway last heard the time.
+func (c *core) misdated(command awaited) bool {
+	return command.GetHeardAt() != 0 && command.GetHeardAt() <= c.summary.SetBack.GetUntil()
+}
+
+// awaitedAt is the time of the latest write that a command may undo.
+func (c *core) awaitedAt(command awaited) int64 {
+	if c.misdated(command) {
+		return command.GetHeardAt()
+	}
+	return command.GetAwaitedAt()
+}
