@@ -17,7 +17,7 @@ The worst windows also had an election in the root group, or a node that could n
 - A request that finds the merger idle proposes its own round, a paced batch starts from a timer, and a pass of garbage collection starts only the jobs that have work.
 
 The new histories showed an old weakness: two candidates split the vote four times in a row, as they drew the same tick each time, and
-`TestALeaderThatDiesDuringALongEntryIsGivenUpAsSoonAsAnyOther` failed. After one split, the higher id now gives way in the pre-vote.
+`TestALeaderThatDiesDuringALongEntryIsGivenUpAsSoonAsAnyOther` failed. After one split, the higher id now gives way in the pre-vote (`TestAfterASplitVoteOnlyTheLowerIDCampaignsAgain`).
 
 **Tests.** `TestReshaping`, `TestPollsThatFailDoNotFollowEachOtherAtOnce`, `TestARoutineHeartbeatIsRepeatedLessOftenThanARequest`, `TestAddOrRunRunsABatchItselfOnlyIfThePaceAllows`.
 
