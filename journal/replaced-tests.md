@@ -674,3 +674,9 @@ The test now takes the roster out of the answers to that node. Its checks are th
 It was marked as expected to fail, and wanted a leader to tell the one true time. No system can pass both it and `TestAFollowerWhoseClocksLeapDoesNotMoveTheTimeWhileANodeIsDown`, as the leader sees
 the same in both. It now wants the true time between the leader's two bounds, under either leader, and one time again once the clock is set. What users see is checked by
 `TestNoFileExpiresEarlyOrIsServedLateWhileTwoClocksPart`.
+
+## The backlog of a frozen node in `TestOutages`
+
+Seeds 13401097 and 13401114 of the new `TestOutages` failed as storms, with about 97,000 steps for under 50 requests. In both, a meta node woke after 13 minutes or more, and
+worked off tens of thousands of calls and messages that had been sent to it meanwhile. The test was wrong: it charged them all to one half minute. A real connection
+holds little, and is closed after 15 s of silence. `TestOutages` now allows three steps for each task that a pause has held up. The limit of the other three tests is unchanged.

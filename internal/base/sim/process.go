@@ -125,6 +125,7 @@ func (p *Process) Pause() { p.paused = !p.dead }
 func (p *Process) Resume() {
 	p.paused = false
 	p.world.runnable = append(p.world.runnable, p.held...)
+	p.world.thawed += uint64(len(p.held))
 	p.held = nil
 }
 

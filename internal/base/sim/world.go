@@ -39,6 +39,7 @@ type World struct {
 	current   *coroutine
 	tasks     uint64
 	steps     uint64
+	thawed    uint64
 	trace     uint64
 	failure   error
 }
@@ -147,3 +148,6 @@ func (w *World) Trace() uint64 { return w.trace }
 
 // Steps counts how often a task has been run.
 func (w *World) Steps() uint64 { return w.steps }
+
+// Thawed counts the tasks that a pause has held up and let go.
+func (w *World) Thawed() uint64 { return w.thawed }
