@@ -81,3 +81,17 @@ in the code ("read"), or expected only at a large size ("large"). This is what b
 - large 4: a snapshot starts over after one failed page or a change of leader. The first is real, [fixed](bugs/one-lost-page-restarts-a-snapshot.md); `TestASnapshotGoesOnAfterALostPage`. The second must be so, as the new leader has another state.
 - large 5: the commit of 2 TiB may not fit one command while many shards are down. Real, [fixed](bugs/long-commit-lists-excluded-shards.md); `TestACommitDoesNotListTheOtherShardsThatAreDown`.
 - large 6: on a slow link the repacker wastes most of its writes. Real, also of its reads, and [open](bugs/slow-link-stalls-the-repacker.md); `TestTheRepackerGetsItsWorkDoneOnASlowLink`.
+
+An independent review read the fixes of 0742b95..51acaee to `httpserver`, the making of room, `raftgroup` and the witnesses, and the commits 68cd088, 07d5460 and b4d3059.
+It found no lost data and no wrong answer. Its random runs were throwaway tests, and are not in the project.
+
+- Held answers could leave out of order, twice or never. Refuted by 600 random pipelines over each scheme, under the race detector: refusals, `Expect`, long heads, watches for a hang-up, pauses and half-closes.
+- A client that leaves could lose whole writes behind a read or a broken answer. Refuted by the shorter of 600 such pipelines, with the socket closed and no answer read.
+- Making room could move wrong bytes, or never end. Refuted by 150 histories of a full cluster of 3 to 9 stores, with all kinds of change, both tiers, power cuts, partitions, rot and drains. Each kept every file, got room, and ended empty.
+- Repair or the rescue of a damaged slab could lose or alter what was still readable. Refuted by 237 histories with rot on all stores, 97 of them beyond repair. No byte was wrong, and each range that could be read stayed so.
+- Marks, reverts and witnesses could fail each other. In 1,200 histories any of 3 to 5 meta nodes got old or empty folders, old identities or old memory, with all stores up. Two lost a write, as the script
+  itself went back behind it and accepted the loss. Some stayed stopped, and one cause was real: [resumed-meta-nodes-mislead-stores](bugs/resumed-meta-nodes-mislead-stores.md). In the others that were read, the script had not put back the newest folders.
+- A client that pipelines without a limit and reads gets no answers. Real, and open as [deep-pipeline-gets-no-answers](bugs/deep-pipeline-gets-no-answers.md).
+- The loss of a command that does not wait for the stores could do harm. By reading, no: any later change that waits covers it. `TestOnlyHintsAndNotesOfFinishedWorkNeedNoWitnesses` now holds the list.
+- By reading, no fault in: held proposals, a learner that learns of its promotion from a candidate, the log that is kept behind a snapshot, a repeated page, the marks' order of writes, and the stores' recent files.
+- A read can see a change in the moment between its commit and the stores' hearing of it. True by reading. It vanishes only if whole machines fail in that moment and go back, and its writer has had no answer. Not run.

@@ -25,3 +25,5 @@ and meta nodes were paused at random for up to 11 s, with every early end of a c
 A second search did not find it either. It did not recur in 64 more streams over each scheme, on four cores of an overloaded machine. With the gateway, the stores or the meta nodes paused for
 70 s, no connection was reset. Reading each path on which the gateway ends such a connection found [one fault](gateways-pause-counts-as-a-stall.md) that can do it, but only after a stall of a
 minute or more. A gateway that was killed from outside would look the same, so the test now says if its process has ended.
+
+A third search ran the test over HTTP 75 times, three at a time on two cores of an overloaded machine. All passed. The cause is still not known.
