@@ -680,3 +680,16 @@ the same in both. It now wants the true time between the leader's two bounds, un
 Seeds 13401097 and 13401114 of the new `TestOutages` failed as storms, with about 97,000 steps for under 50 requests. In both, a meta node woke after 13 minutes or more, and
 worked off tens of thousands of calls and messages that had been sent to it meanwhile. The test was wrong: it charged them all to one half minute. A real connection
 holds little, and is closed after 15 s of silence. `TestOutages` now allows three steps for each task that a pause has held up. The limit of the other three tests is unchanged.
+
+## The store that claims to be empty
+
+`TestAStoreThatClaimsToBeEmptyGetsNoMoreThanItsShare` compared the liar with store-1 alone. But writes are placed by lot: with the fix, the liar has 19 copies, store-1 has 10, and
+the honest stores have 7 to 22. So the test was wrong. Its first replacement waited 5 minutes instead of 15, and had a higher limit, smaller disks and two shards.
+
+An independent review refused that as less strict. The test has its cluster, its 15 minutes and its factor of 1.5 back, and compares with the mean of the eight honest stores. Without the shards' counts
+it fails, with 44 copies against 11. The shorter form serves only the new tests of stores that claim to be huge.
+
+## The commit of the longest body
+
+`TestTheCommitOfTheLongestBodyFits` excludes 200 shards instead of 16, and passes each chunk through `NewChunk.For`, as the gateway now does. An independent review accepts it: the body, the
+command's limit and the check are the same, and it fails if `For` shortens nothing. That the gateway calls `For` is checked by `TestACommitDoesNotListTheOtherShardsThatAreDown`.

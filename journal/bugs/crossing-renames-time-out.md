@@ -9,3 +9,6 @@
 **Tests.** `TestRenamesThatCrossSucceedThoughEveryCommitIsSlow`. In a longer run none of 200 requests failed with commits of up to 1.2 s, and 1 of 40 just beyond. At 1.5 s a call to a shard times out anyway.
 
 **Cost.** A link or a rename that has given way may try for up to 40 s before it gets 503.
+
+**Review.** The fix reset the pause at each attempt, so it never grew: 64 renames onto one name sent twice the commands, and one behind a stalled transaction made 43 attempts instead of 15.
+The pauses grow again (`TestARenameThatStaysBlockedTriesEverMoreRarely`). Rings of three and eight renames all succeeded, with commits of 2 to 300 ms. The 40 s lie well within a request's term, which the shard checks anyway.

@@ -9,3 +9,6 @@
 **Tests.** `TestACommitDoesNotListTheOtherShardsThatAreDown`. `TestTheCommitOfTheLongestBodyFits` now has 200 excluded shards instead of 16.
 
 **Cost.** None.
+
+**Review.** Each of the three places that send a change makes it anew for the shard that gets it, also after a redirect, and a link or a rename moves no chunk. No test of the gateway, the shard or the chunks failed if a
+shard's own exclusion was left out too, which would lose data. `TestAShardThatComesBackTakesNoChunkOfASlabThatLeftItOut` does.

@@ -13,3 +13,6 @@ A file is paid for once in a log entry, so a batch's appends to it keep their or
 **Cost.** The data folders' format is 8. A batch takes one commit for every four of the largest such files.
 
 **What remains.** A sweep is bounded by its count of files, as before, whatever their names.
+
+**Review.** Two batches at a time appended to 90 such files in two shards, while answers were lost and a meta node restarted. Each append landed once and in order, and none failed.
+The budget rests only on replicated records, and a file that was turned away stays so for the rest of the log entry.

@@ -10,3 +10,5 @@ so those that it still has are among the last that it got. A round that has been
 **Tests.** `TestAFreshOrphanDoesNotWaitBehindAMassOfMissedDeletions`.
 
 **Cost.** A round lists the doubtful copies in memory, 16 bytes each. During a mass deletion it asks again about the younger live ones every 20 s, and syncs the folder once for 64 copies.
+
+**Review.** A store with slow deletions had 1,100 orphans among 6,000 copies, most of them behind a whole page of younger live ones. All were gone after four minutes, and no other copy was.

@@ -12,9 +12,14 @@ Nothing is taken from a store for this reason, or one of those two would be empt
 **Tests.** `TestAStoreThatClaimsToBeEmptyGetsNoMoreThanItsShare`, `TestAStoreThatClaimsToBeHugeGetsNoMoreThanItsShare`, and for honest unequal disks
 `TestTheLargestStoreCountsAsTheNextUntilTheOthersNeedItsRoom`.
 
-**Cost.** The data folders' format is 8. A disk that alone is larger than all others fills later than they do. No round of rebalancing begins while a shard does not answer; before, one could begin but not end.
+**Cost.** The data folders' format is 8. A disk that alone is larger than all others fills later than they do.
 A round asks each shard once more. Drains, repairs and the placing of writes are unchanged.
 
 **What remains.** Beside stores that are over three quarters full, a store that claims room gets what they have beyond that: `TestAStoreThatClaimsRoomBesideFullOnesGetsNoMoreThanItsShare`, which is expected to fail.
 An honest large disk says and does exactly the same, and must be used then, or writes would get 507 with that disk nearly empty. Only a size that the operator states could tell the two apart, and that is a new feature.
 For the same reason two stores that lie together are believed, and a store that keeps losing its copies keeps being dealt others.
+
+**Review.** The fix had kept any round from beginning while a shard was down, so a new store got no copies from the running shards. Now a shard that is down counts as having nothing
+(`TestAnEmptyStoreIsGivenCopiesWhileAShardIsDown`). A store that claims to be empty then hides that shard's part of its bytes, for one round: the next waits for the shard.
+In 100,000 random clusters with racks and unequal disks, the shares added up, kept to the racks' limit, and were settled after one full round. The shards' sums matched the stores' bytes
+after striping, a restart, a drain and deletions. One test [was replaced](../replaced-tests.md#the-store-that-claims-to-be-empty).

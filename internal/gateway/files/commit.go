@@ -9,7 +9,6 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 )
@@ -156,11 +155,13 @@ func (c *committer) commit(ctx context.Context, w *write) (*catalog.Info, error)
 
 // giveWay sets the pause after a transaction that took so long. Of two that have blocked each other, the one
 // with the lower id tries again at once. The other pauses for an attempt's length, or they would meet again.
+// The pauses of either still grow, as the blocker may have stalled, or be one of many.
 func (w *write) giveWay(id uint64, blocker *catalog.Blocker, took time.Duration) {
-	if w.route.backoff = newBackoff(); id < blocker.GetTransaction() {
+	backoff := &w.route.backoff
+	if backoff.First, backoff.Longest = firstPause, longestPause; id < blocker.GetTransaction() {
 		return
 	}
-	w.route.backoff = task.Backoff{First: took, Longest: max(took, w.route.backoff.Longest)}
+	backoff.First, backoff.Longest = took, max(took, longestPause)
 	if blocker != nil && !w.gaveWay { // Its lost attempt and the other's turn must not use up its time.
 		w.gaveWay, w.route.deadline = true, w.route.deadline+min(2*took, retryTimeout)
 	}

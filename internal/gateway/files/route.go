@@ -12,6 +12,9 @@ import (
 	"fernhill.example/quarry/internal/metadata/meta"
 )
 
+// A request that is blocked pauses between its attempts, each time for twice as long.
+const firstPause, longestPause = time.Millisecond, 200 * time.Millisecond
+
 // router sends a request to the right shard, and follows the redirects that shards answer
 // with. It has no state of its own, and the parts that talk to shards embed it.
 type router struct {
@@ -28,11 +31,7 @@ type route struct {
 }
 
 func (ro *router) newRoute(target *catalog.Target) route {
-	return route{ro.stampVersions(target), ro.rt.Elapsed() + retryTimeout, newBackoff()}
-}
-
-func newBackoff() task.Backoff {
-	return task.Backoff{First: time.Millisecond, Longest: 200 * time.Millisecond}
+	return route{ro.stampVersions(target), ro.rt.Elapsed() + retryTimeout, task.Backoff{First: firstPause, Longest: longestPause}}
 }
 
 // stampVersions puts the versions of the gateway's roster and rules on a target, so that

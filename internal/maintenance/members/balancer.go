@@ -158,6 +158,9 @@ func (b Balancer) countRecorded(ctx context.Context, usages []placement.Usage) e
 		for i, answer := range answers {
 			recorded[i].Add(answer.GetInventoryDigest().GetCopyBytes())
 		}
+		if b.Meta.IsDown(shard) { // The others may need the room. No second round begins before it is back.
+			return nil
+		}
 		return err
 	})
 	for i := range usages {

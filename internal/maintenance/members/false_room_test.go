@@ -54,9 +54,26 @@ func drawCopies(t *testing.T, falsify func(*inspect.Report), diskBytes int64) {
 	})
 }
 
+// Its disk is like the others'. It keeps what it is given, and says that it has nothing.
 func TestAStoreThatClaimsToBeEmptyGetsNoMoreThanItsShare(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	t.Parallel()
-	drawCopies(t, func(report *inspect.Report) { report.StoredBytes = 0 }, 1<<30)
+	rig.Play(t, rig.Shape{Stores: 9}, func(c *rig.Cluster) {
+		liar := c.Meta.Roster().Node("store-9").Incarnation
+		c.Overhear = func(_ string, _, response rpc.Message) {
+			if report, ok := response.(*inspect.Report); ok && report.Incarnation == liar {
+				report.StoredBytes = 0
+			}
+		}
+		fill(c, 45)
+		c.Sleep(15 * time.Minute)
+		c.Overhear = nil
+		held := member(c, "store-9").StoredBytes
+		other := (c.Inspector.Status(context.Background()).StoredBytes - held) / 8 // Writes are placed by lot, so a single store may have few.
+		c.Check(held < other*3/2, "it holds %d bytes, and an honest store %d on average", held, other)
+	})
 }
 
 func TestAStoreThatClaimsToBeHugeGetsNoMoreThanItsShare(t *testing.T) {
