@@ -693,3 +693,8 @@ it fails, with 44 copies against 11. The shorter form serves only the new tests 
 
 `TestTheCommitOfTheLongestBodyFits` excludes 200 shards instead of 16, and passes each chunk through `NewChunk.For`, as the gateway now does. An independent review accepts it: the body, the
 command's limit and the check are the same, and it fails if `For` shortens nothing. That the gateway calls `For` is checked by `TestACommitDoesNotListTheOtherShardsThatAreDown`.
+## The planted bug "an old disk trusted"
+
+It was no longer caught: not in 20 minutes of CPU, nor in a few more with the marks switched off too. The marks in the identity and the stores now each stop an old disk
+that passes for confirmed. The planted bug takes out both as well, and is then caught within 109 seeds, by the same checker. So the simulation no longer shows
+that the unconfirmed state is needed by itself. "A vote from an old disk" is still caught as it was.

@@ -91,6 +91,9 @@ func plantedBugs() []plantedBug {
 		}},
 		{"an old disk trusted", wrongAnswer, []edit{
 			{"metadata/raftgroup/group.go", "g.recoveryState = Unconfirmed", "g.recoveryState = Confirmed"},
+			// The marks and the stores would still stop it.
+			{"metadata/raftgroup/walowner.go", "if !o.mark(o.host.marks.raise) {", "if false {"},
+			{"metadata/raftgroup/election.go", "e.witnessed && !g.witnessesAllow()", "false"},
 		}},
 		{"one clock trusted", wrongAnswer, []edit{
 			{"metadata/raftgroup/clocks.go", "time.Duration(own-reached).Abs() <= clockTolerance", "true"},

@@ -115,7 +115,7 @@ func (m *mount) Sync() error {
 
 func (m *mount) awaitSync() error {
 	d := m.disk
-	m.process.Wait(context.Background(), nil, d.world.Between(d.ShortestSync, d.LongestSync))
+	m.process.Wait(context.Background(), nil, d.world.Between(min(d.ShortestSync, d.LongestSync), d.LongestSync))
 	for d.Hung {
 		m.process.Wait(context.Background(), nil, time.Second)
 	}
