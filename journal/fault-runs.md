@@ -806,4 +806,17 @@ the client's choice of a gateway and its behaviour under overload (98, 99), the 
 | 41 | Not in any run |
 | 67 | **Yes,** beyond the first 64 GiB of one body: `long-body-makes-small-reads-large`, which is open. This was found by reading |
 | 89 | Yes, for the seven fields in which tools describe the old content, which a change of the content drops. Keeping them was itself [the bug](bugs/stale-metadata-hides-an-overwrite.md), by which `rclone move` lost data, so it is no known issue. All other metadata stays |
+
+## The check of the promises on a12e10b
+
+It ran once more, in the same way, with the new seed 172324. **All eleven parts held,** and nothing was lost while a copy was left. It came before the later changes to reads after a rollback (fe81cf3) and to the clocks (538fa07, d3fea05).
+
+| part | faults | appends saved | verdict |
+|---|--:|--:|---|
+| three replicas | 73 | 1,128,841 | held |
+| long faults | 44 | 716,868 | held |
+| five replicas, nine stores in three racks | 66 | 1,280,114 | held |
+| old and empty disks in turn | 6 | 127,883 | held; again only one episode fitted |
+| the six parts with old meta disks | 1 each | 31,172 to 56,715 | held: the cluster stopped, and with the right folders back had lost nothing |
+| three stores of five empty | 1 | 72,209 | no wrong answer. 335 files could not be read, which the check does not judge; the status was not healthy, and fsck missed 1,041 chunks |
 | 105 | No. More cases now end in "perhaps stored twice" and exit code 7, which the promise allows |
