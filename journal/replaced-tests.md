@@ -687,7 +687,7 @@ holds little, and is closed after 15 s of silence. `TestOutages` now allows thre
 the honest stores have 7 to 22. So the test was wrong. Its first replacement waited 5 minutes instead of 15, and had a higher limit, smaller disks and two shards.
 
 An independent review refused that as less strict. The test has its cluster, its 15 minutes and its factor of 1.5 back, and compares with the mean of the eight honest stores. Without the shards' counts
-it fails, with 44 copies against 11. The shorter form serves only the new tests of stores that claim to be huge.
+it fails, with 44 copies against 11. The shorter form serves only the new tests of stores that claim to be huge. A third reader accepts this form.
 
 ## The commit of the longest body
 
