@@ -820,3 +820,20 @@ It ran once more, in the same way, with the new seed 172324. **All eleven parts 
 | the six parts with old meta disks | 1 each | 31,172 to 56,715 | held: the cluster stopped, and with the right folders back had lost nothing |
 | three stores of five empty | 1 | 72,209 | no wrong answer. 335 files could not be read, which the check does not judge; the status was not healthy, and fsck missed 1,041 chunks |
 | 105 | No. More cases now end in "perhaps stored twice" and exit code 7, which the promise allows |
+
+### The simulation's long outages, and its planted bugs
+
+`TestOutages` found no lost data and no wrong answer. Each failure was the new test's own, and the test was mended. A run that was stopped early is counted by its highest failing seed.
+
+| seeds | from | result |
+|---|---|---|
+| 40 | 13400000 | 30 FAILED on the first draft: a client slept for ever, and the check misread the status's words for a dead disk |
+| 64 | 13400000 | passed |
+| about 200 | 13401000 | 9 FAILED. In six, repacks waited for the operator's word on three new disks, as the runbook says they may; the simulated operator now gives it. Two were [a frozen node's backlog](replaced-tests.md). One history was too tangled to check in five minutes, and passed when it was checked again |
+| 156 | 13402000 | 1 FAILED, as too tangled; it was not checked again. Clients now leave fewer changes open during a lull |
+| 240, on 7e98c07 | 13403000 | 1 FAILED: two faults set the speed of one simulated disk, and the simulator panicked |
+
+Two more runs, from 13400064 and 13404000, were stopped early without a failure.
+
+All 42 planted bugs were caught, one of them only after it was [planted anew](replaced-tests.md#the-planted-bug-an-old-disk-trusted). "Parity taken for data" took 555 seeds.
+Four are new: they undo the fixes for late requests, abandoned requests, dead disks and long uploads, and `TestOutages` catches each within 30 seeds. It was not run on 0742b95 itself.

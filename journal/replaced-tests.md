@@ -696,5 +696,5 @@ command's limit and the check are the same, and it fails if `For` shortens nothi
 ## The planted bug "an old disk trusted"
 
 It was no longer caught: not in 20 minutes of CPU, nor in a few more with the marks switched off too. The marks in the identity and the stores now each stop an old disk
-that passes for confirmed. The planted bug takes out both as well, and is then caught within 109 seeds, by the same checker. So the simulation no longer shows
+that passes for confirmed. The planted bug takes out both as well, and is then caught within about 100 seeds, by the same checker. So the simulation no longer shows
 that the unconfirmed state is needed by itself. "A vote from an old disk" is still caught as it was.
