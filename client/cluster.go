@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 )
 
 // ClusterFormat is the newest layout of cluster.json that this package reads. A new field does not raise it.
@@ -25,9 +26,11 @@ type Cluster struct {
 	AdminToken string `json:"admin_token,omitempty"`
 	// CA is the PEM certificate of the authority that signs those of https gateways. Without it
 	// the system's authorities are trusted.
-	CA    string `json:"ca,omitempty"`
-	S3    S3     `json:"s3,omitzero"`
-	Nodes []Node `json:"nodes,omitempty"`
+	CA string `json:"ca,omitempty"`
+	// RemovedGateways are the names of nodes whose certificates CA has signed, and which are no longer trusted.
+	RemovedGateways []string `json:"removed_gateways,omitempty"`
+	S3              S3       `json:"s3,omitzero"`
+	Nodes           []Node   `json:"nodes,omitempty"`
 }
 
 // S3 is what an S3 client needs. Every gateway serves S3 on the port above its own;
@@ -79,6 +82,14 @@ func (c Cluster) TLSConfig() (*tls.Config, error) {
 		if !config.RootCAs.AppendCertsFromPEM([]byte(c.CA)) {
 			return nil, errors.New("the cluster's ca is not a PEM certificate")
 		}
+		config.VerifyConnection = c.refuseRemoved
 	}
 	return config, nil
+}
+
+func (c Cluster) refuseRemoved(state tls.ConnectionState) error {
+	if name := state.PeerCertificates[0].Subject.CommonName; slices.Contains(c.RemovedGateways, name) {
+		return fmt.Errorf("the certificate is that of %s, which was removed from the cluster", name)
+	}
+	return nil
 }

@@ -53,6 +53,7 @@ A rename that [gives way to another](bugs/crossing-renames-time-out.md) may try 
 
 Not measured. Each roster that a store or a repacker is sent has [the keys' ids under seal](bugs/recover-revives-revoked-access.md): 24 bytes for each key, and one encryption for each answer that has a roster.
 While a replica of the root group is silent, or if there is only one, each node [also asks five stores](bugs/removed-meta-nodes-vouch-for-each-other.md) every five seconds. In return a node that reaches only one meta node serves again.
+The descriptions of a cluster [list its removed gateways](bugs/removed-gateway-passes-for-its-host.md), in a field that older programs ignore.
 
 ## Rescues
 

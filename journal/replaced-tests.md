@@ -698,3 +698,10 @@ command's limit and the check are the same, and it fails if `For` shortens nothi
 It was no longer caught: not in 20 minutes of CPU, nor in a few more with the marks switched off too. The marks in the identity and the stores now each stop an old disk
 that passes for confirmed. The planted bug takes out both as well, and is then caught within about 100 seeds, by the same checker. So the simulation no longer shows
 that the unconfirmed state is needed by itself. "A vote from an old disk" is still caught as it was.
+
+## The tests of polls, and of a removed gateway's certificate
+
+An independent review checked the changes that came with the stores' seals and their word in a poll. `TestARecoveryKeepsOutWhatWasEndedSinceTheBackup` lost an exemption, and is stricter. The fake network of `vetting_test.go` now reports versions,
+and does not answer under a certificate that its node lacks, as a real one; no expectation changed.
+
+`TestClientsRefuseARemovedGatewaysCertificate` could not have passed: on a pipe without a buffer, the client's refusal and the server's handshake both waited to write. It now uses a socket, reads the written files, and also wants a member to be trusted.

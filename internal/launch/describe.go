@@ -37,7 +37,18 @@ func Describe(authority *config.Authority) client.Cluster {
 			cluster.CA = authority.CA
 		}
 	}
+	cluster.RemovedGateways = removedGateways(authority)
 	return cluster
+}
+
+// removedGateways leaves out one that is void, as the cluster may give its name to another.
+func removedGateways(authority *config.Authority) (names []string) {
+	for _, member := range authority.Members {
+		if member.Role == config.Gateway && member.Removed && !member.Void {
+			names = append(names, member.Name)
+		}
+	}
+	return names
 }
 
 // loadDescription reads dir's cluster.json, or if that is lost makes do with the authority.
@@ -63,6 +74,7 @@ func writeDescription(path string, cluster client.Cluster) error {
 	}
 	return config.WriteJSON(filepath.Join(filepath.Dir(path), ClientsFile), client.Cluster{
 		Format: cluster.Format, Gateways: cluster.Gateways, Token: cluster.Token, CA: cluster.CA, S3: client.S3{Endpoint: cluster.S3.Endpoint},
+		RemovedGateways: cluster.RemovedGateways,
 	})
 }
 

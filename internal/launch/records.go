@@ -27,7 +27,7 @@ type authorityTransport struct {
 }
 
 func newAuthorityTransport(authority *config.Authority, ca string) (http.RoundTripper, error) {
-	tlsConfig, err := client.Cluster{CA: ca}.TLSConfig()
+	tlsConfig, err := client.Cluster{CA: ca, RemovedGateways: removedGateways(authority)}.TLSConfig()
 	return authorityTransport{&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, authority}, err
 }
 

@@ -143,7 +143,8 @@ func (r *Rotation) sync(ctx context.Context) error {
 }
 
 func (r *Rotation) call(gateways []string, request func(*client.Client) error) error {
-	c, err := client.New(client.Cluster{Gateways: gateways, CA: r.cluster.CA, Token: r.cluster.AdminToken, AdminToken: r.token}, r.options)
+	cluster := client.Cluster{Gateways: gateways, CA: r.cluster.CA, RemovedGateways: r.cluster.RemovedGateways, Token: r.cluster.AdminToken, AdminToken: r.token}
+	c, err := client.New(cluster, r.options)
 	if err != nil {
 		return err
 	}

@@ -119,7 +119,7 @@ func (c *Cluster) forgetRemoved(dir string, answers []config.Records) error {
 		}
 	}
 	present := Describe(authority)
-	c.Description.Gateways, c.Description.S3.Endpoint = present.Gateways, present.S3.Endpoint
+	c.Description.Gateways, c.Description.S3.Endpoint, c.Description.RemovedGateways = present.Gateways, present.S3.Endpoint, present.RemovedGateways
 	c.Description.Nodes = slices.DeleteFunc(c.Description.Nodes, func(n client.Node) bool {
 		return !slices.ContainsFunc(present.Nodes, func(p client.Node) bool { return p.Name == n.Name })
 	})

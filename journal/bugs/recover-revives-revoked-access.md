@@ -28,3 +28,6 @@ If old metadata has run unnoticed and the right folders are then recovered, the 
 a gateway that had been removed since could set the admin's key and remove stores, although every other node knew of its removal. And a gateway could have all meta nodes
 removed, which crashed them and ended the cluster for good. A gateway that is said to be removed is now ignored, and none is believed about a meta node
 (`TestARemovedGatewayDecidesNothingAboutAccessInARecovery`, `TestAGatewayShutsOutNoMetaNodeInARecovery`). A gateway that is a member is still believed about stores; it can delete every file anyway.
+
+**Review of the seals.** Replayed, damaged and forged seals change nothing, and the reproduction passes. But a recovery took the salt back with the roster, while it kept out a meta node that had been ended since and knew that salt.
+With a store's certificate, its thief could have sealed anything for the next recovery. The recovery now keeps the newest salt that its node's identity has (`TestARecoveryDoesNotBringBackAnEndedSalt`). Whole machines that go back still lose it.

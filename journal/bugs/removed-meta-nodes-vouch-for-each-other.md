@@ -23,3 +23,13 @@ Certificates that expire would let a clock cut nodes off, and a cluster that was
 
 Some of it is a choice of cost. A node asks five stores and not all. A running node that was never away does not ask them while all three replicas answer, which takes three thieves. Polling more often would narrow the eight seconds,
 but a busy machine would then stop nodes whose polls come late. A meta node takes Raft messages unvetted because the others may need its vote to answer at all.
+
+**Review.** The fix gave removed stores a power that they had not had. A node that was down, or is new and knows only the founders, asked the stores of its old roster. Two thieves of removed ones failed all its polls, so it never
+learnt of their removal (`TestRemovedStoresStopNoNodeThatMissedTheirRemoval`). Now an objection ends if most of five stores from the meta nodes' own roster vouch for them. Thieves of meta nodes can list what they like, but need two stores' certificates
+for that (`TestOneStoreSilencesNoObjectionAgainstRemovedMetaNodes`). Also, the five were neighbours by name, and so often on one host. They are now taken from each rack in turn (`TestTheStoresOfOneRackStopNoNode`).
+
+Two exposures were kept. The thief of one removed meta node and of two or three stores, even removed ones, deceives a node that is cut off from all true meta nodes; that node receives what it would from one true meta node and true stores.
+And the thief of most of the five, while they are members, stops the nodes that ask them, for as long as those stores answer. That is two of a cluster's three stores, or stores in two racks of three, who hold two copies of many files anyway.
+Before, two removed meta nodes alone got a wrong answer believed, and a node that reached one meta node stopped.
+
+On real processes, a gateway that reached one of three meta nodes stalled once for 3 s, also after a restart, and then wrote as fast as before. With one of four stores paused as well, one of two runs took seconds for each write until the gateway was restarted; the cause was not found.

@@ -55,7 +55,8 @@ func (s *Server) keepOutCommand(ctx context.Context) []byte {
 		}
 	})
 	reports = append(slices.Concat(reports, sealed), accessReport{role: config.Meta, access: known.Access()})
-	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: credible(withoutRemovedGateways(reports))}})
+	// The old folders may have a salt that a meta node knew before its certificate ended.
+	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: credible(withoutRemovedGateways(reports))}, SealSalt: known.SealSalt})
 }
 
 // spareMetaNodes takes out of a gateway's answer what would shut a meta node out. One that

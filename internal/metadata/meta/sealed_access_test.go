@@ -116,3 +116,18 @@ func TestTheRosterThatRemovesANodeTellsItNoSecret(t *testing.T) {
 		removed = true
 	})
 }
+
+// Whoever has the ended identity may know the salt in the old folders.
+func TestARecoveryDoesNotBringBackAnEndedSalt(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		backup := quietBackup(c)
+		c.Must(c.Operator().RevokeIdentity(context.Background(), config.NodeRecord{ID: 99, Name: "meta-4", Role: config.Meta}))
+		c.Sleep(3 * time.Second)
+		salt := c.Assembled("meta-1").Meta.Roster().SealSalt
+		restart(c, allMetas, backup.folders)
+		c.Check(recoverOnce(c).WasRemoved("meta-4"), "the ended identity is back")
+		c.Sleep(3 * time.Second)
+		c.Check(salt != "" && c.Assembled("meta-1").Meta.Roster().SealSalt == salt, "the ended identity can seal again")
+	})
+}

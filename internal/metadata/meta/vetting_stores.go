@@ -32,22 +32,38 @@ func (v *vetting) firstHandFor() time.Duration {
 
 // storesObject reports whether the stores know that one of the voices has left, as when removed nodes vouch for each other.
 func (v *vetting) storesObject(ctx context.Context, known *roster.Roster, believed []voice) bool {
-	ctx, cancel := v.client.rt.WithTimeout(ctx, objectionTimeout)
+	asking, cancel := v.client.rt.WithTimeout(ctx, objectionTimeout)
 	defer cancel()
 	harmless := func(store voice) bool { return store.said.VettedForNs <= 0 || !store.accusesAny(believed) }
-	stores, most := v.askStores(ctx, known, harmless)
-	return len(slices.DeleteFunc(stores, harmless)) >= most
+	stores, most := v.askStores(asking, known, harmless)
+	return len(slices.DeleteFunc(stores, harmless)) >= most && !v.theirStoresVouch(ctx, believed)
+}
+
+// theirStoresVouch asks the stores that the voices call members, as those that object may have been removed
+// while this node was away. A thief of meta nodes can list any store, but cannot answer for one.
+func (v *vetting) theirStoresVouch(ctx context.Context, believed []voice) bool {
+	ctx, cancel := v.client.rt.WithTimeout(ctx, 2*seekTimeout)
+	defer cancel()
+	response := &Response{}
+	if v.Network.Call(ctx, anyOf(v.client.rt, believed).from.String(), knownRosterRoute, &RosterRequest{}, response) != nil || response.Roster == nil {
+		return false
+	}
+	stores, most := v.vouchingStores(ctx, response.Roster, believed)
+	return names(stores) >= most
+}
+
+func (v *vetting) vouchingStores(ctx context.Context, known *roster.Roster, believed []voice) (stores []voice, most int) {
+	ctx, cancel := v.client.rt.WithTimeout(ctx, seekTimeout)
+	defer cancel()
+	vouches := func(store voice) bool { return store.said.VettedForNs > 0 && !store.accusesAny(believed) }
+	stores, most = v.askStores(ctx, known, vouches)
+	return slices.DeleteFunc(stores, func(store voice) bool { return !vouches(store) }), most
 }
 
 // passOnStoresWord lets the stores stand in for a second meta node. The poll lapses when theirs do.
 func (v *vetting) passOnStoresWord(ctx context.Context, known *roster.Roster, believed []voice) bool {
-	rt := v.client.rt
-	began := rt.Elapsed()
-	asking, cancel := rt.WithTimeout(ctx, seekTimeout)
-	defer cancel()
-	vouches := func(store voice) bool { return store.said.VettedForNs > 0 && !store.accusesAny(believed) }
-	stores, most := v.askStores(asking, known, vouches)
-	stores = slices.DeleteFunc(stores, func(store voice) bool { return !vouches(store) })
+	began := v.client.rt.Elapsed()
+	stores, most := v.vouchingStores(ctx, known, believed)
 	if len(stores) < most || !v.learnFrom(ctx, believed[0], nil) {
 		return false
 	}
@@ -76,12 +92,12 @@ func (v *vetting) withoutOutvotedByStores(ctx context.Context, known *roster.Ros
 func (v *vetting) askStores(ctx context.Context, known *roster.Roster, wished func(voice) bool) (voices []voice, most int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stores := slices.DeleteFunc(known.WithRole(config.Store), func(n *roster.Node) bool { return n.Down })
-	count, good := min(len(stores), storesPolled), 0
+	stores := v.storesToAsk(known)
+	count, good := len(stores), 0
 	most = max(count/2+1, 2)
 	var mu sync.Mutex
 	task.Each(v.client.rt, count, count, func(i int) {
-		text, said := stores[(v.id+uint64(i))%uint64(len(stores))].Target(), &MetaAddresses{}
+		text, said := stores[i].Target(), &MetaAddresses{}
 		if v.Network.Call(ctx, text, metaAddressesRoute, &MetaAddressesRequest{}, said) != nil {
 			return
 		}
@@ -95,6 +111,20 @@ func (v *vetting) askStores(ctx context.Context, known *roster.Roster, wished fu
 		}
 	})
 	return voices, most
+}
+
+// storesToAsk takes from each rack in turn, so that the thief of one host does not have most of them.
+func (v *vetting) storesToAsk(known *roster.Roster) []*roster.Node {
+	stores := slices.DeleteFunc(known.WithRole(config.Store), func(n *roster.Node) bool { return n.Down })
+	first := v.id % uint64(max(len(stores), 1))
+	stores = slices.Concat(stores[first:], stores[:first])
+	turn, inRack := map[*roster.Node]int{}, map[string]int{}
+	for _, n := range stores {
+		turn[n] = inRack[n.Rack]
+		inRack[n.Rack]++
+	}
+	slices.SortStableFunc(stores, func(a, b *roster.Node) int { return cmp.Compare(turn[a], turn[b]) })
+	return stores[:min(len(stores), storesPolled)]
 }
 
 func (v voice) accusesAny(others []voice) bool {
