@@ -14,3 +14,7 @@ With three of them it is one against one, as the accused has no say, and the ans
 
 **What remains.** If it is one against one and most of those stores are out of reach too, the node waits, as it cannot tell a recovery from a forgery. Stopping the meta node that missed the recovery ends that.
 The runbook allows no backup from before a meta node's removal, and forbids starting a revived node's old machine.
+
+**Review.** An independent review tried it on real processes, with seven meta nodes. One was removed, all other machines were restored to before that and recovered, and the one that had been down came back cut off from its peers.
+Without the fix, a restarted gateway answered 503. With it, the gateway wrote again within two seconds. When it reached only that node, the accused and one other, the root group answered it too.
+If the root group needed no recovery, as nothing had changed it, the node that was left out has the later roster, and stores and gateways take that one. The runbook forbids such a restore.
