@@ -704,4 +704,4 @@ that the unconfirmed state is needed by itself. "A vote from an old disk" is sti
 An independent review checked the changes that came with the stores' seals and their word in a poll. `TestARecoveryKeepsOutWhatWasEndedSinceTheBackup` lost an exemption, and is stricter. The fake network of `vetting_test.go` now reports versions,
 and does not answer under a certificate that its node lacks, as a real one; no expectation changed.
 
-`TestClientsRefuseARemovedGatewaysCertificate` could not have passed: on a pipe without a buffer, the client's refusal and the server's handshake both waited to write. It now uses a socket, reads the written files, and also wants a member to be trusted.
+`TestClientsRefuseARemovedGatewaysCertificate` could not have passed: on a pipe without a buffer, the client's refusal and the server's handshake both waited to write. It now uses a socket, reads the written files, and also wants a member to be trusted. Another reader finds it stricter than the old.
