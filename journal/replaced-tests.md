@@ -675,6 +675,9 @@ It was marked as expected to fail, and wanted a leader to tell the one true time
 the same in both. It now wants the true time between the leader's two bounds, under either leader, and one time again once the clock is set. What users see is checked by
 `TestNoFileExpiresEarlyOrIsServedLateWhileTwoClocksPart`.
 
+**Checked by an independent review.** The old test was wrong, for the reason given. The new one has the same fault, timing and 200 ms, fails on the old code, and also bounds the distance between the two times.
+It is as strict as a test can be that its twin allows. The two planted bugs about late requests were given new anchors in `catalog/late.go`; each still switches off the whole check, as before.
+
 ## The backlog of a frozen node in `TestOutages`
 
 Seeds 13401097 and 13401114 of the new `TestOutages` failed as storms, with about 97,000 steps for under 50 requests. In both, a meta node woke after 13 minutes or more, and

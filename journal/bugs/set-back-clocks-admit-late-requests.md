@@ -1,4 +1,4 @@
-# After the clocks were set back, late requests undid newer writes
+# After the clocks were set back, late requests undid newer writes (partly open)
 
 **How it showed.** Most of a shard's clocks were set back by an hour. For that hour, a put that had lain in a paused gateway, and whose sender had left, replaced a later one.
 A first fix had the gateway notice that the time stood still. It missed a pause before it had noticed or after its check, and all commands to the root group.
@@ -22,3 +22,14 @@ A first fix had the gateway notice that the time stood still. It missed a pause 
 **What remains.** All of this is about a majority of clocks that was wrong, which the guarantees exclude. Requests that are less than half a second apart can still change places if the clocks are
 set back by less than that. A request's deadline is still counted on, so it is too generous by as long as its gateway had not heard the shard when it arrived. That matters only if the gateway then
 stands still a second time, after its own check and for over twelve minutes.
+Both are expected to fail: `TestAnAbandonedRequestUndoesNothingAfterAShortSetback`, `TestNoAppendOutlivesItsReceiptAfterASetback`. The fix above does not reach them. Delays and changes of leader
+move a right shard's time too, so a lower threshold would send right clusters down its path. For the deadline, the shard could count from the time that was really heard. That has not been built: with
+right clocks it would refuse keyed batches after a long outage.
+
+**Review.** The fix caused two new losses with right clocks, as a restart of a whole shard counts as a setback. Both dropped the last of several whole uploads whose senders had left, as ffmpeg does.
+
+- If an answer took longer than the uploads were apart, no try could show which came first, and the gateway gave up (`TestTheLastAbandonedPutStandsAfterAShardHasRestarted`). Now the refusal says what
+  the clocks show. If they are where the gateway had expected them, its own dates decide again. So a setback that is shorter than that answer took, two seconds at most, may pass unnoticed.
+- A second try was dropped for any write that had got in between, even an earlier one (`TestASecondTryIsNotDroppedForAnEarlierPut`). Now it is told that write's age too.
+
+Of 24 callers that change one bucket's rules or one node at once, none failed with commits of up to a second. They take up to four times as long as before.

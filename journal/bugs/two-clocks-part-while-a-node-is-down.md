@@ -1,4 +1,4 @@
-# Two monotonic clocks parted while the third node was down
+# Two monotonic clocks parted while the third node was down (partly open)
 
 **How it showed.** It was what remained of [leaps](leaping-leader-expires-files-early.md) and [suspensions](suspended-leader-expires-files-early.md). With one meta node of three down, the
 leader's counter gained 25 ms again and again, and files expired early by the sum. Or the leader's machine was suspended while its only follower was paused, and new files were dated back.

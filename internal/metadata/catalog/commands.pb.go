@@ -3819,7 +3819,7 @@ type Rival struct {
 	// They are times in a shard, and log indexes in the root group.
 	Mark       int64 `protobuf:"varint,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	LatestMark int64 `protobuf:"varint,3,opt,name=latest_mark,json=latestMark,proto3" json:"latest_mark,omitempty"`
-	// What the root group's clocks showed.
+	// What the group's clocks showed. It is zero while a shard's time is ahead of them.
 	Stamp         int64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

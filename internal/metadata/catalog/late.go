@@ -43,8 +43,11 @@ func (c *core) superseded(command awaited, otherBeganAt int64) *Result {
 	case command.GetAwaitedAt() < forgotten:
 	case otherBeganAt <= max(c.awaitedAt(command), forgotten):
 		return nil
-	case c.misdated(command):
+	case c.misdated(command), command.GetAwaitedAt() == command.GetHeardAt(): // A second try has only a mark for a date.
 		rival = &Rival{Age: c.summary.since(otherBeganAt), Mark: otherBeganAt, LatestMark: c.summary.Now}
+		if !c.summary.crawls() {
+			rival.Stamp = c.stamp.UnixNanos
+		}
 	}
 	return &Result{Outcome: Outcome_OUTCOME_SUPERSEDED, Time: c.summary.Now, Rival: rival}
 }

@@ -7,6 +7,8 @@ import "time"
 // shard remembers when they last were, and each request says which time its gateway had actually heard. If that
 // is no later, any write since then refuses the request. The refusal says how long ago that write began at
 // least. The gateway can tell by this which came first, and a second try passes that write and no later one.
+// A restart of the whole shard counts as a setback too. So the refusal also says what the clocks show, and a
+// gateway that finds them where it had expected them goes back to its own dates, which slow answers do not blur.
 //
 // The log's time cannot fall, and must let the clocks catch up. Until they have, it crawls, so
 // that writes still have an order and an age.
@@ -59,7 +61,7 @@ func (c *core) misdated(command awaited) bool {
 // awaitedAt is the time of the latest write that a command may undo.
 func (c *core) awaitedAt(command awaited) int64 {
 	if c.misdated(command) {
-		return command.GetHeardAt()
+		return min(command.GetHeardAt(), command.GetAwaitedAt())
 	}
 	return command.GetAwaitedAt()
 }

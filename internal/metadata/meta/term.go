@@ -21,6 +21,8 @@ const (
 	simultaneous = 20 * time.Millisecond
 	// After a pause, a sender's hang-up may still be on its way behind the last of its bytes.
 	pausedAge, hangUpDelay = time.Second, 100 * time.Millisecond
+	// An answer that takes up to promptAnswer shows whether a shard's clocks have fallen behind by more than clockSlack.
+	promptAnswer, clockSlack = 2 * time.Second, 250 * time.Millisecond
 )
 
 // These refuse one attempt at a request. An earlier one, through any gateway, may have taken effect.
@@ -51,6 +53,8 @@ type Term struct {
 type pass struct {
 	mark, stamp int64
 	grace       time.Duration
+	// dated is set if the shard's clocks had not been set back by the mark. Then the request's own dates decide.
+	dated bool
 }
 
 // Times are those of a Term, on one group's clock.
@@ -106,7 +110,7 @@ func (t *Term) Times(group uint32) Times {
 	_, awaited := t.client.timeAt(group, t.awaited)
 	heard := t.client.groups[group].time.heardBy(t.awaited)
 	if p, ok := t.passes[group]; ok && group != roster.RootGroup {
-		if heard = max(heard, p.mark+int64(p.grace/catalog.Slowdown)); p.grace == 0 {
+		if heard = max(heard, p.mark+int64(p.grace/catalog.Slowdown)); p.grace == 0 && !p.dated {
 			awaited = heard // Counting on from before the clocks were set back would pass later writes too.
 		}
 	}
@@ -151,11 +155,19 @@ func (t *Term) Reconsider(ctx context.Context, refused *catalog.Result) error {
 		}
 	case rival == nil || t.awaited < t.sent-age:
 		return ErrSuperseded
+	case t.clocksKeptUp(rival.Stamp, heardAt):
+		t.setPass(pass{mark: rival.LatestMark + 1, dated: true})
 	case t.awaited >= heardAt-age:
 		t.setPass(pass{mark: rival.Mark})
 	default: // The answer took too long to show which came first.
 	}
 	return nil
+}
+
+// clocksKeptUp reports whether a shard's clocks, by a refusal's stamp, have gone on as the request's dates assume.
+func (t *Term) clocksKeptUp(stamp int64, heardAt time.Duration) bool {
+	awaited, _ := t.client.timeAt(t.group, t.awaited)
+	return t.group != roster.RootGroup && heardAt-t.sent <= promptAnswer && stamp >= awaited+int64(t.sent-t.awaited-clockSlack)
 }
 
 // setPass leaves the old map alone, as terms are copied.
