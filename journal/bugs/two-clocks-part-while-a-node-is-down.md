@@ -19,3 +19,8 @@ of that time take their space for longer. A new kind of log entry and two fields
 
 **What remains.** A counter that loses over a tenth of the time, and over 150 ms between two heartbeats, is taken for a suspended machine. If it is really the other that gains so much, in steps
 that none of its ticks shows, nothing tells the two apart, and to doubt every suspension would refuse what is served rightly today.
+`TestARacingCounterDoesNotMoveTheTimeWhileANodeIsDown` shows it, and is expected to fail.
+
+**Review.** On real processes with one node down, the other two were paused at random for 200 seconds: singly, together, and in stutters. None of 455 files with a life of two seconds expired early, was served
+late or got 503, and the status never spoke of the time. With bounds five minutes apart, files were appended to, renamed, linked and given a longer life, with the third node back and without. None was gone
+early or served late, `fsck` found no short-lived chunk, and all space returned. Such a file can get 503 before its true expiry too, even once the clocks agree again; the guarantees now say so.
