@@ -66,9 +66,10 @@ func (t *slabTable) skipTo(floor uint64) {
 	}
 }
 
+// skipped reports whether this shard has passed over an id. Those of the other shards lie between its own.
 func (t *slabTable) skipped(id uint64) bool {
 	next := firstKeys(t.r, skippedSpace.key(id), skippedSpace.end(), 1)
-	return len(next) > 0 && number(next[0], 1) <= id
+	return entry.ShardOf(id) == t.Shard && len(next) > 0 && number(next[0], 1) <= id
 }
 
 // save also makes the decision to delete: it condemns a slab that every shard has fenced, and every holder has released.
