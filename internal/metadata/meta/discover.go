@@ -121,7 +121,7 @@ func (c *Client) borrowRoster(ctx context.Context, target string) {
 	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
 	defer cancel()
 	if response := (&Response{}); c.network.Call(ctx, target, knownRosterRoute, &RosterRequest{Version: c.Roster().Version}, response) == nil {
-		c.adopt(response.Roster)
+		c.adopt(response.wholeRoster())
 	}
 }
 

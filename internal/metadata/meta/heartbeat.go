@@ -53,7 +53,7 @@ func (c *Client) fetchRoster(ctx context.Context, node *roster.Node) error {
 	if !response.completeRoster(known) {
 		response, _, err = c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Node: node}, attemptTimeout)
 	}
-	if c.adopt(response.GetRoster()); err == nil {
+	if c.adopt(response.wholeRoster()); err == nil {
 		c.giveUpIfLost(ctx, known, response)
 		c.informedOnce.Do(func() { close(c.informed) })
 	}
@@ -81,7 +81,7 @@ func (c *Client) proposeToRoot(ctx context.Context, command *roster.Command) (re
 	defer turn.Release()
 	request := &ProposeRequest{Group: roster.RootGroup, Command: rpc.Marshal(command)}
 	response, repeated, err = c.call(ctx, roster.RootGroup, proposeRoute, request, attemptTimeout)
-	c.adopt(response.GetRoster())
+	c.adopt(response.wholeRoster())
 	return response, repeated, err
 }
 

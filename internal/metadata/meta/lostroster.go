@@ -17,7 +17,7 @@ func (c *Client) giveUpIfLost(ctx context.Context, known *roster.Roster, heartbe
 		return
 	}
 	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Version: known.Version, MaybeLost: true}, attemptTimeout)
-	if err == nil && response.ReplacesLostRoster && response.Roster != nil { // Otherwise the next heartbeat tries again.
+	if err == nil && response.ReplacesLostRoster && response.wholeRoster() != nil { // Otherwise the next heartbeat tries again.
 		c.adopting.Lock()
 		defer c.adopting.Unlock()
 		c.roster.CompareAndSwap(known, response.Roster.CloneVT())

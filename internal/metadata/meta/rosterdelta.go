@@ -51,9 +51,23 @@ func (d *rosterDeltas) since(version uint64) *Response {
 func (r *Response) completeRoster(known *roster.Roster) bool {
 	if r.GetUnchangedNodes() == 0 {
 		return true
+	} else if r.Roster == nil {
+		return false
 	}
 	unchanged := slices.DeleteFunc(slices.Clone(known.Nodes), func(n *roster.Node) bool { return r.Roster.Node(n.Name) != nil })
 	r.Roster.Nodes = append(r.Roster.Nodes, unchanged...)
 	slices.SortFunc(r.Roster.Nodes, func(a, b *roster.Node) int { return cmp.Compare(a.Name, b.Name) })
-	return len(unchanged) == int(r.UnchangedNodes)
+	if len(unchanged) != int(r.UnchangedNodes) {
+		return false
+	}
+	r.UnchangedNodes = 0
+	return true
+}
+
+// wholeRoster returns nil in place of a delta. Vetting takes the meta nodes that one leaves out for unchanged, so a liar could drop them unseen.
+func (r *Response) wholeRoster() *roster.Roster {
+	if r.GetUnchangedNodes() != 0 {
+		return nil
+	}
+	return r.GetRoster()
 }
