@@ -665,10 +665,18 @@ Someone who did not write the change has checked it, and accepts it as it is.
 So `TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite` found the file or not, as the timing fell, and had come to pass in 20 runs of 20. The helper now waits a second. No check has changed.
 In `TestMetaNodesThatResumeFromMemoryDoNotWriteOverALostChange` that repeat was the change after the revert, so the test now makes one itself.
 
+Someone who did not write the two changes has checked them, and accepts them.
+
+- **The wait weakens nothing.** With it, `TestMetaNodesThatResumeFromMemoryAcknowledgeNothing` still fails if a store's doubt is ignored, and `TestStoresThatWereOnceSilentAreWaitedForAgain` if silent stores are not asked again.
+- **The added write hides no wrong answer.** Without it, the first read and the first write are refused all the same, whether they come 0, 3, 30 or 180 seconds after the stores. Only the status of an idle cluster takes longer, 56 s, until the next idle commit.
+- **The test shows less than its name says, and did so before.** Old and new both pass if the log is never compared by term and stamp, because the rig's snapshots begin a timeline. `TestAForkIsRecognizedHoweverOftenItRestarts` covers that comparison.
+
 ## A node that was to miss a removal could hear of it
 
 In `TestARemovedNodeGetsNothingThroughAMetaNodeThatMissedItsRemoval`, the forwarding node asks the others for a roster at random. Whether it missed the removal was luck, and any change of timing could fail the test's own precondition.
 The test now takes the roster out of the answers to that node. Its checks are the same.
+
+Someone who did not write the change has checked it, and accepts it. It only secures the precondition, and the test still fails if the leader does not ask whether a forwarded request's sender is a member.
 ## `TestASuspensionIsNoticedThoughTheOnlyFollowerWasPaused`
 
 It was marked as expected to fail, and wanted a leader to tell the one true time. No system can pass both it and `TestAFollowerWhoseClocksLeapDoesNotMoveTheTimeWhileANodeIsDown`, as the leader sees

@@ -38,3 +38,7 @@ A review of the second fix got an old answer from reverted nodes that could reac
   `TestARevertedNodeIsNoticedHoweverMuchItHasWrittenAlone` checks the counts alone, as the simulation's snapshots are followed by a restart.
 
 The marked test had stopped showing the bug, through [a fault of its own](../replaced-tests.md).
+
+**Review of the third fix.** No current node was [taken for reverted or forked](rollback-freezes-roster.md). In the simulation, with 7 to 20 stores in two to four racks, every read was answered while one rack, or two of four, was dead, paused or slow.
+Dead stores cost nothing. But a late store now goes only to the end of the nine. With two racks and over nine stores, each read takes 50 ms while the first rack is slow.
+Where too few of the first ten answer promptly to make up the four or five, reads are as slow as the rest, up to a second.

@@ -41,3 +41,5 @@ The same history with all three stores down stays open, as no rule tells it from
 returned must refuse writes while those that count are down, and the guarantees promise writes with any three. `TestOldMachinesDoNotStartOnAllTheStoresThatCountedInTheirTime` shows it, and is expected to fail.
 
 A tie-breaker, by which half suffices if it has one chosen store, fails on paper too: the two histories only need their stores renamed, since changes go on with the other half.
+
+**Review of the second fix.** Its test fails without it. By reading, no cluster with a majority of its stores up waits where it did not before, and adding a store beside excused ones leaves a set that can start.

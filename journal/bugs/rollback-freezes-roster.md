@@ -23,3 +23,8 @@ That adds eight bytes to the entry that begins a timeline, and as many to a poin
 - Raising the leader's version to a node's was the other way. But one lying node could then use up all versions.
 
 `TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollbackWhateverTheClocksSay` shows both. It costs three fields and a command, and no call while the clocks are right but a rare one after an election.
+
+**Review of the second fix.** Healthy clusters were run with a trap in each new path: a lower roster, rules given up, a record made again, a refuted point, and a node taken for reverted by its receipts.
+None sprang, in 376 power cuts of real processes under load, each after a meta node's pause and a revocation, nor in 1,350 seeds of the simulation. No revoked key came back.
+A removed meta node could use the new answer to [drop the other meta nodes from a roster](delta-drops-meta-nodes.md), which is mended.
+`TestNoLowerRosterIsOfferedByANewClusterOrWithoutTheStores` now covers the leader's two conditions. A lost roster is not replaced while half of the stores are down, as too few can confirm the new one.

@@ -33,3 +33,7 @@ It costs about 70 bytes in the log for each slab, and a field.
 - A lost version's number is used again, also in `Quarry-Rewrite-Version`. An unnoticed rollback looks like any power cut, so versions would have to skip to the floor after each of those.
   One line does that, and passes `TestAVersionIsNotIssuedAgainAfterAnUnnoticedRollback`. It was not kept: the model of the fault tests holds each write to a step of exactly one, which is how it finds a write that was applied twice, and clients can do the same.
   No condition of a request rests on these numbers, and a reader that resumes by them is misled by a lost append whatever they are.
+
+**Review of the second fix.** A record that was made again outlived the loss of all three stores in turn, a repack and the deletion of its files, with the writer's report repeated after each. Nothing was lost, and no record stayed.
+But the ids of other shards lie between those that a shard has skipped, and passed for skipped too. So after any power cut, the thief of a gateway could give a live slab a second record in another shard, with copies
+and holders of its choice, which that shard would go on to seal and repair. A shard now takes only its own ids. `TestALateReportNeitherChangesARecordNorBringsOneBack` shows it.
