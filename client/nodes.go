@@ -43,6 +43,8 @@ type Member struct {
 	// CopiesLeft on a draining store leaves out the shards that have yet to count theirs.
 	CopiesLeft      int64 `json:"copies_left"`
 	UncountedShards int   `json:"uncounted_shards"`
+	// CopiesKept of those left have been replaced, and stay until their successors are known to be true.
+	CopiesKept int64 `json:"copies_kept"`
 }
 
 // Node returns the member of that name.

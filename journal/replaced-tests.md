@@ -716,3 +716,8 @@ An independent review checked the changes that came with the stores' seals and t
 and does not answer under a certificate that its node lacks, as a real one; no expectation changed.
 
 `TestClientsRefuseARemovedGatewaysCertificate` could not have passed: on a pipe without a buffer, the client's refusal and the server's handshake both waited to write. It now uses a socket, reads the written files, and also wants a member to be trusted. Another reader finds it stricter than the old.
+`TestClientsRefuseARemovedGatewaysCertificate` could not have passed: on a pipe without a buffer, the client's refusal and the server's handshake both waited to write. It now uses a socket, reads the written files, and also wants a member to be trusted.
+## `TestAWholeSlabOfAStoppedShardIsLeftAloneForAnHour`
+
+It wanted files moved out of a whole slab after an hour, while repacking was paused, which broke the pause without need. `TestASlabOfAStoppedShardIsLeftAloneUntilItRots`
+wants them left alone beyond that hour, and moved within an hour once one copy has rotted. That was what the move was for.

@@ -53,7 +53,12 @@ not keep the cluster's redundancy.`,
 func awaitDrained(cmd *cobra.Command, c *client.Client, name string) error {
 	list, err := watch(cmd, c, func(list client.Membership) (string, bool) {
 		node, _ := list.Node(name)
-		return fmt.Sprintf("draining %s: %s", name, holdings(node)), node.State != client.Draining
+		progress := fmt.Sprintf("draining %s: %s", name, holdings(node))
+		if node.CopiesLeft > 0 && node.CopiesLeft == node.CopiesKept {
+			progress += ". Each may be the last true one, so their files are being verified. " +
+				"If this number stops falling, some are damaged: start the store once more, or delete the files that cannot be read. A full cluster needs room first"
+		}
+		return progress, node.State != client.Draining
 	})
 	if node, _ := list.Node(name); err == nil && node.State == client.InService {
 		return fmt.Errorf("%s was taken back into service meanwhile", name)

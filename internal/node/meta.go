@@ -59,7 +59,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 
 func remainders(health repair.Health) (all []*inspect.Remainder) {
 	for _, r := range health.Remainders {
-		all = append(all, &inspect.Remainder{Store: r.Store, DrainedAt: r.DrainedAt, Copies: r.Copies})
+		all = append(all, &inspect.Remainder{Store: r.Store, DrainedAt: r.DrainedAt, Copies: r.Copies, Kept: r.Kept})
 	}
 	return all
 }

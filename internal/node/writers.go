@@ -53,5 +53,7 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	meta.ServeKeySync(n.Mux, keys.Sync)
 	n.always(func(ctx context.Context) { n.Meta.SeekEndedKeys(ctx, keys.HearOfEnded) })
 	inspector := inspect.Inspector{Checker: n.checker(), NoteGone: data.NoteGone, Unused: &inspect.UnusedSlabs{}}
-	return &Gateway{n, keys, service, buckets.NewService(w.Runtime, n.Meta, service), repack.New(w.Runtime, n.Meta, session, data, w.Logger), inspector}, err
+	repacker := repack.New(w.Runtime, n.Meta, session, data, w.Logger)
+	n.always(func(ctx context.Context) { repacker.RunRescues(ctx, w.Config.Name) })
+	return &Gateway{n, keys, service, buckets.NewService(w.Runtime, n.Meta, service), repacker, inspector}, err
 }

@@ -6,11 +6,15 @@ The operator drained and removed the two, which the cluster allowed at once. The
 **Cause.** A drain counted the listed copies on a store, and not the kept ones.
 
 **Fix.** It counts both. A store that is up compares its kept copies within seconds. A dead one never will, and must still be removable. So if a draining store is down, or has not
-compared them in ten minutes, a repacker [rescues](stopped-home-stops-repair.md) the files of those slabs, also while repacking is paused. It verifies each frame by its MAC.
-If all are true, the slab is deleted and the drain ends. If not, the slab stays, and the drain waits for the store as it does for any last copy.
+compared them in ten minutes, a gateway reads the live chunks by their MACs, encodes them again, and compares that with every listed copy that is up. If all agree, and are more than a read takes,
+it waives the kept copy. Otherwise it [rescues](stopped-home-stops-repair.md) the slab's files. If those cannot be read, the slab stays, and the drain waits for the store as it does for any last copy.
 
 **Tests.** In `maintenance/repair`: `TestAStoreThatIsAwayIsNotRemovedWithACopyThatIsStillNeeded`, which fails without the fix, and
 `TestDeadStoresWithKeptCopiesCanBeRemovedWhileRepackingIsPaused`, which shows that no drain is stuck by it.
 
-**Cost.** Removing dead stores rewrites each slab that had lost all the copies that it could spare, and needs a running repacker. After the loss of one rack of three, that is
-all erasure-coded data. Only the removal waits for that, and not the repair. Repackers may ask for the slabs with kept copies.
+**Cost.** Before a dead store is removed, the gateways read each slab that had lost all the copies that it could spare: a stripe's bytes two and a half times, others four times. After the loss of one rack of three, that is
+all erasure-coded data. Only the removal waits for that, and not the repair. Shards have one more command, with which a gateway can give up a kept copy on a draining store.
+
+**Review.** The first fix had a repacker rewrite all those slabs. An independent review found, on real processes, that `quarry node replace` of a dead rack then never ended without a repacker, and gave no reason.
+Nor could it end in a full cluster. The reading above took its place (`TestDeadStoresWithKeptCopiesGoWithoutARepackerOrRoom`). A plain read would not do, as it may ask the forger, and skips parity
+(`TestAForgerThatShowsTheTruthGetsNoKeptCopyWaived`). A drain that must wait now says why (`TestADrainWaitsAndSaysWhyWhileAKeptCopyHasALostFrame`).

@@ -18,3 +18,5 @@ and not sealed, which covers a length that a lying store has made too long. The 
 **Cost.** That of the rescue.
 
 **What remains.** The stopped shard's own bytes in the slab get no new copy until that shard is back.
+
+**Review.** It shares [that of the rescue](stopped-home-stops-repair.md).

@@ -12,3 +12,7 @@ save what users wrote to those folders, since empty stores must take writes. No 
 **Tests.** `TestOldFilesOutliveDisksThatWentMissingHoursApart`, which is marked.
 
 **Cost.** None.
+
+**Backups.** An independent review found the same loss with three stores that start on backups of their own folders, which nothing marks. Any repack then moves old files onto those, and so does
+a [rescue](stopped-home-stops-repair.md), while repacking is paused too. A backup that was taken as its store stopped is the same as the real disk, byte for byte. Putting the real disks back later is then
+a rollback of every copy of a slab, and no fix exists for that. An older backup could be noticed by a position in the store's identity, which was not tried. `TestOldFilesOutliveStoresThatRanOnBackups` is marked.

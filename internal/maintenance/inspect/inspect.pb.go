@@ -560,10 +560,12 @@ func (x *GroupReport) GetRackBoundSlabs() int64 {
 
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
-	DrainedAt     uint64                 `protobuf:"varint,2,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
-	Copies        int64                  `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Store     string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	DrainedAt uint64                 `protobuf:"varint,2,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
+	Copies    int64                  `protobuf:"varint,3,opt,name=copies,proto3" json:"copies,omitempty"`
+	// How many of those are kept copies.
+	Kept          int64 `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *Remainder) GetDrainedAt() uint64 {
 func (x *Remainder) GetCopies() int64 {
 	if x != nil {
 		return x.Copies
+	}
+	return 0
+}
+
+func (x *Remainder) GetKept() int64 {
+	if x != nil {
+		return x.Kept
 	}
 	return 0
 }
@@ -677,12 +686,13 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12\x18\n" +
 	"\astalled\x18- \x01(\bR\astalled\x12\x16\n" +
 	"\x06outrun\x18. \x03(\x04R\x06outrun\x12(\n" +
-	"\x10rack_bound_slabs\x18< \x01(\x03R\x0erackBoundSlabs\"X\n" +
+	"\x10rack_bound_slabs\x18< \x01(\x03R\x0erackBoundSlabs\"l\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +
 	"drained_at\x18\x02 \x01(\x04R\tdrainedAt\x12\x16\n" +
-	"\x06copies\x18\x03 \x01(\x03R\x06copiesB6Z4fernhill.example/quarry/internal/maintenance/inspectb\x06proto3"
+	"\x06copies\x18\x03 \x01(\x03R\x06copies\x12\x12\n" +
+	"\x04kept\x18\x04 \x01(\x03R\x04keptB6Z4fernhill.example/quarry/internal/maintenance/inspectb\x06proto3"
 
 var (
 	file_internal_maintenance_inspect_inspect_proto_rawDescOnce sync.Once

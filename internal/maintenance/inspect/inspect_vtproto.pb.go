@@ -198,6 +198,7 @@ func (m *Remainder) CloneVT() *Remainder {
 	r.Store = m.Store
 	r.DrainedAt = m.DrainedAt
 	r.Copies = m.Copies
+	r.Kept = m.Kept
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -509,6 +510,9 @@ func (this *Remainder) EqualVT(that *Remainder) bool {
 		return false
 	}
 	if this.Copies != that.Copies {
+		return false
+	}
+	if this.Kept != that.Kept {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1133,6 +1137,11 @@ func (m *Remainder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Kept != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kept))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Copies != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Copies))
 		i--
@@ -1379,6 +1388,9 @@ func (m *Remainder) SizeVT() (n int) {
 	}
 	if m.Copies != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Copies))
+	}
+	if m.Kept != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kept))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2990,6 +3002,25 @@ func (m *Remainder) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Copies |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)
+			}
+			m.Kept = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kept |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4642,6 +4673,25 @@ func (m *Remainder) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Copies |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kept", wireType)
+			}
+			m.Kept = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kept |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -49,6 +49,8 @@ type Member struct {
 	// CopiesLeft on a draining store leaves out the shards that have yet to count theirs.
 	CopiesLeft      int64 `json:"copies_left"`
 	UncountedShards int   `json:"uncounted_shards"`
+	// CopiesKept of those left have been replaced, and stay until their successors are known to be true.
+	CopiesKept int64 `json:"copies_kept"`
 }
 
 // List describes the members.
@@ -99,6 +101,7 @@ func describe(current *roster.Roster, node *roster.Node, leaders map[uint32]*ins
 			remainders := leaders[shard].GetRemainders()
 			if i := slices.IndexFunc(remainders, func(r *inspect.Remainder) bool { return r.Store == node.Name && r.DrainedAt == node.DrainedAt }); i >= 0 {
 				m.CopiesLeft += remainders[i].Copies
+				m.CopiesKept += remainders[i].Kept
 			} else {
 				m.UncountedShards++
 			}

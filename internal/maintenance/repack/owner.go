@@ -17,9 +17,9 @@ const (
 )
 
 // rank returns a repacker's place in a shard's line, from zero. One that the roster
-// does not show as up comes first, as it cannot tell whether anyone else is.
+// does not show as up comes first, as it cannot tell whether anyone else is. Gateways have a line of their own, for rescues.
 func rank(nodes *roster.Roster, repacker string, shard uint32) int {
-	up := slices.DeleteFunc(nodes.WithRole(config.Repacker), func(n *roster.Node) bool { return !n.Serving() })
+	up := slices.DeleteFunc(nodes.WithRole(config.Role(nodes.Node(repacker).GetRole())), func(n *roster.Node) bool { return !n.Serving() })
 	own := slices.IndexFunc(up, func(n *roster.Node) bool { return n.Name == repacker })
 	if own < 0 {
 		return 0

@@ -20,13 +20,14 @@ import (
 // A rescue moves files out of a slab that repair cannot help. Its swaps are ordinary ones, which touch neither the slab
 // nor its record, so a needless rescue wastes only work. It counts as repair, and goes on while repacking is paused.
 // There are two kinds of such slabs: those whose repair waits for a stopped shard, and those that keep a copy on a draining store.
+// Nothing is moved out of a slab whose copies are all there, and prove true when they are read.
 const (
 	rescuePause = 10 * time.Second
 	// shortPatience is how long a slab may lack a copy. With the pauses, that is about the minute that repair waits for a store.
 	shortPatience = 45 * time.Second
 	// closedPatience lets repair try first with a slab that has a length. A lying store may have made that too long.
 	closedPatience = 2 * time.Minute
-	// wholePatience is for slabs that seem to lack nothing. Nobody scrubs them, and nobody checks what the stores say of them.
+	// wholePatience is how often slabs that seem to lack nothing are read. No shard scrubs them, or checks what the stores say of them.
 	wholePatience = time.Hour
 	// afterOutage is how long the watch goes on, so that a shard which was down is looked at too.
 	afterOutage = time.Minute
@@ -37,7 +38,7 @@ const (
 	keptBytesAtATime = 4 << 30
 )
 
-// rescuer is what a repacker remembers about rescues. Losing it only costs time.
+// rescuer is what a repacker or a gateway remembers about rescues. Losing it only costs time.
 type rescuer struct {
 	*Repacker
 	name           string
@@ -49,7 +50,7 @@ type rescuer struct {
 	watches []outageWatch
 }
 
-// outageWatch holds since when a shard's slabs have been beyond repair, and since when they have lacked a copy.
+// outageWatch holds since when a shard's slabs have been beyond repair and unread, and since when they have lacked a copy.
 type outageWatch struct{ strandedSince, shortSince map[uint64]time.Duration }
 
 func (r *Repacker) newRescuer(name string) *rescuer {
@@ -63,8 +64,31 @@ func (r *rescuer) wait() {
 	r.kept.Wait()
 }
 
-// begin starts the work that is due. It sends nothing while all shards are up and no store is draining.
-func (r *rescuer) begin(ctx context.Context) {
+// RunRescues is a gateway's part. It sees to the drains, which must end in a cluster
+// without a repacker too, and it stands in for the repackers while none is up.
+func (r *Repacker) RunRescues(ctx context.Context, name string) {
+	rescues := r.newRescuer(name)
+	task.Every(ctx, r.rt, rescuePause, func() {
+		rescues.watchDrains(ctx)
+		if !slices.ContainsFunc(r.meta.Roster().WithRole(config.Repacker), (*roster.Node).Serving) {
+			rescues.watchOutages(ctx)
+		}
+	})
+	rescues.wait()
+}
+
+// watchDrains starts the work that is due. It sends nothing while no store is draining.
+func (r *rescuer) watchDrains(ctx context.Context) {
+	uncompared := r.uncomparedStores(r.meta.Roster())
+	for shard := uint32(1); len(uncompared) > 0 && int(shard) <= r.meta.Shards(); shard++ {
+		if !r.meta.IsDown(shard) && r.hasTurn(r.name, shard) {
+			r.kept.Start(shard, func() { r.paced(ctx, shard, func() error { return r.rescueKept(ctx, shard, uncompared) }) })
+		}
+	}
+}
+
+// watchOutages starts the work that is due. It sends nothing while all shards are up.
+func (r *rescuer) watchOutages(ctx context.Context) {
 	now, nodes := r.rt.Elapsed(), r.meta.Roster()
 	if now < r.next {
 		return
@@ -78,11 +102,7 @@ func (r *rescuer) begin(ctx context.Context) {
 			running = append(running, shard)
 		}
 	}
-	uncompared := r.uncomparedStores(nodes)
 	for _, shard := range running {
-		if len(uncompared) > 0 && r.hasTurn(r.name, shard) {
-			r.kept.Start(shard, func() { r.paced(ctx, shard, func() error { return r.rescueKept(ctx, shard, uncompared) }) })
-		}
 		if r.outages.Running(shard) {
 			continue
 		}
@@ -120,41 +140,87 @@ func (r *rescuer) uncomparedStores(nodes *roster.Roster) (names []string) {
 	return names
 }
 
-// rescueKept empties a shard's slabs that keep a copy on one of some stores. What can be read by its
-// MACs needs no kept copy. If anything cannot, the slab stays, and so does the store.
+// rescueKept goes through a shard's slabs that keep a copy on one of some stores.
 func (r *rescuer) rescueKept(ctx context.Context, home uint32, stores []string) (failure error) {
-	byHolder, count, bytes := map[uint32][]uint64{}, 0, int64(0)
-	flush := func() {
-		for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
-			failure = errors.Join(failure, r.rescue(ctx, holder, byHolder[holder]))
-		}
-		byHolder, count, bytes = map[uint32][]uint64{}, 0, 0
-	}
+	var batch []*catalog.Slab
+	var bytes int64
+	leaving := func(name string) bool { return slices.Contains(stores, name) }
 	err := inventory.Checker{Runtime: r.rt, Meta: r.meta}.EachPageOfKeeping(ctx, home, func(slabs []*catalog.Slab) error {
 		for _, slab := range slabs {
-			if !slab.KeepsOn(func(name string) bool { return slices.Contains(stores, name) }) {
+			// A silent shard's files cannot be checked, and the drain waits for that shard in any case.
+			if !slab.KeepsOn(leaving) || len(slab.UnfencedShards) > 0 || slices.ContainsFunc(holdersOf(slab), r.meta.IsDown) {
 				continue
 			}
-			for _, holder := range slab.Holders {
-				if !slices.Contains(slab.Released, holder) && !r.meta.IsDown(holder) {
-					byHolder[holder] = append(byHolder[holder], slab.Id)
-				}
-			}
-			if count, bytes = count+1, bytes+slab.Length*int64(slab.Code.Needed()); count == catalog.MaxPage || bytes >= keptBytesAtATime {
-				if flush(); !r.hasTurn(r.name, home) {
+			if batch, bytes = append(batch, slab), bytes+slab.Length*int64(slab.Code.Needed()); len(batch) == catalog.MaxPage || bytes >= keptBytesAtATime {
+				failure = errors.Join(failure, r.settleKept(ctx, home, batch, leaving))
+				if batch, bytes = nil, 0; !r.hasTurn(r.name, home) {
 					return inventory.ErrEnough
 				}
 			}
 		}
 		return nil
 	})
-	flush()
-	return errors.Join(err, failure)
+	return errors.Join(err, failure, r.settleKept(ctx, home, batch, leaving))
+}
+
+func holdersOf(slab *catalog.Slab) []uint32 {
+	return slices.DeleteFunc(slices.Clone(slab.Holders), func(shard uint32) bool { return slices.Contains(slab.Released, shard) })
+}
+
+// settleKept waives the kept copies of the slabs whose listed ones are true, and empties the other slabs.
+// If something cannot be read, its slab stays, and so does the store.
+func (r *rescuer) settleKept(ctx context.Context, home uint32, slabs []*catalog.Slab, leaving func(store string) bool) (failure error) {
+	if len(slabs) == 0 {
+		return nil
+	}
+	byHolder, copies, asked, nodes := map[uint32][]uint64{}, map[uint64][]*catalog.Copy{}, map[uint64]int{}, r.meta.Roster()
+	for _, slab := range slabs {
+		copies[slab.Id] = slices.DeleteFunc(slices.Clone(slab.Copies), func(held *catalog.Copy) bool { return !nodes.Node(held.Store).Serving() })
+		asked[slab.Id] = len(copies[slab.Id])
+		for _, holder := range holdersOf(slab) {
+			byHolder[holder] = append(byHolder[holder], slab.Id)
+		}
+	}
+	holders, unreadable := slices.Sorted(maps.Keys(byHolder)), map[uint64]bool{}
+	for _, holder := range holders {
+		if err := r.verify(ctx, holder, byHolder[holder], copies, unreadable); err != nil {
+			return err
+		}
+	}
+	records, err := r.meta.Slabs(ctx, slices.Sorted(maps.Keys(asked)))
+	if err != nil {
+		return err
+	}
+	var waivers []*catalog.Command
+	toEmpty := map[uint64]bool{}
+	for _, slab := range slabs {
+		switch unchanged := slices.EqualFunc(slab.Copies, records.Found[slab.Id].GetCopies(), func(a, b *catalog.Copy) bool { return a.Id == b.Id }); {
+		case unreadable[slab.Id] || !unchanged: // The next look may fare better.
+		// It takes one copy more than a read does, as a forger may show the truth just this once.
+		case len(copies[slab.Id]) < asked[slab.Id] || asked[slab.Id] <= slab.Code.Needed():
+			toEmpty[slab.Id] = true
+		default:
+			for _, kept := range slab.Kept {
+				if leaving(kept.Store) {
+					waivers = append(waivers, &catalog.Command{Kind: &catalog.Command_WaiveCopy{WaiveCopy: &catalog.KeptCopy{Slab: slab.Id, Copy: kept.Id}}})
+				}
+			}
+		}
+	}
+	if len(waivers) > 0 {
+		_, failure = r.meta.DoAll(ctx, home, waivers)
+	}
+	for _, holder := range holders {
+		if doubted := slices.DeleteFunc(byHolder[holder], func(id uint64) bool { return !toEmpty[id] }); len(doubted) > 0 {
+			failure = errors.Join(failure, r.rescue(ctx, holder, doubted))
+		}
+	}
+	return failure
 }
 
 // rescueStranded looks once at the slabs whose repair may wait for another shard, and empties those that have waited for too long.
 func (r *rescuer) rescueStranded(ctx context.Context, shard uint32, w *outageWatch, slowness time.Duration) error {
-	var due []uint64
+	var due, unchecked []uint64
 	now, seen := r.rt.Elapsed(), outageWatch{map[uint64]time.Duration{}, map[uint64]time.Duration{}}
 	for after, more := uint64(0), true; more; {
 		answer, err := r.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_DependentHolds{DependentHolds: &catalog.Page{After: after}}})
@@ -167,17 +233,17 @@ func (r *rescuer) rescueStranded(ctx context.Context, shard uint32, w *outageWat
 		counts := r.chunks.CountCopies(ctx, holds)
 		for _, id := range slices.Sorted(maps.Keys(counts)) {
 			seen.strandedSince[id] = cmp.Or(w.strandedSince[id], now)
-			overdue := !closed[id] && now-seen.strandedSince[id] >= slowness*wholePatience
 			if counts[id] < placement.Copies {
 				patience := shortPatience
 				if closed[id] {
 					patience = closedPatience
 				}
 				seen.shortSince[id] = cmp.Or(w.shortSince[id], now)
-				overdue = overdue || now-seen.shortSince[id] >= slowness*patience
-			}
-			if overdue {
-				due = append(due, id)
+				if now-seen.shortSince[id] >= slowness*patience {
+					due = append(due, id)
+				}
+			} else if !closed[id] && now-seen.strandedSince[id] >= slowness*wholePatience {
+				unchecked = append(unchecked, id)
 			}
 		}
 		after, more = answer.LastId, answer.More
@@ -187,7 +253,33 @@ func (r *rescuer) rescueStranded(ctx context.Context, shard uint32, w *outageWat
 	for some := range slices.Chunk(due, catalog.MaxPage) {
 		err = errors.Join(err, r.rescue(ctx, shard, some))
 	}
+	for some := range slices.Chunk(unchecked, catalog.MaxPage) {
+		err = errors.Join(err, r.scrub(ctx, shard, some, w))
+	}
 	return err
+}
+
+// scrub reads all copies of some stranded slabs, and empties the slabs that lack a true one.
+func (r *rescuer) scrub(ctx context.Context, shard uint32, slabs []uint64, w *outageWatch) error {
+	copies := map[uint64][]*catalog.Copy{}
+	for _, id := range slabs {
+		copies[id] = r.chunks.FindCopies(ctx, id)
+	}
+	if err := r.verify(ctx, shard, slabs, copies, map[uint64]bool{}); err != nil {
+		return err
+	}
+	var short []uint64
+	for _, id := range slabs {
+		if len(copies[id]) < placement.Copies {
+			short = append(short, id)
+		} else {
+			delete(w.strandedSince, id)
+		}
+	}
+	if len(short) == 0 {
+		return nil
+	}
+	return r.rescue(ctx, shard, short)
 }
 
 // stranded returns the holds on slabs that have no record within reach, or that many shards may

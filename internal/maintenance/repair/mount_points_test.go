@@ -1,7 +1,9 @@
 package repair_test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -85,4 +87,35 @@ func TestOldFilesOutliveDisksThatWentMissingHoursApart(t *testing.T) {
 		m.repack("store-6")
 		m.Sleep(2 * time.Minute)
 	})
+}
+
+// The stores start on older copies of their folders, and the file is repacked or rescued onto those.
+func TestOldFilesOutliveStoresThatRanOnBackups(t *testing.T) {
+	knownbug.Open(t, "wrong-folders-hours-apart")
+	for _, shardStops := range []bool{false, true} {
+		t.Run(fmt.Sprint("shard stops: ", shardStops), func(t *testing.T) {
+			rig.Play(t, rig.Shape{Metas: 3, Shards: 2}, func(c *rig.Cluster) {
+				c.Must(c.Repacker.Pause(context.Background()))
+				file, folders := c.NameIn(1), map[string]rig.Folder{"store-2": c.Copy("store-2"), "store-3": c.Copy("store-3")}
+				content := stageInSecondShard(c, file)
+				folders["store-1"] = c.Copy("store-1")
+				if shardStops {
+					stopSecondShard(c)
+				} else {
+					c.Must(c.Repacker.Resume(context.Background()))
+				}
+				for range 2 {
+					for _, store := range []string{"store-1", "store-2", "store-3"} {
+						c.CutPower(store)
+						other := folders[store]
+						folders[store] = c.Copy(store)
+						c.Restore(store, other)
+						c.Start(store)
+					}
+					c.Sleep(4 * time.Minute)
+				}
+				c.Check(bytes.Equal(c.Read(file), content), "the file is wrong")
+			})
+		})
+	}
 }

@@ -16,7 +16,7 @@ import (
 const rackScanPages = 16
 
 // planDrain goes through all that is on a draining store, as its copies must be counted. That includes the kept ones,
-// which may be the last honest ones. If they cannot be compared, the repacker empties their slabs.
+// which may be the last honest ones. If they cannot be compared, a gateway verifies the listed ones.
 func (s *scan) planDrain(ctx context.Context, store *roster.Node) error {
 	if !store.Draining() {
 		return nil
@@ -32,7 +32,7 @@ func (s *scan) planDrain(ctx context.Context, store *roster.Node) error {
 		err = s.EachPageOfKeeping(ctx, s.shard, func(slabs []*catalog.Slab) error {
 			for _, slab := range slabs {
 				if slab.KeepsOn(func(name string) bool { return name == store.Name }) {
-					left.Copies++
+					left.Copies, left.Kept = left.Copies+1, left.Kept+1
 				}
 			}
 			return nil

@@ -49,6 +49,8 @@ type Remainder struct {
 	Store     string
 	DrainedAt uint64
 	Copies    int64
+	// Kept is how many of the copies are kept ones.
+	Kept int64
 }
 
 // beginPlan cordons the draining stores first, which makes the scan's count of

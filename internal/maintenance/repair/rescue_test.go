@@ -150,27 +150,35 @@ func TestASlabThatALyingStoreMadeTooLongIsRescuedForEveryShard(t *testing.T) {
 	})
 }
 
-// Nobody scrubs such a slab, so its files do not stay in it for good.
-func TestAWholeSlabOfAStoppedShardIsLeftAloneForAnHour(t *testing.T) {
+func stageInSecondShard(c *rig.Cluster, file string) (content []byte) {
+	content = bytes.Repeat([]byte{7}, 100)
+	for slab := uint64(0); entry.ShardOf(slab) != 2; slab = slabOf(c, file) {
+		c.Sleep(chunks.LongestSlabAge)
+		c.Must(c.Write(catalog.Verb_VERB_PUT, file, 0, content))
+	}
+	return content
+}
+
+// No shard scrubs such a slab, so the repacker reads it every hour.
+func TestASlabOfAStoppedShardIsLeftAloneUntilItRots(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow under the race detector")
 	}
-	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Lasts: 2 * time.Hour}, func(c *rig.Cluster) {
+	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Lasts: 3 * time.Hour}, func(c *rig.Cluster) {
 		c.Must(c.Repacker.Pause(context.Background()))
-		file, content := c.NameIn(1), bytes.Repeat([]byte{7}, 100)
-		for slab := uint64(0); entry.ShardOf(slab) != 2; slab = slabOf(c, file) {
-			c.Sleep(chunks.LongestSlabAge)
-			c.Must(c.Write(catalog.Verb_VERB_PUT, file, 0, content))
-		}
+		file := c.NameIn(1)
+		content := stageInSecondShard(c, file)
+		record, chunk := recordOfLastSlab(c, file), chunksOfFile(c, file)[0]
 		swaps := func() int64 {
 			answer, err := c.Meta.Ask(context.Background(), 1, catalog.SummaryQuery())
 			c.Must(err)
 			return answer.Summary.Swaps
 		}
 		stopSecondShard(c)
-		c.Sleep(55 * time.Minute)
+		c.Sleep(62 * time.Minute)
 		c.Check(swaps() == 0, "the pause was broken without need")
-		c.Sleep(7 * time.Minute)
+		spoilCopy(c, record, 2, chunk.Offset+50)
+		c.Sleep(60 * time.Minute)
 		c.Check(swaps() == 1 && entry.ShardOf(slabOf(c, file)) == 1 && bytes.Equal(c.Read(file), content), "the file has not moved")
 	})
 }

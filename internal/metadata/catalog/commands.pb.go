@@ -339,6 +339,7 @@ type Command struct {
 	//	*Command_ReplaceCopy
 	//	*Command_AbandonCopy
 	//	*Command_ReleaseCopy
+	//	*Command_WaiveCopy
 	//	*Command_RestoreCopy
 	//	*Command_CordonStores
 	//	*Command_Sweep
@@ -705,6 +706,15 @@ func (x *Command) GetReleaseCopy() *KeptCopy {
 	return nil
 }
 
+func (x *Command) GetWaiveCopy() *KeptCopy {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_WaiveCopy); ok {
+			return x.WaiveCopy
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRestoreCopy() *KeptCopy {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_RestoreCopy); ok {
@@ -938,6 +948,11 @@ type Command_ReleaseCopy struct {
 	ReleaseCopy *KeptCopy `protobuf:"bytes,100,opt,name=release_copy,json=releaseCopy,proto3,oneof"`
 }
 
+type Command_WaiveCopy struct {
+	// Releases a kept copy on a draining store, for one who has verified the listed copies by their MACs.
+	WaiveCopy *KeptCopy `protobuf:"bytes,140,opt,name=waive_copy,json=waiveCopy,proto3,oneof"`
+}
+
 type Command_RestoreCopy struct {
 	RestoreCopy *KeptCopy `protobuf:"bytes,101,opt,name=restore_copy,json=restoreCopy,proto3,oneof"`
 }
@@ -1047,6 +1062,8 @@ func (*Command_ReplaceCopy) isCommand_Kind() {}
 func (*Command_AbandonCopy) isCommand_Kind() {}
 
 func (*Command_ReleaseCopy) isCommand_Kind() {}
+
+func (*Command_WaiveCopy) isCommand_Kind() {}
 
 func (*Command_RestoreCopy) isCommand_Kind() {}
 
@@ -3889,7 +3906,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\x80\x12\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xbc\x12\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
@@ -3932,7 +3949,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\freserve_copy\x18\x1d \x01(\v2\x1b.quarry.catalog.ReserveCopyH\x00R\vreserveCopy\x12@\n" +
 	"\freplace_copy\x18\x1e \x01(\v2\x1b.quarry.catalog.ReplaceCopyH\x00R\vreplaceCopy\x12@\n" +
 	"\fabandon_copy\x18\x1f \x01(\v2\x1b.quarry.catalog.AbandonCopyH\x00R\vabandonCopy\x12=\n" +
-	"\frelease_copy\x18d \x01(\v2\x18.quarry.catalog.KeptCopyH\x00R\vreleaseCopy\x12=\n" +
+	"\frelease_copy\x18d \x01(\v2\x18.quarry.catalog.KeptCopyH\x00R\vreleaseCopy\x12:\n" +
+	"\n" +
+	"waive_copy\x18\x8c\x01 \x01(\v2\x18.quarry.catalog.KeptCopyH\x00R\twaiveCopy\x12=\n" +
 	"\frestore_copy\x18e \x01(\v2\x18.quarry.catalog.KeptCopyH\x00R\vrestoreCopy\x12E\n" +
 	"\rcordon_stores\x18  \x01(\v2\x1e.quarry.catalog.CordonedStoresH\x00R\fcordonStores\x12-\n" +
 	"\x05sweep\x18! \x01(\v2\x15.quarry.catalog.SweepH\x00R\x05sweep\x124\n" +
@@ -4342,52 +4361,53 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	30, // 25: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
 	32, // 26: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
 	31, // 27: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	31, // 28: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	41, // 29: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	33, // 30: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	42, // 31: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	34, // 32: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	43, // 33: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 34: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 35: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	44, // 36: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	45, // 37: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	46, // 38: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	47, // 39: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	48, // 40: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	49, // 41: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	43, // 42: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	43, // 43: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	13, // 44: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	15, // 45: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	48, // 46: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	14, // 47: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	50, // 48: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	46, // 49: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	43, // 50: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	51, // 51: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	45, // 52: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	39, // 53: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	52, // 54: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	40, // 55: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 56: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	43, // 57: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 58: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	50, // 59: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	43, // 60: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	36, // 61: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	53, // 62: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	54, // 63: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	40, // 64: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	55, // 65: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	14, // 66: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	56, // 67: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	38, // 68: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	31, // 28: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	31, // 29: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	41, // 30: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	33, // 31: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	42, // 32: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	34, // 33: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	43, // 34: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	0,  // 35: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 36: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	44, // 37: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	45, // 38: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	46, // 39: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	47, // 40: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	48, // 41: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	49, // 42: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	43, // 43: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	43, // 44: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	13, // 45: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	15, // 46: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	48, // 47: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	14, // 48: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	50, // 49: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	46, // 50: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	43, // 51: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	51, // 52: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	45, // 53: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	39, // 54: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	52, // 55: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	40, // 56: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 57: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	43, // 58: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 59: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	50, // 60: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	43, // 61: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	36, // 62: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	53, // 63: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	54, // 64: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	40, // 65: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	55, // 66: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	14, // 67: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	56, // 68: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	38, // 69: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -4432,6 +4452,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_ReplaceCopy)(nil),
 		(*Command_AbandonCopy)(nil),
 		(*Command_ReleaseCopy)(nil),
+		(*Command_WaiveCopy)(nil),
 		(*Command_RestoreCopy)(nil),
 		(*Command_CordonStores)(nil),
 		(*Command_Sweep)(nil),

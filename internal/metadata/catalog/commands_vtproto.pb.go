@@ -380,6 +380,15 @@ func (m *Command_ReleaseCopy) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_WaiveCopy) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_WaiveCopy)(nil)
+	}
+	r := new(Command_WaiveCopy)
+	r.WaiveCopy = m.WaiveCopy.CloneVT()
+	return r
+}
+
 func (m *Command_RestoreCopy) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_RestoreCopy)(nil)
@@ -2361,6 +2370,31 @@ func (this *Command_GiveUpRules) EqualVT(thatIface isCommand_Kind) bool {
 	}
 	if this.GiveUpRules != that.GiveUpRules {
 		return false
+	}
+	return true
+}
+
+func (this *Command_WaiveCopy) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_WaiveCopy)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.WaiveCopy, that.WaiveCopy; p != q {
+		if p == nil {
+			p = &KeptCopy{}
+		}
+		if q == nil {
+			q = &KeptCopy{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -4635,6 +4669,33 @@ func (m *Command_GiveUpRules) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x7
 	i--
 	dAtA[i] = 0xc0
+	return len(dAtA) - i, nil
+}
+func (m *Command_WaiveCopy) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_WaiveCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.WaiveCopy != nil {
+		size, err := m.WaiveCopy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Target) MarshalVT() (dAtA []byte, err error) {
@@ -7811,6 +7872,20 @@ func (m *Command_GiveUpRules) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.GiveUpRules))
 	return n
 }
+func (m *Command_WaiveCopy) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WaiveCopy != nil {
+		l = m.WaiveCopy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Target) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10465,6 +10540,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_GiveUpRules{GiveUpRules: v}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaiveCopy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_WaiveCopy); ok {
+				if err := oneof.WaiveCopy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &KeptCopy{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_WaiveCopy{WaiveCopy: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18313,6 +18429,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Command_GiveUpRules{GiveUpRules: v}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaiveCopy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_WaiveCopy); ok {
+				if err := oneof.WaiveCopy.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &KeptCopy{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_WaiveCopy{WaiveCopy: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,6 +80,13 @@ func (t *slabTable) releaseCopy(c *KeptCopy) {
 	t.save(slab)
 }
 
+// waiveCopy takes a gateway's word only for a copy that the operator is about to throw away.
+func (t *slabTable) waiveCopy(c *KeptCopy) {
+	if slab := t.get(c.Slab); slab.Keeps(c.Copy) && t.cordoned(slab.Kept[indexOfCopy(slab.Kept, c.Copy)]) {
+		t.releaseCopy(c)
+	}
+}
+
 // restoreCopy lists a kept copy again, so that reads find it. The one that makes way is kept
 // in turn, so a store that disputes in bad faith has nothing deleted.
 func (t *slabTable) restoreCopy(c *KeptCopy) *Result {

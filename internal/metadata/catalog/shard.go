@@ -188,6 +188,8 @@ func (s *Shard) apply(command *Command) *Result {
 		return s.slabs.replaceCopy(c.ReplaceCopy)
 	case *Command_ReleaseCopy:
 		s.slabs.releaseCopy(c.ReleaseCopy)
+	case *Command_WaiveCopy:
+		s.slabs.waiveCopy(c.WaiveCopy)
 	case *Command_RestoreCopy:
 		return s.slabs.restoreCopy(c.RestoreCopy)
 	case *Command_AbandonCopy:

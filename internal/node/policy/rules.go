@@ -78,6 +78,8 @@ var shardCommands = kindsOf(&catalog.Command{}, map[string]rule{
 	"require_roster": by(gateways),
 	"switch_repack":  by(gateways),
 	"pause_repack":   by(gateways),
+	// A gateway verifies a slab's listed copies for a drain.
+	"waive_copy": by(gateways),
 	// What a gateway has left undone, a shard's leader finishes.
 	"resolve":            by(gateways | metas),
 	"thaw":               by(gateways | metas),
@@ -125,18 +127,18 @@ var shardQueries = kindsOf(&catalog.Query{}, map[string]rule{
 	"summary":          by(writers | metas),
 	"slabs":            by(everyone),
 	"inventory_digest": by(gateways|metas|stores, ownNameIfStore),
-	"holds":            by(gateways | metas),
+	"holds":            by(writers | metas),
 	"all_slabs":        by(gateways | metas),
 	"slabs_on":         by(gateways | metas),
-	"audit":            by(gateways),
+	"audit":            by(writers),
 	"pending_gc":       by(metas),
 	"suspects":         by(gateways | metas),
-	"keeping":          by(metas | repackers),
+	"keeping":          by(gateways | metas),
 	"unscrubbed":       by(metas),
 	"wasteful":         by(repackers),
 	"residents":        by(repackers),
-	"dependent_holds":  by(repackers),
-	"occupants":        by(repackers),
+	"dependent_holds":  by(writers),
+	"occupants":        by(writers),
 })
 
 // rosterCommands has a rule for each field of a roster.Command.

@@ -92,7 +92,7 @@ func (c *Client) CountCopies(ctx context.Context, holds []*catalog.Hold) map[uin
 	}
 	ctx, cancel := c.rt.WithTimeout(ctx, statTimeout)
 	defer cancel()
-	stores := slices.DeleteFunc(c.meta.Roster().WithRole(config.Store), func(n *roster.Node) bool { return !n.Serving() })
+	stores := c.servingStores()
 	sizes := make([]map[uint64]int64, len(stores))
 	task.Each(c.rt, len(stores), len(stores), func(i int) {
 		infos, _ := c.stores.Find(ctx, stores[i].Target(), ids) // A silent store has nothing.
@@ -111,6 +111,10 @@ func (c *Client) CountCopies(ctx context.Context, holds []*catalog.Hold) map[uin
 		}
 	}
 	return counts
+}
+
+func (c *Client) servingStores() []*roster.Node {
+	return slices.DeleteFunc(c.meta.Roster().WithRole(config.Store), func(n *roster.Node) bool { return !n.Serving() })
 }
 
 // arrange lists copies as a record would. Of a fragment it takes the newest copy,

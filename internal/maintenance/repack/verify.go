@@ -1,0 +1,51 @@
+package repack
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+// verify goes through a shard's files, and strikes from some slabs' copies those that lack a true byte of them. It notes the slabs that have unreadable bytes.
+// It writes nothing, so it needs no room. It holds no lease either, as a slab that goes meanwhile needs no copies.
+func (r *rescuer) verify(ctx context.Context, shard uint32, slabs []uint64, copies map[uint64][]*catalog.Copy, unreadable map[uint64]bool) error {
+	answer, err := r.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Holds{Holds: &catalog.SlabIDs{Ids: slabs}}})
+	if err != nil {
+		return err
+	}
+	unseenBytes := map[uint64]int64{}
+	for _, hold := range answer.Holds {
+		unseenBytes[hold.GetSlab()] = hold.GetLiveBytes()
+	}
+	for cursor := (&catalog.Audit{}); cursor != nil; cursor = answer.NextAudit {
+		query := &catalog.Audit{File: cursor.File, Offset: cursor.Offset, Slabs: slabs}
+		if answer, err = r.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Audit{Audit: query}}); err != nil {
+			return err
+		}
+		bySlab := map[uint64][]*entry.Extent{}
+		for _, x := range answer.Extents {
+			unseenBytes[x.Chunk.Slab] -= x.Length
+			bySlab[x.Chunk.Slab] = append(bySlab[x.Chunk.Slab], x)
+		}
+		for _, id := range slices.Sorted(maps.Keys(bySlab)) {
+			turn, err := r.rounds.Acquire(ctx, flow.NoKey, 1)
+			if err != nil {
+				return err
+			}
+			proved, missed := r.chunks.TrueCopies(ctx, bySlab[id], copies[id])
+			copies[id], unreadable[id] = proved, unreadable[id] || missed
+			turn.Release()
+		}
+	}
+	// An extent that went from one file to another during the walk may have been missed.
+	for id, bytes := range unseenBytes {
+		if bytes != 0 {
+			delete(copies, id)
+		}
+	}
+	return nil
+}
