@@ -38,7 +38,7 @@ const (
 	sourceHeaders    = " x-amz-copy-source-if-match x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since"
 	renameHeaders    = " x-amz-client-token x-amz-rename-source-if-match x-amz-rename-source-if-none-match"
 	// s3cmd sends back all that it was told of the source. x-amz-expiration only describes, and sets nothing in S3 either.
-	copyHeaders = "x-amz-metadata-directive x-amz-tagging-directive x-amz-expiration"
+	copyHeaders = "x-amz-metadata-directive x-amz-tagging-directive x-amz-expiration x-amz-checksum-algorithm"
 	// Nothing is ever retained, so there is nothing to bypass.
 	deleteHeaders = " x-amz-bypass-governance-retention"
 
@@ -62,7 +62,7 @@ var routes = []route{
 	{"list", onBucket, "GET", "", "", needs(keyring.Read), (*exchange).listByMarker, "max-keys marker" + listOptions, ""},
 	{"delete_many", onBucket, "POST", "delete", "", needs(keyring.Write), (*exchange).deleteMany, "", deleteHeaders},
 
-	{"begin_upload", onObject, "POST", "uploads", "", needs(keyring.Write), (*exchange).beginUpload, "", "x-amz-checksum-type" + attributeHeaders},
+	{"begin_upload", onObject, "POST", "uploads", "", needs(keyring.Write), (*exchange).beginUpload, "", "x-amz-checksum-algorithm x-amz-checksum-type" + attributeHeaders},
 	{"copy_part", onObject, "PUT", "uploadId", "x-amz-copy-source", needs(keyring.Write), (*exchange).copyPart, "partNumber", "x-amz-copy-source-range" + sourceHeaders},
 	{"put_part", onObject, "PUT", "uploadId", "", needs(keyring.Write), (*exchange).putPart, "partNumber", ""},
 	{"complete_upload", onObject, "POST", "uploadId", "", needs(keyring.Write), (*exchange).completeUpload, "", "x-amz-checksum-type x-amz-mp-object-size" + matchHeaders},
@@ -141,9 +141,10 @@ func (r route) honours(header string) bool {
 			return true
 		}
 	}
+	// A checksum needs a body to hold it against. Copies, renames and the beginning of an upload have none.
 	writes := r.method == http.MethodPut || r.method == http.MethodPost
-	hasSource := strings.HasSuffix(r.header, "-source") // Then there is no body to hold a checksum against.
-	return writes && (header == "x-amz-checksum-algorithm" || algorithmOfHeader(header) != "" && !hasSource)
+	hasBody := writes && !strings.HasSuffix(r.header, "-source") && r.parameter != "uploads"
+	return hasBody && (header == "x-amz-checksum-algorithm" || algorithmOfHeader(header) != "")
 }
 
 // hasMeaning reports whether a header can change what a request does, beyond how it travels.
