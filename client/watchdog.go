@@ -58,10 +58,14 @@ func (w *watchdog) alsoAsk(ctx context.Context, frozen func() bool) {
 	w.suspicion = time.AfterFunc(w.timeout, func() {
 		// The transport may read a body, and so start a wait, after the attempt has ended.
 		waiting := func() bool { return w.waiting.Load() && ctx.Err() == nil }
-		if waiting() && frozen() {
+		switch {
+		case waiting() && frozen():
 			w.cancel(errStalled)
-		} else if waiting() {
+		case !waiting():
+		case w.patient.Load():
 			w.suspicion.Reset(suspectAgainAfter)
+		default: // The gateway was heard from lately, but that may have been its last answer.
+			w.suspicion.Reset(balance.SuspectAfter)
 		}
 	})
 	w.suspect(balance.SuspectAfter)

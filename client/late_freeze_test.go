@@ -1,0 +1,43 @@
+package client_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernhill.example/quarry/client"
+)
+
+// freezingNetwork has the first gateway that is asked keep its request, and answer probes only until frozenAt.
+type freezingNetwork struct {
+	frozenAt time.Time
+	first    sync.Once
+	host     string
+}
+
+func (n *freezingNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
+	n.first.Do(func() { n.host = request.URL.Host })
+	if request.URL.Host == n.host && (request.URL.Path != "/healthz" || time.Now().After(n.frozenAt)) {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	return httptest.NewRecorder().Result(), nil
+}
+
+func TestAGatewayThatFreezesWhileARequestWaitsIsLeftPromptly(t *testing.T) {
+	for _, aliveFor := range []time.Duration{0, 600 * time.Millisecond, 4 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			network := &freezingNetwork{frozenAt: time.Now().Add(aliveFor)}
+			c := must(client.New(client.Cluster{Gateways: []string{"http://one", "http://two"}}, client.Options{Transport: network}))
+			if err := c.CheckBucket(t.Context(), "logs"); err != nil {
+				t.Fatal(err)
+			}
+			if after := time.Since(network.frozenAt); after < 0 || after > 2*time.Second {
+				t.Errorf("a gateway that was alive for %v was left %v after it froze", aliveFor, after)
+			}
+		})
+	}
+}
