@@ -73,3 +73,5 @@ before. Files and receipts that are written then are kept longer, by the distanc
 **Clocks that were set back.** A call on buckets, keys or the cluster takes two commits instead of one, unless its gateway has lately made another. So does a put, delete or rename of a name that was written since its gateway
 last heard the shard's time, while the clocks catch up and for a few seconds after a whole shard has restarted. A change is about 15 bytes longer in the log. The shard's summary and
 the root group's records have new fields (format 8).
+
+**A frozen gateway.** While a gateway answers none of its requests, a Go client [asks for `/healthz`](bugs/frozen-gateway-keeps-a-request.md) up to twice a second, where a lone request asked every three seconds.

@@ -792,8 +792,7 @@ These ran on real processes. All but those marked *quiet* had the drills' light 
 The first runs of the playlists, the pipes and the long freeze were void: the shell that had started each ended during a pause, and the paused nodes died with it.
 The three new drills passed three times on fd89129, and three times on a7fc72b, twice of those on two cores. They take 30 to 90 s each, beside the long trials.
 
-Still tried by neither, only by the tests of their own packages: speed and shares (34 to 37, 39), formats (43), repair while a shard is down beyond the case above (32), S3's hosts, refusals and copies onto itself (83, 86, 93),
-the client's choice of a gateway and its behaviour under overload (98, 99), the command line's names and exit codes (100, 101, 106), and certificates (120, 122 to 125). No run on one machine sets a clock (24).
+The promises that were still left have since been [tried too](#the-rest-of-the-promises-on-dc6b631).
 
 ### The promises that fixes were said to narrow
 
@@ -837,3 +836,36 @@ Two more runs, from 13400064 and 13404000, were stopped early without a failure.
 
 All 42 planted bugs were caught, one of them only after it was [planted anew](replaced-tests.md#the-planted-bug-an-old-disk-trusted). "Parity taken for data" took 555 seeds.
 Four are new: they undo the fixes for late requests, abandoned requests, dead disks and long uploads, and `TestOutages` catches each within 30 seeds. It was not run on 0742b95 itself.
+
+## The rest of the promises on dc6b631
+
+Someone who had written none of the code tried these with one-off scripts. Each node was a process, and clients spoke HTTPS. Calls between nodes were made by a client of its own, with copied certificates.
+Trials marked *load* had two to twelve writers beside them, and each of their lines was then in its file exactly once. The machine was shared, with a load average of 200 to 450, so times are upper bounds.
+Two promises were broken, and are mended. No trial lost data, gave a wrong answer or let anyone in.
+
+| promises | sent | got | verdict |
+|---|---|---|---|
+| 24 | *load*. Each meta node, a gateway and a store restart in time namespaces, their counters between 20,000 s back and 10⁸ s ahead; then a meta node dies. 64 files live 3 s | each was last seen within 30 ms before its expiry, and gone within 32 ms after | held. **A jump of the time of day, or of a running node's counter, cannot be tried** on one machine: a time namespace makes neither |
+| 32 | two meta nodes of five die, and stop four shards of eight. Two stores of six die 110 s apart, then two more at once. 45 files of the running shards are staged, uploaded or repacked. Again with a writing gateway dead | all 45 were read rightly after each loss | held, twice. Two earlier runs, in which only one more store died, also held. One was void: two clusters were given one folder |
+| 34 | *load*. The meta node that leads most is killed four times, and frozen four times | longest append 0.12 to 0.24 s, and 0.58 to 0.64 s | held |
+| 34 | *load*. A store in use is killed or frozen, eight times | 0.08 and 0.14 s. The other six took 0.21 to 3.4 s, on a busy disk: just before the fault the longest took 0.07 to 1.0 s | the aim of 200 ms was **met only twice**; this machine cannot tell why |
+| 35, 36 | one key opens 9,000 follows, and then another 2,400 | 8,601 and 1,720, which are 70 % and 14 %; the rest got 429 with `Retry-After`. The operator got the status and revoked a key | held. S3's `SlowDown` was not tried |
+| 36, 37 | all twelve attacks for 6 s each, with their usual numbers of clients, on six shared cores | no request of the other key or the operator failed. The gateway took at most 1,355 MiB, and any other node 351 | held. Ten attacks **missed** the benchmark's p99 of 100 ms, with up to 7.5 s, which these promises do not cover |
+| 39 | 200 clients make files in batches in one shard, whose meta nodes are paused 95 % of the time | 115,500 appends succeeded and 438,500 got 429; exactly the former exist | held |
+| 43 | each role starts with each `FORMAT` file older, newer, another cluster's or another node's, on another's folder, and with an older or newer identity. Also a newer `cluster.json`, and a folder that 51acaee wrote | all were refused; the 44 folders that were compared were untouched | held |
+| 43 | four nodes start on another's folder whose top `FORMAT` has been deleted | three refused it, and the repacker, which uses no subfolder, ran. No file changed, but each added its own `FORMAT` | held, as such a folder counts as new. Delete that file again before its owner starts |
+| 83 | *load*. A put under 19 host names | 11 went to the right bucket, 6 got 400 `InvalidURI`, and 2 named no bucket that exists | held |
+| 86 | *load*. 420 requests with unsupported parameters, headers and elements | 376 got 501. Most others were heeded, or described a body that was not there. Two checksum headers were ignored | **broken**: [fixed](bugs/s3-ignores-checksum-headers.md) |
+| 93 | *load*, a meta node killed. Copies onto itself and onto a link, with new metadata, checksum or class | the same bytes, chunk, expiry and `Last-Modified` | held |
+| 98 | 1,000 appends at once to a stand-in that answers 429 with `Retry-After: 2`, at once or after 1.2 s; `RetryFor` is 10 s | no repeat within 2 s, at most 256 at a time, and all ended in `ErrOverloaded` after 7 to 13 s | held. But with prompt refusals one second had 656 repeats, where docs/go-client.md says 256: a request that gives up hands its turn on at once |
+| 99 | eight writers; each of two gateways is paused in turn, in two runs | most left after 1.5 s, but some after 4.5 s or more. The gateway was used again afterwards | **broken**: [fixed](bugs/frozen-gateway-keeps-a-request.md). With the fix, four pauses cost at most 1.6 s. Two more fell into a stall of the disk, when any append took a second |
+| 100, 101 | 44 commands, among them 16 on a bucket's bare name, and 8 while all meta nodes are paused | the listed codes, 0 to 9. Nothing changed on 2. Five writes exited with 7; three of the four on files landed later | held |
+| 106 | SIGINT with a store paused; a start with other flags; SIGTERM | no node was left, the same cluster came back, and `clients.json` had neither secret | held |
+| 120 | *load*, a store killed. A key for one bucket tries 20 requests on a link to another's file, and guesses its size and ETag. Four keys use one idempotency key | 403 for all but one that was malformed; right and wrong guesses got the same 412; each key's write landed once | held |
+| 122 | *load*. No certificate, TLS 1.2, a self-signed one, one signed by a store; heartbeats and Raft pages in another's name; a store's certificate at another's address; plain HTTP | all refused; the impostor was dialled 132 times and sent no byte | held |
+| 123 | *load*. Every call with each role's certificate, and every command and query with a store's, a repacker's and a gateway's; two commands in one | nothing beyond the table in security.md | held. In a first run the shards' commands were malformed, so that part was void |
+| 124 | *load*. A gateway and a store are removed and a meta node revived, with a connection open to every node; then all are killed and restarted | all refused within a second of the first, and one node of each role from its first answer after the restart | held, twice |
+| 125 | *load*. Versions 0, 3 and 5; a store of 51acaee; an unknown command; a snapshot with an unknown field; 26,000 random messages from a store, a repacker and a gateway | refused, and the status named the store; the replica halted and started again unharmed; no other node ended | held |
+
+One run of the client's tests **failed** during that stall of the disk: `TestAppendsSpreadOverTheGatewaysAndLeaveAFrozenOne` has three minutes for some hundreds of appends in a row, and ran out of them at its second pause.
+It passed afterwards, with and without the race detector.
