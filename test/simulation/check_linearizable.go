@@ -25,6 +25,10 @@ const (
 // one version. No file goes before its expiry, and none comes back.
 func (r *record) checkLinearizable() error {
 	for _, history := range r.histories() {
+		// The first limit decides only which search is made, so a slow machine gets the same verdict.
+		if porcupine.CheckOperationsTimeout(familyModel(), history, 5*time.Second) == porcupine.Ok || r.fitsIfSoonOrNever(history) {
+			continue
+		}
 		verdict, found := porcupine.CheckOperationsVerbose(familyModel(), history, 5*time.Minute)
 		switch verdict {
 		case porcupine.Ok:
@@ -37,6 +41,24 @@ func (r *record) checkLinearizable() error {
 	return nil
 }
 
+// fitsIfSoonOrNever searches only the orders in which each change without an answer takes effect soon, or never. A dozen such changes
+// can make the whole search too long. An order that this one finds is among those of the whole search, and finding none proves nothing.
+func (r *record) fitsIfSoonOrNever(history []porcupine.Operation) bool {
+	return slices.ContainsFunc([]int64{10, 100, 1000}, func(events int64) bool {
+		narrowed := slices.Clone(history)
+		for i, o := range history {
+			if o.Return == math.MaxInt64 {
+				s := o.Input.(step)
+				narrowed[i].Input, narrowed[i].Return = optional{s}, min(max(s.sent, s.answered)+events, r.events)
+			}
+		}
+		return porcupine.CheckOperationsTimeout(familyModel(), narrowed, 30*time.Second) == porcupine.Ok
+	})
+}
+
+// optional is a change that may also do nothing.
+type optional struct{ step }
+
 // theEnd is the last operation of each history, and the state after it. A
 // change that never took effect is ordered behind it, and nowhere else, which
 // spares the search from trying each such change at every place.
@@ -47,6 +69,9 @@ func familyModel() porcupine.Model {
 		Init: func() []any { return []any{family{}} },
 		Step: func(state, input, _ any) (states []any) {
 			before, ongoing := state.(family)
+			if change, isOptional := input.(optional); isOptional {
+				input, states = change.step, []any{state}
+			}
 			s, isStep := input.(step)
 			if !ongoing || !isStep {
 				return []any{theEnd{}}

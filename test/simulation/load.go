@@ -71,27 +71,18 @@ func (l *load) finished() error {
 	return nil
 }
 
-// adapt keeps a client in a lull to writes that are seldom refused. A refusal after an attempt without an
-// answer leaves a change that may take effect at any time, and a few dozen of those make a history too tangled to check.
-func (l *load) adapt(p profile) profile {
-	if l.lull {
-		p.verbs, p.mortal = []catalog.Verb{catalog.Verb_VERB_APPEND, catalog.Verb_VERB_PUT}, 0
-	}
-	return p
-}
-
 // work is one client.
 func (l *load) work(family int, profile profile) {
 	var succeeded []*operation
 	for l.sleepIntoBurst(); l.world.Elapsed() < l.end; l.sleepIntoBurst() {
 		for l.world.Chance(profile.activity) {
-			o := l.adapt(profile).draw(l.world, family)
+			o := profile.draw(l.world, family)
 			switch {
 			case o.kind == kindRead && l.world.Chance(0.3):
 				o.dawdled = l.world.Between(0, oneOf(l.world, 10*time.Second, time.Minute))
 				l.director.Go(func() { l.perform(o) })
 			case l.world.Chance(0.05):
-				l.appendBatch(family, l.adapt(profile))
+				l.appendBatch(family, profile)
 			case len(succeeded) > 0 && l.world.Chance(0.05):
 				l.repeat(oneOf(l.world, succeeded...))
 			default:

@@ -41,11 +41,20 @@ func (n *nemesis) awaitRepair(dead ...*machine) error {
 	})
 }
 
-// vouchForFolders does what the runbook asks for after three stores have got new disks. Repacks may wait until then.
+// vouchForFolders gives the word that the status asks for an hour after three stores have got new disks. Repacks may
+// wait until then. With fewer new disks, they must go on without it.
 func (n *nemesis) vouchForFolders() {
-	for _, m := range n.with(config.Store) {
+	const mark = store.WitnessFile + ".emptied"
+	marked := slices.DeleteFunc(n.with(config.Store), func(m *machine) bool {
+		_, err := m.disk.Mount(n.director).Stat(mark)
+		return err != nil
+	})
+	if len(marked) < placement.Copies {
+		return
+	}
+	for _, m := range marked {
 		dir := m.disk.Mount(n.director)
-		if dir.Remove(store.WitnessFile+".emptied") == nil {
+		if dir.Remove(mark) == nil {
 			_ = dir.Sync() // No fault is left to fail it.
 		}
 	}
