@@ -721,3 +721,15 @@ and does not answer under a certificate that its node lacks, as a real one; no e
 
 It wanted files moved out of a whole slab after an hour, while repacking was paused, which broke the pause without need. `TestASlabOfAStoppedShardIsLeftAloneUntilItRots`
 wants them left alone beyond that hour, and moved within an hour once one copy has rotted. That was what the move was for.
+
+## The review of `TestOutages` and of that planted bug
+
+- **"An old disk trusted": accepted.** The new plant is a coarser bug, so it proves less of the simulation. But with the old edit alone, `TestOldDiskAndDeadPeer`, `TestOldDiskAndTwoDeadPeersOfFive` and
+  `TestOldDiskAndPausedOldLeader` each fail on their first seed, with a lost command. They leave the group to the quorum rule, so they still show that the unconfirmed state is needed.
+- **The backlog: accepted.** Only `TestOutages` sets `long`, so the other tests add nothing to their limit. The allowance ends with the half minute in which the node woke.
+- **The operator's word on new disks: accepted, and narrowed.** That repacks wait after three new disks is [a recorded cost](bugs/unmounted-store-disks-lose-old-data.md), and repair must finish before the word is given.
+  The status asks for it only after an hour, which the test skips. But the word was also given after one or two new disks, when nothing may wait. It is now given only for three or more.
+- **The calmer clients: refused.** After two histories were too tangled to check, clients made only appends and puts in a lull. That changed the load to suit the checker, and left no other change to be begun in
+  the middle of an outage. They have their whole load back. If the search takes more than five seconds, the checker now tries the orders in which each unanswered change takes effect soon or never, and then the whole search as before.
+  Those orders are among the ones that it always allowed. In 423 checks of histories with one operation taken out, the two searches agreed, and 182 of those were illegal. Only its author has checked this change.
+- **A run without an end.** With all gateways kept down by one outage, "stopped shard" waited for ever for a roster (seed 13901130). It is now left out in that case.

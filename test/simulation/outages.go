@@ -264,6 +264,8 @@ func (n *nemesis) stopShard(time.Duration) (end func()) {
 	for groups == nil {
 		if g := n.anyGateway().gateway; g != nil {
 			groups = g.Meta.Roster().Groups
+		} else if !slices.ContainsFunc(n.with(config.Gateway), func(m *machine) bool { return !m.held || m.gateway != nil }) {
+			return func() {} // Another outage keeps all gateways down until this one has begun and ended.
 		}
 		n.sleepIntoBurst()
 	}
