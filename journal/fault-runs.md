@@ -869,3 +869,10 @@ Two promises were broken, and are mended. No trial lost data, gave a wrong answe
 
 One run of the client's tests **failed** during that stall of the disk: `TestAppendsSpreadOverTheGatewaysAndLeaveAFrozenOne` has three minutes for some hundreds of appends in a row, and ran out of them at its second pause.
 It passed afterwards, with and without the race detector.
+
+An independent review then ran these, and [changed the test](replaced-tests.md#the-review-of-testoutages-and-of-that-planted-bug):
+
+- 150 new seeds from 13900000 on 483acfb, which has the later changes to the clocks and to rollbacks: passed.
+- Seed 13402087 again, on the code of that run. It is still too tangled for the whole search, and the narrower search shows that it is linearizable.
+- 150 from 13901000, with the whole load back: 149 passed. 13901130 FAILED, as it never ended: the test waited for a gateway that it kept down itself. It passes now.
+- The twelve default seeds gave the same traces twice. Their slowest history was checked in 0.6 s, at a load average of about 300.
