@@ -75,3 +75,6 @@ last heard the shard's time, while the clocks catch up and for a few seconds aft
 the root group's records have new fields (format 8).
 
 **A frozen gateway.** While a gateway answers none of its requests, a Go client [asks for `/healthz`](bugs/frozen-gateway-keeps-a-request.md) up to twice a second, where a lone request asked every three seconds.
+
+**Reads and forgotten slabs.** A read of a shard that has just been changed waits until the stores have that change, which is at most a round trip and an fsync while they are sound (not measured). After most replicas of a shard
+have restarted, repackers look through the holds for a minute, and so does each that starts later. A backlog has one more field.

@@ -55,7 +55,14 @@ Drains of meta nodes under load gave no unknown outcome, also with slow stores. 
 - One failed call, as on a broken connection, made a store silent. A call that fails within 50 ms is now repeated once. `TestOneFailedCallLeavesNoStoreUntold`.
 - With nine stores or more, a silent rack could hold three of the seven that were told, and all changes then waited for a second. After 50 ms five spares are now told. `TestARackThatFallsSilentHoldsUpNoChange`.
 
-Two costs stay, by reading. Where the stores that are up are a bare majority, the slowest of them sets the time of each change, up to a second. And a reader can see a change a moment before its writer and the stores do.
+One cost stays, by reading. Where the stores that are up are a bare majority, the slowest of them sets the time of each change, up to a second.
 
 Two changes that the slower commits had called for now have tests. A joining meta node idled for two seconds (`TestAJoiningNodeAsksForAdmissionAsSoonAsItHasItsReplica`).
 Renames that cross pause for as long as an attempt took, now also beyond 200 ms (`TestRenamesThatCrossGetPastEachOther`). Slower commits have [a fix of their own](crossing-renames-time-out.md).
+
+**Third fix,** for readers. A read could see a change between its commit and the stores' hearing of it. If whole machines went back in that moment, what had been read vanished, with all stores up.
+A read now joins the poll of the last change in its view (`awaitChanges` in `meta/witnessed.go`). It polls itself only for what no writer waits for: once in each term, and after an empty entry.
+`TestWhatWasReadDoesNotVanishWhenWholeMachinesGoBack` shows it, also under a new leader. While a shard is being changed, its reads wait for the stores' fsync as its writers do, at most two seconds.
+
+Heartbeats still spread a new roster at once, so a bucket can be found a moment before the stores know of it. Holding them back was not tried: they time out sooner than a poll, and carry the news of failed stores and revoked keys.
+`TestABucketThatWasFoundDoesNotVanishWhenWholeMachinesGoBack` shows it, and is expected to fail.

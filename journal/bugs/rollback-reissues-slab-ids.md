@@ -25,11 +25,21 @@ No check in a commit can prevent that, as shards must go on without each other. 
 Such a slab is closed at its whole length, and in the end is forgotten without being deleted, since the right folders may need it. `TestAShardThatGoesBackUnnoticedCostsNoOtherShardItsBytes` shows it.
 It costs about 70 bytes in the log for each slab, and a field.
 
-**What remains.** Slabs that only the lost part knew stay on the stores. Two things have a test that is expected to fail:
+**Third fix.** If the gateway died first, or had left the slab before the rollback, nobody had the record. Now none is needed:
 
-- The record returns when the gateway leaves the slab: at its next write, or within ten seconds, or thirty for an upload. Until then other gateways cannot read those chunks.
-  If the gateway dies first, or had left the slab before the rollback, nobody has the record. It could be rebuilt from the stores' files and the other shards' holds, which was not tried.
-  `TestAForgottenSlabThatNoWriterHasOpenCostsNoOtherShardItsBytes`.
+- A reader that finds neither a record nor a deletion asks the stores, as it does when the home is silent. The frames' MACs judge what they send.
+- A shard's floor comes with the backlog that repackers ask for anyway. When it changes, or a repacker first sees one, the shards' holds are watched as during an outage, and files in forgotten slabs are rescued by ordinary swaps.
+  The watch lasts a minute, and goes on until a look in which all homes answer finds no such slab (`repack/rescue.go`).
+- No record is made from what stores say, so no deleted slab returns. Packs and stripes are named only by their home shard, whose files go back with their records.
+
+The tests are `TestAForgottenSlabThatNoWriterHasOpenCostsNoOtherShardItsBytes`, `TestAForgottenSlabIsReadAtOnceAndRescuedByALaterRepacker` and `TestTheRescueFromAForgottenSlabOutwaitsItsObstacles`.
+It costs a field, and some six walks through the holds on foreign and unsealed slabs after each new timeline, and after each start of a repacker once there has been one.
+
+**What remains.** Slabs that only the lost part knew stay on the stores. Until the rescue, `quarry fsck` counts their chunks as missing, though they can be read.
+By reading, a writer that is cut off from the home, commits after the watch has ended, and then dies, leaves bytes that can be read, but wait for a repack or the next watch to be looked after.
+The same holds while no repacker is up, unless a gateway has found the shard down.
+One thing has a test that is expected to fail:
+
 - A lost version's number is used again, also in `Quarry-Rewrite-Version`. An unnoticed rollback looks like any power cut, so versions would have to skip to the floor after each of those.
   One line does that, and passes `TestAVersionIsNotIssuedAgainAfterAnUnnoticedRollback`. It was not kept: the model of the fault tests holds each write to a step of exactly one, which is how it finds a write that was applied twice, and clients can do the same.
   No condition of a request rests on these numbers, and a reader that resumes by them is misled by a lost append whatever they are.

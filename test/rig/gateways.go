@@ -1,6 +1,10 @@
 package rig
 
-import "time"
+import (
+	"time"
+
+	"fernhill.example/quarry/internal/node"
+)
 
 // AddGateway starts another gateway, and waits until it has joined. The script goes on using the first.
 func (c *Cluster) AddGateway(name string) {
@@ -11,3 +15,6 @@ func (c *Cluster) AddGateway(name string) {
 	c.Start(name)
 	c.Until(name+" to join", time.Minute, func() bool { return c.Meta.Roster().Node(name).Serving() })
 }
+
+// OtherGateway returns one that was added. Its methods must be called in its own runtime.
+func (c *Cluster) OtherGateway(name string) *node.Gateway { return c.machines[name].gateway }

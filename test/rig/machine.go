@@ -22,6 +22,7 @@ type machine struct {
 	memory   *sim.Disk
 	state    *kv.Memory
 	node     *node.Node
+	gateway  *node.Gateway
 }
 
 // Start boots a node that is not running.
@@ -46,6 +47,7 @@ func (c *Cluster) Start(name string) {
 			if gateway, err = node.NewGateway(w, dir); name == "gateway-1" {
 				c.Gateway = gateway
 			}
+			m.gateway = gateway
 			n = gateway.Node
 		default:
 			n = node.NewRepacker(w)

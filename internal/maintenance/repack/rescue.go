@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -13,14 +14,16 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // A rescue moves files out of a slab that repair cannot help. Its swaps are ordinary ones, which touch neither the slab
 // nor its record, so a needless rescue wastes only work. It counts as repair, and goes on while repacking is paused.
-// There are two kinds of such slabs: those whose repair waits for a stopped shard, and those that keep a copy on a draining store.
-// Nothing is moved out of a slab whose copies are all there, and prove true when they are read.
+// There are three kinds of such slabs: those whose repair waits for a stopped shard, those that their
+// home has forgotten in an unnoticed rollback, and those that keep a copy on a draining store.
+// Nothing else is moved out of a slab whose copies are all there, and prove true when they are read.
 const (
 	rescuePause = 10 * time.Second
 	// shortPatience is how long a slab may lack a copy. With the pauses, that is about the minute that repair waits for a store.
@@ -48,6 +51,11 @@ type rescuer struct {
 	outages, kept  *task.Jobs[uint32]
 	// watches has an entry for each shard, which belongs to that shard's job while one is running.
 	watches []outageWatch
+	// floors are those that the shards have last shown. restarted is set when one has changed.
+	floors    []atomic.Uint64
+	restarted atomic.Bool
+	// unsure is set for a shard from any restart until a look has found none of its files in a forgotten slab.
+	unsure []atomic.Bool
 }
 
 // outageWatch holds since when a shard's slabs have been beyond repair and unread, and since when they have lacked a copy.
@@ -56,6 +64,14 @@ type outageWatch struct{ strandedSince, shortSince map[uint64]time.Duration }
 func (r *Repacker) newRescuer(name string) *rescuer {
 	return &rescuer{
 		Repacker: r, name: name, outages: task.NewJobs[uint32](r.rt), kept: task.NewJobs[uint32](r.rt), watches: make([]outageWatch, r.meta.Shards()+1),
+		floors: make([]atomic.Uint64, r.meta.Shards()+1), unsure: make([]atomic.Bool, r.meta.Shards()+1),
+	}
+}
+
+// noteFloor learns of a shard's new timeline, however short its outage was, and also if this repacker did not run then.
+func (r *rescuer) noteFloor(b *meta.Backlog) {
+	if int(b.Shard) < len(r.floors) && r.floors[b.Shard].Swap(b.Floor) != b.Floor {
+		r.restarted.Store(true)
 	}
 }
 
@@ -87,7 +103,7 @@ func (r *rescuer) watchDrains(ctx context.Context) {
 	}
 }
 
-// watchOutages starts the work that is due. It sends nothing while all shards are up.
+// watchOutages starts the work that is due. It sends nothing once all shards have been up for some time.
 func (r *rescuer) watchOutages(ctx context.Context) {
 	now, nodes := r.rt.Elapsed(), r.meta.Roster()
 	if now < r.next {
@@ -95,7 +111,12 @@ func (r *rescuer) watchOutages(ctx context.Context) {
 	}
 	r.next = now + rescuePause
 	var running []uint32
+	restarted := r.restarted.Swap(false)
 	for shard := uint32(1); int(shard) <= r.meta.Shards(); shard++ {
+		if restarted { // Its slabs' writers may go on for a moment, so one look is not enough.
+			r.outageWatchEnd = now + afterOutage
+			r.unsure[shard].Store(true)
+		}
 		if r.meta.IsDown(shard) {
 			r.outageWatchEnd = now + afterOutage
 		} else {
@@ -108,7 +129,7 @@ func (r *rescuer) watchOutages(ctx context.Context) {
 		}
 		// The owner may be cut off from something, so the next in line watches too, with more patience.
 		place, w := rank(nodes, r.name, shard), &r.watches[shard]
-		if place > 1 || now >= r.outageWatchEnd && len(w.shortSince) == 0 {
+		if place > 1 || now >= r.outageWatchEnd && len(w.shortSince) == 0 && !r.unsure[shard].Load() {
 			*w = outageWatch{}
 			continue
 		}
@@ -221,19 +242,26 @@ func (r *rescuer) settleKept(ctx context.Context, home uint32, slabs []*catalog.
 // rescueStranded looks once at the slabs whose repair may wait for another shard, and empties those that have waited for too long.
 func (r *rescuer) rescueStranded(ctx context.Context, shard uint32, w *outageWatch, slowness time.Duration) error {
 	var due, unchecked []uint64
+	wasUnsure, unsure := r.unsure[shard].Swap(false), false
 	now, seen := r.rt.Elapsed(), outageWatch{map[uint64]time.Duration{}, map[uint64]time.Duration{}}
 	for after, more := uint64(0), true; more; {
 		answer, err := r.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_DependentHolds{DependentHolds: &catalog.Page{After: after}}})
 		if err != nil {
+			r.unsure[shard].CompareAndSwap(false, wasUnsure || unsure)
 			return err
 		}
-		holds, closed := r.stranded(ctx, answer.Holds)
+		holds, closed, forgotten, complete := r.stranded(ctx, answer.Holds)
+		unsure = unsure || len(forgotten) > 0 || wasUnsure && !complete
 		// Like a repair, a rescue needs a whole copy. Without one the stores may all run on old disks, and what
 		// was moved to those would be lost when their own come back.
 		counts := r.chunks.CountCopies(ctx, holds)
 		for _, id := range slices.Sorted(maps.Keys(counts)) {
 			seen.strandedSince[id] = cmp.Or(w.strandedSince[id], now)
-			if counts[id] < placement.Copies {
+			if slices.Contains(forgotten, id) { // No repair will ever come. The next in line only gives the owner time.
+				if now-seen.strandedSince[id] >= (slowness-1)*shortPatience {
+					due = append(due, id)
+				}
+			} else if counts[id] < placement.Copies {
 				patience := shortPatience
 				if closed[id] {
 					patience = closedPatience
@@ -249,6 +277,7 @@ func (r *rescuer) rescueStranded(ctx context.Context, shard uint32, w *outageWat
 		after, more = answer.LastId, answer.More
 	}
 	*w = seen
+	r.unsure[shard].CompareAndSwap(false, unsure)
 	var err error
 	for some := range slices.Chunk(due, catalog.MaxPage) {
 		err = errors.Join(err, r.rescue(ctx, shard, some))
@@ -283,23 +312,23 @@ func (r *rescuer) scrub(ctx context.Context, shard uint32, slabs []uint64, w *ou
 }
 
 // stranded returns the holds on slabs that have no record within reach, or that many shards may
-// name and that are not sealed yet. It also tells which of those have a length.
-func (r *rescuer) stranded(ctx context.Context, holds []*catalog.Hold) (_ []*catalog.Hold, closed map[uint64]bool) {
+// name and that are not sealed yet. It also tells which of those have a length, which are forgotten, and whether all homes have answered.
+func (r *rescuer) stranded(ctx context.Context, holds []*catalog.Hold) (_ []*catalog.Hold, closed map[uint64]bool, forgotten []uint64, complete bool) {
 	var ids []uint64
 	for _, hold := range holds {
 		if !r.meta.IsDown(entry.ShardOf(hold.Slab)) {
 			ids = append(ids, hold.Slab)
 		}
 	}
-	records, _ := r.meta.Slabs(ctx, ids) // Silence leaves a record out of reach.
-	closed = map[uint64]bool{}
+	records, err := r.meta.Slabs(ctx, ids) // Silence leaves a record out of reach.
+	closed, complete = map[uint64]bool{}, err == nil && len(ids) == len(holds)
 	return slices.DeleteFunc(holds, func(hold *catalog.Hold) bool {
 		record := records.Found[hold.Slab]
 		closed[hold.Slab] = record.GetState() == catalog.SlabState_SLAB_STATE_CLOSED
 		settled := record != nil && record.State != catalog.SlabState_SLAB_STATE_OPEN && !closed[hold.Slab]
 		packed := record != nil && record.Kind == catalog.SlabKind_SLAB_KIND_PACK
 		return settled || packed || hold.Code.Striped() || records.Deleted[hold.Slab]
-	}), closed
+	}), closed, records.Forgotten, complete
 }
 
 // rescue tries once to move each extent that a shard's files have in some slabs, which are sorted. One that fails holds up no other.

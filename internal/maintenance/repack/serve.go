@@ -46,6 +46,7 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 			polls.Start(node.Id, func() {
 				backlogs, _ := r.meta.Backlogs(ctx, node) // If it is down, others will lead its shards.
 				for _, backlog := range backlogs {
+					rescues.noteFloor(backlog)
 					r.throttle.observe(r.rt.Elapsed(), backlog, r.meta.Roster().Count(config.Repacker))
 					if backlog.Due && r.shouldServe(name, backlog.Shard) {
 						shards.Start(backlog.Shard, func() { r.workOff(ctx, name, backlog.Shard) })

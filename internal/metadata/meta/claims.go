@@ -57,7 +57,7 @@ func (c *claims) forgetLapsed(now time.Duration) {
 }
 
 func (c *claims) noteRead(query *catalog.Query, answer *catalog.Answer) {
-	if len(answer.Extents) < scatteredRead || query.GetFileQuery().GetDetail() {
+	if len(answer.Extents) < scatteredRead || query.GetFileQuery() == nil || query.GetFileQuery().Detail {
 		return
 	}
 	staged := 0
@@ -135,6 +135,7 @@ func (s *Server) backlogs(context.Context, *BacklogsRequest) (*Backlogs, error) 
 		}
 		state := view.Ask(catalog.SummaryQuery())
 		backlog := &Backlog{Shard: shard, Due: s.claims.anyWanted(shard), OverdueNanos: state.Overdue, WrittenBytes: state.Summary.WrittenBytes}
+		backlog.Floor = state.Summary.Floor
 		view.Due(func(uint64, uint64) bool {
 			backlog.Due = true
 			return false

@@ -976,7 +976,9 @@ type Backlog struct {
 	// How late the oldest repack is.
 	OverdueNanos int64 `protobuf:"varint,3,opt,name=overdue_nanos,json=overdueNanos,proto3" json:"overdue_nanos,omitempty"`
 	// What users have written to the shard, ever.
-	WrittenBytes  int64 `protobuf:"varint,4,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	WrittenBytes int64 `protobuf:"varint,4,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	// It changes with each new timeline, in which the shard may have forgotten slabs.
+	Floor         uint64 `protobuf:"varint,130,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1037,13 @@ func (x *Backlog) GetOverdueNanos() int64 {
 func (x *Backlog) GetWrittenBytes() int64 {
 	if x != nil {
 		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *Backlog) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
 	}
 	return 0
 }
@@ -1653,12 +1662,13 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"forward_to\x18( \x01(\x04R\tforwardTo\"\x11\n" +
 	"\x0fBacklogsRequest\"8\n" +
 	"\bBacklogs\x12,\n" +
-	"\x06shards\x18\x01 \x03(\v2\x14.quarry.meta.BacklogR\x06shards\"{\n" +
+	"\x06shards\x18\x01 \x03(\v2\x14.quarry.meta.BacklogR\x06shards\"\x92\x01\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\bR\x03due\x12#\n" +
 	"\roverdue_nanos\x18\x03 \x01(\x03R\foverdueNanos\x12#\n" +
-	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\"\xa6\x01\n" +
+	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\x12\x15\n" +
+	"\x05floor\x18\x82\x01 \x01(\x04R\x05floor\"\xa6\x01\n" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +

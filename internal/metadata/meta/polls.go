@@ -49,6 +49,8 @@ type polls struct {
 	enough  int
 	tickets uint64
 	waiting []*heldRequest
+	// passed holds each group's latest point whose poll has ended without a doubt.
+	passed timeline.Points
 	// stopHedge is set while a timer runs for the oldest request.
 	stopHedge func()
 }
@@ -60,7 +62,7 @@ type heldRequest struct {
 	agreed int
 	// outcome is what the stores together make of it.
 	outcome verdict
-	done    func(verdict)
+	done    []func(verdict)
 }
 
 type polledStore struct {
@@ -78,8 +80,30 @@ type polledStore struct {
 func (p *polls) add(point *timeline.Point, done func(verdict)) {
 	p.change(func() {
 		p.tickets++
-		p.waiting = append(p.waiting, &heldRequest{ticket: p.tickets, point: point, began: p.server.rt.Elapsed(), done: done})
+		p.waiting = append(p.waiting, &heldRequest{ticket: p.tickets, point: point, began: p.server.rt.Elapsed(), done: []func(verdict){done}})
 	})
+}
+
+// join has done called when a poll has ended that covers a group's log up to an index, which
+// may be at once. It reports false if there is none of that term.
+func (p *polls) join(group uint32, term, index uint64, done func(verdict)) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if reaches(p.passed.Of(group), term, index) {
+		done(agrees)
+		return true
+	}
+	for _, w := range p.waiting {
+		if w.point.Group == group && reaches(w.point, term, index) {
+			w.done = append(w.done, done)
+			return true
+		}
+	}
+	return false
+}
+
+func reaches(p *timeline.Point, term, index uint64) bool {
+	return p != nil && p.Term == term && p.Index >= index
 }
 
 // change runs under the mutex. Then it ends the polls that are decided, and starts the calls that the others need.
@@ -102,7 +126,9 @@ func (p *polls) change(change func()) {
 		if p.server.lifetime.Err() != nil {
 			w.outcome = doubts
 		}
-		w.done(w.outcome)
+		for _, done := range w.done {
+			done(w.outcome)
+		}
 	}
 }
 
@@ -137,6 +163,9 @@ func (p *polls) takeDecided() (ended []*heldRequest) {
 			w.outcome = agrees // Whether that store stops the groups is decided elsewhere.
 		} else if w.ticket > settled && p.waited(w) < longestPoll {
 			return false
+		}
+		if w.outcome != doubts && !reaches(p.passed.Of(w.point.Group), w.point.Term, w.point.Index) {
+			p.passed.Set(w.point)
 		}
 		ended = append(ended, w)
 		return true

@@ -19,6 +19,8 @@ type SlabRecords struct {
 	Found map[uint64]*catalog.Slab
 	// Deleted holds the slabs whose deletion is final.
 	Deleted map[uint64]bool
+	// Forgotten lists those that have no record and were not deleted: it was lost with the end of a log. Their copies stay.
+	Forgotten []uint64
 	// Suspect holds those with a copy that was reported damaged or missing.
 	Suspect map[uint64]bool
 	// Timelines holds the timeline from which each shard answered.
@@ -60,6 +62,13 @@ func (c *Client) Slabs(ctx context.Context, ids []uint64) (SlabRecords, error) {
 		}
 		for _, id := range answer.Suspects {
 			records.Suspect[id] = true
+		}
+	}
+	for i, home := range homes {
+		for _, id := range byHome[home][:min(len(byHome[home]), len(answers[i])*catalog.MaxPage)] {
+			if records.Found[id] == nil && !records.Deleted[id] {
+				records.Forgotten = append(records.Forgotten, id)
+			}
 		}
 	}
 	return records, errors.Join(errs...)

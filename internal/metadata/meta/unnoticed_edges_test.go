@@ -60,10 +60,12 @@ var oneShardEach = rig.Shape{Metas: 3, Shards: 3}
 func TestAShardThatGoesBackUnnoticedCostsNoOtherShardItsBytes(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, oneShardEach, func(c *rig.Cluster) {
+		c.CutPower("repacker-1") // Its rescue would hide a record that has not returned.
 		name := writeIntoAForgottenSlab(c, 0)
 		slabs := c.Copies("store-1")
 		c.Sleep(time.Minute)
 		wantAllChunks(c, name)
+		c.Start("repacker-1")
 		c.Must(c.Repacker.Resume(context.Background()))
 		c.Sleep(15 * time.Minute)
 		wantAllChunks(c, name)
@@ -74,7 +76,7 @@ func TestAShardThatGoesBackUnnoticedCostsNoOtherShardItsBytes(t *testing.T) {
 
 // The writer has left the slab in the lost part. It is the same if the writer dies before it has.
 func TestAForgottenSlabThatNoWriterHasOpenCostsNoOtherShardItsBytes(t *testing.T) {
-	knownbug.Open(t, "recent-meta-backup-loses-writes")
+	t.Parallel()
 	rig.Play(t, oneShardEach, func(c *rig.Cluster) {
 		name := writeIntoAForgottenSlab(c, 11*time.Second)
 		c.Sleep(time.Minute)

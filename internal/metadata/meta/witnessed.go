@@ -110,11 +110,29 @@ func (s *Server) readWithVerdict(ctx context.Context, group uint32) (*raftgroup.
 	if !leading {
 		poll()
 	}
-	if !s.rt.Wait(ctx, polled, task.Forever) || stores == doubts {
+	if !s.awaitChanges(ctx, group, view) || !s.rt.Wait(ctx, polled, task.Forever) || stores == doubts {
 		view.Close()
 		return nil, doubts, &raftgroup.NotLeaderError{}
 	}
 	return view, stores, nil
+}
+
+// awaitChanges holds a reader back for as long as the writers of what it sees, or that could vanish unnoticed after it was read.
+// It polls only for what no writer waits for here, such as the changes of an earlier leader. It reports false if the view must not be used.
+func (s *Server) awaitChanges(ctx context.Context, group uint32, view *raftgroup.View) bool {
+	polled, stores := make(chan struct{}), silent
+	done := func(v verdict) {
+		stores = v
+		close(polled)
+	}
+	if !s.changePolls.join(group, view.Term, min(view.Index, s.changedAt[group].Load()), done) {
+		point := s.host.PointOf(group, view)
+		if point == nil {
+			return true
+		}
+		s.changePolls.add(point, done)
+	}
+	return s.rt.Wait(ctx, polled, task.Forever) && stores != doubts
 }
 
 func (s *Server) compareForReads(ctx context.Context, w *witness, groups []*timeline.Point) []verdict {

@@ -79,6 +79,17 @@ func (h *Host) LatestPoints() (points []*timeline.Point) {
 	return points
 }
 
+// PointOf describes the last entry in a view. It returns nil before the group's first timeline.
+func (h *Host) PointOf(group uint32, view *View) *timeline.Point {
+	history := readHistory(view)
+	if history == nil {
+		return nil
+	}
+	g, p := h.group(group), history.Point(group, view.Index, view.Term)
+	g.do(func() { p.Stamp = g.log.stampAt(p.Index) })
+	return p
+}
+
 // Contains reports whether a group has passed through a point. It asks a quorum first,
 // because a leader that has been replaced lacks later points without being outdated.
 func (h *Host) Contains(ctx context.Context, p *timeline.Point) (bool, error) {

@@ -16,7 +16,7 @@ const narrowTimeout = 2 * time.Millisecond
 // View is a group's keys at one index of its log. It must be closed.
 type View struct {
 	kv.Snapshot
-	Index uint64
+	Index, Term uint64
 	// Now is a time that has been reached, and Latest one that has not been passed.
 	// They differ only while the leader cannot tell the time, or is in doubt about it.
 	Now, Latest time.Time
@@ -99,6 +99,7 @@ func (h *Host) view(g *group, timeout time.Duration) (*View, error) {
 	return &View{
 		Snapshot: kv.SnapshotWithin(snapshot, slotPrefix(g.id, state.Slot)),
 		Index:    state.Index,
+		Term:     state.Term,
 		Now:      time.Unix(0, max(state.NowUnixNanos, now)),
 		Latest:   time.Unix(0, max(state.NowUnixNanos, latest)),
 	}, nil

@@ -13,10 +13,15 @@ import (
 	"fernhill.example/quarry/internal/storage/store"
 )
 
+var errForgotten = errors.New("the slab's home shard has forgotten it")
+
 func (c *Client) lookUp(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
 	records, err := c.meta.Slabs(ctx, []uint64{id})
 	if err != nil {
 		return nil, err
+	}
+	if len(records.Forgotten) > 0 {
+		return nil, errForgotten
 	}
 	record := records.Found[id]
 	if record == nil || record.State == catalog.SlabState_SLAB_STATE_CONDEMNED {

@@ -16,7 +16,7 @@ import (
 	"fernhill.example/quarry/internal/storage/store"
 )
 
-// A read does not depend on a slab's home shard. If that is silent, the stores say where the copies are.
+// A read does not depend on a slab's home shard. If that is silent, or has forgotten the slab, the stores say where the copies are.
 // Any copy will do, listed or not: no slab has two contents at one offset, no id is issued twice, and
 // each frame's checksum covers its slab and its offset.
 const (
@@ -32,7 +32,7 @@ func (c *Client) locate(ctx context.Context, chunk *entry.Chunk) ([]*catalog.Cop
 		return copies, nil
 	}
 	if !c.meta.IsDown(entry.ShardOf(chunk.Slab)) {
-		if copies, err := c.lookUpBriefly(ctx, chunk.Slab); !errors.Is(err, meta.ErrUnavailable) {
+		if copies, err := c.lookUpBriefly(ctx, chunk.Slab); !errors.Is(err, meta.ErrUnavailable) && !errors.Is(err, errForgotten) {
 			return copies, err
 		}
 	}
@@ -40,7 +40,11 @@ func (c *Client) locate(ctx context.Context, chunk *entry.Chunk) ([]*catalog.Cop
 		c.places.Add(chunk.Slab, copies)
 		return copies, nil
 	}
-	return c.lookUp(ctx, chunk.Slab)
+	copies, err := c.lookUp(ctx, chunk.Slab)
+	if errors.Is(err, errForgotten) {
+		c.NoteGone(chunk.Slab)
+	}
+	return copies, err
 }
 
 func (c *Client) lookUpBriefly(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
