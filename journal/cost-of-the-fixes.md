@@ -78,3 +78,14 @@ the root group's records have new fields (format 8).
 
 **Reads and forgotten slabs.** A read of a shard that has just been changed waits until the stores have that change, which is at most a round trip and an fsync while they are sound (not measured). After most replicas of a shard
 have restarted, repackers look through the holds for a minute, and so does each that starts later. A backlog has one more field.
+
+## Timing 51acaee against ea7613c
+
+Three alternating runs of each, on 32 cores of an AMD EPYC. The fixes of the last sections cost a write nothing that shows beside the spread between runs. No append failed.
+
+| p50, ms | 51acaee | ea7613c |
+|---|---|---|
+| `appends --rate 5000 --duration 10s --quick` | 10.6, 9.2, 10.4 | 10.2, 9.2, 10.0 |
+| `appends --rate 40000 --duration 15s --quick` | 19.3, 14.7, 18.8 | 15.6, 17.0, 16.6 |
+| `writer --duration 5s` | 3.9, 3.3, 4.0 | 3.2, 3.9, 4.0 |
+| the machine's CPU over all three, s | 598, 546, 575 | 566, 604, 586 |

@@ -731,5 +731,5 @@ wants them left alone beyond that hour, and moved within an hour once one copy h
   The status asks for it only after an hour, which the test skips. But the word was also given after one or two new disks, when nothing may wait. It is now given only for three or more.
 - **The calmer clients: refused.** After two histories were too tangled to check, clients made only appends and puts in a lull. That changed the load to suit the checker, and left no other change to be begun in
   the middle of an outage. They have their whole load back. If the search takes more than five seconds, the checker now tries the orders in which each unanswered change takes effect soon or never, and then the whole search as before.
-  Those orders are among the ones that it always allowed. In 423 checks of histories with one operation taken out, the two searches agreed, and 182 of those were illegal. Only its author has checked this change.
+  Those orders are among the ones that it always allowed. In 423 checks of histories with one operation taken out, the two searches agreed, and 182 of those were illegal. A second reader accepts it: the narrower search can only confirm, and a change that does nothing is one that the whole search orders last.
 - **A run without an end.** With all gateways kept down by one outage, "stopped shard" waited for ever for a roster (seed 13901130). It is now left out in that case.
