@@ -63,3 +63,31 @@ What is left is to share the work between requests. Four ways were built, and ea
 Only the pause of 10 ms shows, and it would slow every busy client for a gain of under a tenth. The simulated clients each wait for their answers, so few requests
 are under way together. None of this was landed. Real headroom would take telling fewer stores, leaving out the marks, or appending to a bare quorum, and each of those gives up
 safety or time in a real cluster. Letting the limit grow with the requests was [tried before, and refused as looser](../replaced-tests.md). So the limit stands, and so does the bug.
+
+## A storm with few requests
+
+On 7e98c07 four seeds of 1,000 passed the limit. Three had 816 to 1,057 requests, and are the load described above. Seed 13605372 took 102,359 steps for only 137, so its calls were counted by route and caller.
+It has 15 stores and five replicas, and all its meta nodes are being replaced. For the whole half minute the network loses a fifth of the answers, and holds back a tenth of the messages for up to 3 s.
+
+| messages in the last 30 s | count | why |
+|---|---|---|
+| Raft's | 20,200 | nearly half are heartbeats and their answers |
+| telling and asking the stores | 5,600 | about as many log entries as in a busy seed |
+| vetting polls | 2,900 | about 330 polls, most at a change among the meta nodes; 1,255 calls go to stores, as some replica's answer is nearly always missing |
+| the nodes' heartbeats and rosters | 2,300 | repeated, or sent around, when an answer is lost |
+| probes | 1,800 | one every 200 ms for each attempt that is late, as on 0742b95 |
+| proposals | 1,400 | with their repeats |
+
+**It is no loop, but the clients' requests are a poor measure of it.** Only about 190 of the commands are their changes. A lost answer from a store makes the writer leave its slab, so about 160 slabs were created, and as many fenced in each shard and closed.
+Nine in ten were closed by one command, and none was fenced in more than about four passes. With the limit lifted the seed passes every other check, and its steps fall from 3,700 a second to under 1,000 once all is healed.
+
+The stores' word in the polls (2dad0f7) is about 3 % of those steps, and the window would have ended 9 % over its limit. Those calls are what keeps removed meta nodes from vouching for each other, so they stay.
+Nor do the recent changes show together. The same 200 seeds were run with the limit lifted:
+
+| | mean steps of a window | mean of the 20 busiest, of the limit |
+|---|---|---|
+| dd4d159, before the stores' word, the wider reads and the clocks' bounds | 28,300 | 0.76 |
+| 7e98c07 | 28,000 | 0.73 |
+| 7e98c07, without the stores' objections | 27,900 | 0.78 |
+
+The differences are chance: a change gives each seed another history. On ea7613c one seed of 800 failed (13710077, with 884 requests). With the 750 on dd4d159 and the 400 of the table's first two rows, that is 8 of 2,950, or **about one in 350**. No product code was changed.
