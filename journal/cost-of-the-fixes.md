@@ -58,7 +58,7 @@ The descriptions of a cluster [list its removed gateways](bugs/removed-gateway-p
 ## Rescues
 
 [Rescues](bugs/stopped-home-stops-repair.md) add two queries to protocol 4, and send nothing while all shards are up and no store is draining. A pause of repacking does not stop them.
-[Removing dead stores](bugs/removal-gives-up-kept-copies.md) waits until a gateway has read every copy of each slab that was repaired without a second source, and adds a command and `copies_kept`. Neither was timed.
+[Removing dead stores](bugs/removal-gives-up-kept-copies.md) waits until a gateway has read every copy of each slab that was repaired without a second source, and adds a command and `copies_kept`. Neither was timed. In such a slab, each copy that is moved or replaced later stays until it has been compared with its successor.
 
 ## The edges of a rollback
 

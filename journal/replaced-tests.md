@@ -717,10 +717,13 @@ and does not answer under a certificate that its node lacks, as a real one; no e
 
 `TestClientsRefuseARemovedGatewaysCertificate` could not have passed: on a pipe without a buffer, the client's refusal and the server's handshake both waited to write. It now uses a socket, reads the written files, and also wants a member to be trusted. Another reader finds it stricter than the old.
 `TestClientsRefuseARemovedGatewaysCertificate` could not have passed: on a pipe without a buffer, the client's refusal and the server's handshake both waited to write. It now uses a socket, reads the written files, and also wants a member to be trusted.
+
 ## `TestAWholeSlabOfAStoppedShardIsLeftAloneForAnHour`
 
 It wanted files moved out of a whole slab after an hour, while repacking was paused, which broke the pause without need. `TestASlabOfAStoppedShardIsLeftAloneUntilItRots`
 wants them left alone beyond that hour, and moved within an hour once one copy has rotted. That was what the move was for.
+Another reader agrees: the old test demanded what a pause forbids. The new one has the same cluster and the same last check, forbids a move for 62 minutes instead of 55,
+and rots the third copy, which only a reading of all copies is sure to find. Rot is still escaped within an hour. It is as strict.
 
 ## The review of `TestOutages` and of that planted bug
 

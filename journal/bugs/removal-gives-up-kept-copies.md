@@ -18,3 +18,14 @@ all erasure-coded data. Only the removal waits for that, and not the repair. Sha
 **Review.** The first fix had a repacker rewrite all those slabs. An independent review found, on real processes, that `quarry node replace` of a dead rack then never ended without a repacker, and gave no reason.
 Nor could it end in a full cluster. The reading above took its place (`TestDeadStoresWithKeptCopiesGoWithoutARepackerOrRoom`). A plain read would not do, as it may ask the forger, and skips parity
 (`TestAForgerThatShowsTheTruthGetsNoKeptCopyWaived`). A drain that must wait now says why (`TestADrainWaitsAndSaysWhyWhileAKeptCopyHasALostFrame`).
+
+**Second review.** Hot, cold, staged and compressed files of odd sizes, in two shards, were verified and waived with nothing rewritten. Gateways of a healthy cluster ask nothing. Three faults were found and mended:
+
+- **Lost data.** A kept copy went on the word of the forger and of one true copy, while a forged one was out of reach. That one later confirmed the forger, so the true copy was replaced
+  and not kept. A store's own comparison had the same gap. Now the release of a kept copy has every listed one kept in its turn (`TestACopyThatVouchedForAKeptOneIsKeptInItsTurn`).
+  The cost: in a slab that was once repaired unconfirmed, every later move or repair is followed by a comparison, and the old copy stays until then.
+- A client's write or delete during the reading had a true slab rewritten, also during a pause. Such a slab is now read again, and rewritten only if it changes during
+  each of three walks (`TestAWriteDuringADrainsCheckBreaksNoPause`).
+- A gateway that stood in for the repackers looked at an outage every 17 s, and not every ten (`TestAGatewayWatchesOnlyAnOutageAndAsOftenAsARepacker`).
+
+`TestNoKeptCopyIsWaivedOnAStoreInService` covers the limit on the command.

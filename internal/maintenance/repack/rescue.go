@@ -103,13 +103,17 @@ func (r *rescuer) watchDrains(ctx context.Context) {
 	}
 }
 
+// watchOutagesIfDue is for a caller whose timer is faster than rescuePause.
+func (r *rescuer) watchOutagesIfDue(ctx context.Context) {
+	if now := r.rt.Elapsed(); now >= r.next {
+		r.next = now + rescuePause
+		r.watchOutages(ctx)
+	}
+}
+
 // watchOutages starts the work that is due. It sends nothing once all shards have been up for some time.
 func (r *rescuer) watchOutages(ctx context.Context) {
 	now, nodes := r.rt.Elapsed(), r.meta.Roster()
-	if now < r.next {
-		return
-	}
-	r.next = now + rescuePause
 	var running []uint32
 	restarted := r.restarted.Swap(false)
 	for shard := uint32(1); int(shard) <= r.meta.Shards(); shard++ {

@@ -38,7 +38,7 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 	polls, shards := task.NewJobs[uint64](r.rt), task.NewJobs[uint32](r.rt)
 	freeing, rescues := task.NewJobs[struct{}](r.rt), r.newRescuer(name)
 	task.Every(ctx, r.rt, idlePause, func() {
-		rescues.watchOutages(ctx)
+		rescues.watchOutagesIfDue(ctx)
 		if r.leadsFreeing(name) && placement.Full(r.meta.Roster()) {
 			freeing.Start(struct{}{}, func() { r.emptySlabs(ctx, name) })
 		}

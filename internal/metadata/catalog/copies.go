@@ -69,11 +69,14 @@ func indexOfCopy(copies []*Copy, id uint32) int {
 	return slices.IndexFunc(copies, func(held *Copy) bool { return held.Id == id })
 }
 
+// releaseCopy has each listed copy kept in its turn. One that was out of reach may be forged,
+// and would later confirm its forger against those that have vouched for the released one.
 func (t *slabTable) releaseCopy(c *KeptCopy) {
 	slab := t.get(c.Slab)
 	if !slab.Keeps(c.Copy) {
 		return
 	}
+	slab.LastUnconfirmed = slab.NextCopy
 	if slab.Kept = slices.DeleteFunc(slab.Kept, func(held *Copy) bool { return held.Id == c.Copy }); len(slab.Kept) == 0 {
 		t.w.Delete(keepingQueue.key(slab.Id))
 	}

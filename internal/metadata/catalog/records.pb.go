@@ -1949,6 +1949,7 @@ type Slab struct {
 	// The shards that were silent when it closed, and have yet to fence it. They may hold it too.
 	UnfencedShards []uint32 `protobuf:"varint,32,rep,packed,name=unfenced_shards,json=unfencedShards,proto3" json:"unfenced_shards,omitempty"`
 	// The count of the last copy that was made from sources which nobody confirmed. It, and all later ones, may repeat a forgery.
+	// The release of a kept copy raises it beyond all copies that exist.
 	LastUnconfirmed uint32 `protobuf:"varint,100,opt,name=last_unconfirmed,json=lastUnconfirmed,proto3" json:"last_unconfirmed,omitempty"`
 	// Older copies than that, which have been replaced. They stay until they are found to agree with the listed ones.
 	Kept          []*Copy `protobuf:"bytes,101,rep,name=kept,proto3" json:"kept,omitempty"`
