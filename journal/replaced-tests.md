@@ -736,3 +736,8 @@ and rots the third copy, which only a reading of all copies is sure to find. Rot
   the middle of an outage. They have their whole load back. If the search takes more than five seconds, the checker now tries the orders in which each unanswered change takes effect soon or never, and then the whole search as before.
   Those orders are among the ones that it always allowed. In 423 checks of histories with one operation taken out, the two searches agreed, and 182 of those were illegal. A second reader accepts it: the narrower search can only confirm, and a change that does nothing is one that the whole search orders last.
 - **A run without an end.** With all gateways kept down by one outage, "stopped shard" waited for ever for a roster (seed 13901130). It is now left out in that case.
+
+## `TestSeveralRepackersRescueEveryKindOfFile`
+
+It is about the running shard's files, but its upload's random id could put that one into the stopped shard, whose files nobody rescues. An unrelated change shifted the
+simulated history, and that happened. It now begins uploads until one lies in the running shard, as the one of its passing runs did. Its faults, times and checks are unchanged.

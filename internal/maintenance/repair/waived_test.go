@@ -132,8 +132,12 @@ func TestSeveralRepackersRescueEveryKindOfFile(t *testing.T) {
 			_, err := c.Files.Change(ctx, &files.Request{Verb: verb, Name: names[2*i], Destination: names[2*i+1]})
 			c.Must(err)
 		}
-		upload, err := c.Files.BeginUpload(ctx, names[4], "", nil, entry.Tier_TIER_HOT)
-		c.Must(err)
+		var upload string
+		var err error
+		for upload == "" || entry.ShardOfName(entry.UploadName(names[4], upload), 2) != 1 { // Its random id decides its shard.
+			upload, err = c.Files.BeginUpload(ctx, names[4], "", nil, entry.Tier_TIER_HOT)
+			c.Must(err)
+		}
 		_, err = c.Files.PutPart(ctx, files.Request{Name: names[4], Body: bytes.NewReader(content), Length: int64(len(content))}, upload, 1)
 		c.Must(err)
 		holders := c.Stores(names[0])
