@@ -76,8 +76,9 @@ the root group's records have new fields (format 8).
 
 **A frozen gateway.** While a gateway answers none of its requests, a Go client [asks for `/healthz`](bugs/frozen-gateway-keeps-a-request.md) up to twice a second, where a lone request asked every three seconds.
 
-**Reads and forgotten slabs.** A read of a shard that has just been changed waits until the stores have that change, which is at most a round trip and an fsync while they are sound (not measured). After most replicas of a shard
-have restarted, repackers look through the holds for a minute, and so does each that starts later. A backlog has one more field.
+**Reads and forgotten slabs.** A read of a shard that has just been changed waits until the stores have that change, which is at most a round trip and an fsync while they are sound. That holds for all files of the shard.
+In the simulation, with two stores of three taking 0.3 s for an fsync, the median read of a busy shard went from 1 ms to 0.3 s, and with 0.8 s to 1 s. It stayed under 2 s, but 2,000 readers on one gateway queued for up to 6 s. None failed.
+After most replicas of a shard have restarted, repackers look through the holds for a minute, and so does each that starts later. Each shard's holds are also looked through once an hour, by one or two nodes. A backlog has one more field.
 
 ## Timing 51acaee against ea7613c
 

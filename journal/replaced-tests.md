@@ -741,3 +741,7 @@ and rots the third copy, which only a reading of all copies is sure to find. Rot
 
 It is about the running shard's files, but its upload's random id could put that one into the stopped shard, whose files nobody rescues. An unrelated change shifted the
 simulated history, and that happened. It now begins uploads until one lies in the running shard, as the one of its passing runs did. Its faults, times and checks are unchanged.
+## `TestAShardThatGoesBackUnnoticedCostsNoOtherShardItsBytes`
+
+It now keeps the repacker off for the first minute, whose rescue would hide a record that has not returned. An independent review accepts it: its checks and times are the same,
+it still fails if a shard does not make the record again, and the repacker runs for the last 15 minutes as before.

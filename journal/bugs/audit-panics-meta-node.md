@@ -9,3 +9,5 @@
 **Tests.** `TestAnAuditWithManyExtentsIsNoScatteredRead`.
 
 **Cost.** None.
+
+**Review.** A rescue of 10,000 extents took its queries past their pages without harm. A reading of the shards' other new queries and commands found no relative: each answer with extents of one file names that file.

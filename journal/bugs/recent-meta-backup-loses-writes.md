@@ -66,3 +66,6 @@ A read now joins the poll of the last change in its view (`awaitChanges` in `met
 
 Heartbeats still spread a new roster at once, so a bucket can be found a moment before the stores know of it. Holding them back was not tried: they time out sooner than a poll, and carry the news of failed stores and revoked keys.
 `TestABucketThatWasFoundDoesNotVanishWhenWholeMachinesGoBack` shows it, and is expected to fail.
+
+**Review of the third fix.** A simulated shard was read and changed without a break, while one, two or all of three stores were dead, paused, cut off, full, hung, failing or slow. No read failed.
+One such store added at most about 10 ms, and more held up the reads of one moment for a second. Only slow fsyncs on a majority have a lasting [cost](../cost-of-the-fixes.md).

@@ -36,8 +36,7 @@ The tests are `TestAForgottenSlabThatNoWriterHasOpenCostsNoOtherShardItsBytes`, 
 It costs a field, and some six walks through the holds on foreign and unsealed slabs after each new timeline, and after each start of a repacker once there has been one.
 
 **What remains.** Slabs that only the lost part knew stay on the stores. Until the rescue, `quarry fsck` counts their chunks as missing, though they can be read.
-By reading, a writer that is cut off from the home, commits after the watch has ended, and then dies, leaves bytes that can be read, but wait for a repack or the next watch to be looked after.
-The same holds while no repacker is up, unless a gateway has found the shard down.
+Bytes that are committed after the watch has ended, or while no repacker is up, can be read, but wait up to an hour for their rescue.
 One thing has a test that is expected to fail:
 
 - A lost version's number is used again, also in `Quarry-Rewrite-Version`. An unnoticed rollback looks like any power cut, so versions would have to skip to the floor after each of those.
@@ -47,3 +46,9 @@ One thing has a test that is expected to fail:
 **Review of the second fix.** A record that was made again outlived the loss of all three stores in turn, a repack and the deletion of its files, with the writer's report repeated after each. Nothing was lost, and no record stayed.
 But the ids of other shards lie between those that a shard has skipped, and passed for skipped too. So after any power cut, the thief of a gateway could give a live slab a second record in another shard, with copies
 and holders of its choice, which that shard would go on to seal and repair. A shard now takes only its own ids. `TestALateReportNeitherChangesARecordNorBringsOneBack` shows it.
+
+**Review of the third fix.** Twelve power cuts under load during a pause, some with a store that stayed down or a writer that died, moved no file, and each watch ended. 5,000 files and one of 5,000 pieces were rescued within 45 s.
+A deleted file was not served, two rotten copies of three were passed over, and a read of a slab without copies failed after 20 s and about 100 calls.
+
+Without a repacker nobody ever rescued the files, as a gateway hears of no floor. Now the holds are also looked through once an hour, which serves late commits too.
+`TestAForgottenSlabThatNoWatchHasSeenIsRescuedWithinAnHour` shows it. Two hours of appends during a pause, with the loss of a store, took six such looks and moved nothing.

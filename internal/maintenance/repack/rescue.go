@@ -34,6 +34,9 @@ const (
 	wholePatience = time.Hour
 	// afterOutage is how long the watch goes on, so that a shard which was down is looked at too.
 	afterOutage = time.Minute
+	// routinePause lies between the looks that no outage calls for. A slow upload may name
+	// a forgotten slab only after the watch, and a gateway hears of no new timeline.
+	routinePause = time.Hour
 
 	// comparePatience is how long a draining store that is up gets for comparing its kept copies.
 	comparePatience = 10 * time.Minute
@@ -56,6 +59,8 @@ type rescuer struct {
 	restarted atomic.Bool
 	// unsure is set for a shard from any restart until a look has found none of its files in a forgotten slab.
 	unsure []atomic.Bool
+	// routineAt is when all shards are next taken for unsure.
+	routineAt time.Duration
 }
 
 // outageWatch holds since when a shard's slabs have been beyond repair and unread, and since when they have lacked a copy.
@@ -65,6 +70,7 @@ func (r *Repacker) newRescuer(name string) *rescuer {
 	return &rescuer{
 		Repacker: r, name: name, outages: task.NewJobs[uint32](r.rt), kept: task.NewJobs[uint32](r.rt), watches: make([]outageWatch, r.meta.Shards()+1),
 		floors: make([]atomic.Uint64, r.meta.Shards()+1), unsure: make([]atomic.Bool, r.meta.Shards()+1),
+		routineAt: r.rt.Elapsed() + routinePause,
 	}
 }
 
@@ -111,14 +117,19 @@ func (r *rescuer) watchOutagesIfDue(ctx context.Context) {
 	}
 }
 
-// watchOutages starts the work that is due. It sends nothing once all shards have been up for some time.
+// watchOutages starts the work that is due. Once all shards have been up for some time, that is one look in an hour.
 func (r *rescuer) watchOutages(ctx context.Context) {
 	now, nodes := r.rt.Elapsed(), r.meta.Roster()
 	var running []uint32
-	restarted := r.restarted.Swap(false)
+	restarted, routine := r.restarted.Swap(false), now >= r.routineAt
+	if routine {
+		r.routineAt = now + routinePause
+	}
 	for shard := uint32(1); int(shard) <= r.meta.Shards(); shard++ {
 		if restarted { // Its slabs' writers may go on for a moment, so one look is not enough.
 			r.outageWatchEnd = now + afterOutage
+		}
+		if restarted || routine {
 			r.unsure[shard].Store(true)
 		}
 		if r.meta.IsDown(shard) {

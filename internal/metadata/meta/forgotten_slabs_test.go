@@ -71,3 +71,19 @@ func TestTheRescueFromAForgottenSlabOutwaitsItsObstacles(t *testing.T) {
 		c.Until("health", time.Minute, c.Healthy)
 	})
 }
+
+// No repacker sees the new timeline. It is the same for a slow upload that is committed after the watch has ended.
+func TestAForgottenSlabThatNoWatchHasSeenIsRescuedWithinAnHour(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
+	t.Parallel()
+	shape := oneShardEach
+	shape.Lasts = 2 * time.Hour
+	rig.Play(t, shape, func(c *rig.Cluster) {
+		c.CutPower("repacker-1")
+		name := writeIntoAForgottenSlab(c, 11*time.Second)
+		c.Sleep(time.Hour + time.Minute)
+		wantAllChunks(c, name)
+	})
+}
