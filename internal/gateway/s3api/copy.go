@@ -120,6 +120,10 @@ func (x *exchange) copyPart() error {
 	if err != nil {
 		return err
 	}
+	// Some clients pass the headers of a large copy on to each of its parts.
+	if named := x.header(algorithmField); named != "" && !strings.EqualFold(named, string(a)) {
+		return notImplemented("the checksum %s in a part of an upload that was not begun with it", named)
+	}
 	from, err := x.openSource(part)
 	if err != nil {
 		return err
