@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -35,8 +34,8 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		return err
 	}
 	defer lock.Close()
-	if err := disk.Claim(dir, string(c.Role), c.Cluster.ID, c.Name); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	if err := claim(c, dir, path); err != nil {
+		return err
 	}
 	memory, err := disk.Open(identity.Dir())
 	if err != nil {

@@ -39,14 +39,24 @@ func (f format) String() string {
 
 // Claim marks a new directory as one node's, or checks that a used one is.
 func Claim(dir Dir, kind, clusterID, nodeName string) error {
-	wanted := format{Version: FormatVersion, Kind: kind, Cluster: clusterID, Node: nodeName}
-	found, err := readFormat(dir)
-	switch {
+	switch err := Check(dir, kind, clusterID, nodeName); {
 	case errors.Is(err, fs.ErrNotExist):
-		if err := writeFormat(dir, wanted); err != nil {
+		if err := writeFormat(dir, format{Version: FormatVersion, Kind: kind, Cluster: clusterID, Node: nodeName}); err != nil {
 			return fmt.Errorf("write %s: %w", formatName, err)
 		}
 		return nil
+	case err != nil:
+		return err
+	}
+	// The file's writer may have died before this step.
+	return dir.Sync()
+}
+
+// Check is Claim without any change. If the directory has no mark, the error is [fs.ErrNotExist].
+func Check(dir Dir, kind, clusterID, nodeName string) error {
+	wanted := format{Version: FormatVersion, Kind: kind, Cluster: clusterID, Node: nodeName}
+	found, err := readFormat(dir)
+	switch {
 	case err != nil:
 		return fmt.Errorf("read %s: %w", formatName, err)
 	case found.Version > FormatVersion:
@@ -59,8 +69,7 @@ func Claim(dir Dir, kind, clusterID, nodeName string) error {
 		return fmt.Errorf("%w: it holds %v, and this is %v; give this node its own directory or an empty one",
 			ErrForeign, found, wanted)
 	}
-	// The file's writer may have died before this step.
-	return dir.Sync()
+	return nil
 }
 
 // ClaimWhole is Claim for a directory in which the node takes every file for its own,
