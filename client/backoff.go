@@ -26,6 +26,8 @@ type backoff struct {
 	// holds a slot of it. If it is nil, no slot is needed.
 	retrySlots chan struct{}
 	hasSlot    bool
+	// quietUntil is when the pause that the last 429 asked for is over, or a second of it.
+	quietUntil time.Time
 }
 
 // newBackoff must be ended, if it may have waited after a 429.
@@ -46,6 +48,7 @@ func (b *backoff) wait(ctx context.Context, failure error) error {
 	overloaded := refused && refusal.Status == http.StatusTooManyRequests
 	if b.pause = min(max(2*b.pause, firstPause), maxPause); overloaded {
 		b.pause = max(b.pause, min(refusal.retryAfter, maxPause)) // Those refused together must not come back together.
+		b.quietUntil = time.Now().Add(min(refusal.retryAfter, maxPause))
 	}
 	pause, left := rand.N(b.pause), b.limit-time.Since(b.firstFailure)
 	if refused {
@@ -80,10 +83,12 @@ func (b *backoff) awaitSlot(ctx context.Context, failure error, timeout time.Dur
 	}
 }
 
-// end gives the request's slot to another.
+// end gives the request's slot to another. If the request has only just been refused, the slot
+// sits out that pause first, or else each request that gave up would bring a refusal forward.
 func (b *backoff) end() {
 	if b.hasSlot {
 		b.hasSlot = false
-		<-b.retrySlots
+		slots := b.retrySlots
+		time.AfterFunc(time.Until(b.quietUntil), func() { <-slots })
 	}
 }
