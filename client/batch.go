@@ -67,6 +67,7 @@ func (c *Client) AppendAll(ctx context.Context, appends []Append) []AppendResult
 type batchEntry struct {
 	encoded []byte
 	doubt   doubt
+	stalls  int
 	// done is closed when a Batcher has the result.
 	done chan struct{}
 	AppendResult

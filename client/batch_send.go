@@ -84,10 +84,11 @@ func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outc
 	}
 	gateway, began := c.balancer.Pick(), time.Now()
 	body, sending := slices.Concat(encoded...), c.now()
-	whole := c.attempt(ctx, gateway, &request{
+	r := &request{
 		method: http.MethodPost, path: batchPath, token: c.cluster.Token, header: http.Header{}, body: bytesPayload(body),
-		doubt: oldest,
-	})
+		doubt: oldest, stalls: entries[0].stalls,
+	}
+	whole := c.attempt(ctx, gateway, r)
 	var results []batchResult
 	if whole.err == nil {
 		c.paceBatches(int64(len(body)), c.now().Sub(sending))
@@ -97,7 +98,7 @@ func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outc
 	}
 	outcomes := make([]outcome, len(entries))
 	for i, e := range entries {
-		switch {
+		switch e.stalls = r.stalls; {
 		case whole.err != nil:
 			outcomes[i] = whole
 		case results[i].Status == http.StatusOK:

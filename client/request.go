@@ -37,6 +37,8 @@ type request struct {
 	// wholeAnswer has an attempt last until all of its answer is in memory.
 	wholeAnswer bool
 	doubt       doubt
+	// stalls counts the attempts that the watchdog has ended.
+	stalls int
 }
 
 // escape encodes a value for a query, where a gateway takes no "+" for a space.
@@ -107,8 +109,13 @@ func (c *Client) attempt(parent context.Context, gateway *balance.Gateway, r *re
 func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *request, d *departure) outcome {
 	ctx, watch := startWatchdog(parent, c.options.StallTimeout, func(ctx context.Context) bool { return c.probe(ctx, gateway.Number) })
 	if c.repeats && len(c.gateways) > 1 && (r.slowAnswer || r.small() && r.idempotent()) {
-		watch.alsoAsk(ctx, gateway.Frozen)
+		watch.alsoAsk(ctx, gateway.Frozen, r.stalls)
 	}
+	defer func() {
+		if errors.Is(context.Cause(ctx), errStalled) {
+			r.stalls++
+		}
+	}()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		// A program that stands still for long after this check loses its connection, as gateways close silent ones.
 		if d.connections.Add(1); r.writes() && d.tooLate() {

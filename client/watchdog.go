@@ -14,6 +14,10 @@ import (
 // suspectAgainAfter spaces out the probes of a gateway that is alive, but has nothing to say.
 const suspectAgainAfter = 3 * time.Second
 
+// restlessAfter is how many gateways a request leaves before its probes are spaced out too. The gateways
+// are then more likely starved than frozen, and a slow request that left at each hiccup would never end.
+const restlessAfter = 2
+
 var errStalled = errors.New("the gateway stalled")
 
 // watchdog ends an attempt on a gateway that is frozen or cut off. It runs only
@@ -54,7 +58,8 @@ func startWatchdog(ctx context.Context, timeout time.Duration, probe func(contex
 }
 
 // alsoAsk lets frozen end a wait long before the timeout. It must be called right after the start.
-func (w *watchdog) alsoAsk(ctx context.Context, frozen func() bool) {
+// stalls is how many attempts at the request have been ended as stalled.
+func (w *watchdog) alsoAsk(ctx context.Context, frozen func() bool, stalls int) {
 	w.suspicion = time.AfterFunc(w.timeout, func() {
 		// The transport may read a body, and so start a wait, after the attempt has ended.
 		waiting := func() bool { return w.waiting.Load() && ctx.Err() == nil }
@@ -62,7 +67,7 @@ func (w *watchdog) alsoAsk(ctx context.Context, frozen func() bool) {
 		case waiting() && frozen():
 			w.cancel(errStalled)
 		case !waiting():
-		case w.patient.Load():
+		case w.patient.Load() || stalls >= restlessAfter:
 			w.suspicion.Reset(suspectAgainAfter)
 		default: // The gateway was heard from lately, but that may have been its last answer.
 			w.suspicion.Reset(balance.SuspectAfter)

@@ -75,6 +75,9 @@ last heard the shard's time, while the clocks catch up and for a few seconds aft
 the root group's records have new fields (format 8).
 
 **A frozen gateway.** While a gateway answers none of its requests, a Go client [asks for `/healthz`](bugs/frozen-gateway-keeps-a-request.md) up to twice a second, where a lone request asked every three seconds.
+A slow request on starved gateways may move twice more than it did.
+
+**Refused requests.** After an overload, one may wait [up to a second longer](bugs/repeats-exceed-their-rate.md) for its turn to be repeated.
 
 **Reads and forgotten slabs.** A read of a shard that has just been changed waits until the stores have that change, which is at most a round trip and an fsync while they are sound. That holds for all files of the shard.
 In the simulation, with two stores of three taking 0.3 s for an fsync, the median read of a busy shard went from 1 ms to 0.3 s, and with 0.8 s to 1 s. It stayed under 2 s, but 2,000 readers on one gateway queued for up to 6 s. None failed.

@@ -841,7 +841,7 @@ Four are new: they undo the fixes for late requests, abandoned requests, dead di
 
 Someone who had written none of the code tried these with one-off scripts. Each node was a process, and clients spoke HTTPS. Calls between nodes were made by a client of its own, with copied certificates.
 Trials marked *load* had two to twelve writers beside them, and each of their lines was then in its file exactly once. The machine was shared, with a load average of 200 to 450, so times are upper bounds.
-Two promises were broken, and are mended. No trial lost data, gave a wrong answer or let anyone in.
+Three promises were broken, and are mended. No trial lost data, gave a wrong answer or let anyone in.
 
 | promises | sent | got | verdict |
 |---|---|---|---|
@@ -853,11 +853,11 @@ Two promises were broken, and are mended. No trial lost data, gave a wrong answe
 | 36, 37 | all twelve attacks for 6 s each, with their usual numbers of clients, on six shared cores | no request of the other key or the operator failed. The gateway took at most 1,355 MiB, and any other node 351 | held. Ten attacks **missed** the benchmark's p99 of 100 ms, with up to 7.5 s, which these promises do not cover |
 | 39 | 200 clients make files in batches in one shard, whose meta nodes are paused 95 % of the time | 115,500 appends succeeded and 438,500 got 429; exactly the former exist | held |
 | 43 | each role starts with each `FORMAT` file older, newer, another cluster's or another node's, on another's folder, and with an older or newer identity. Also a newer `cluster.json`, and a folder that 51acaee wrote | all were refused; the 44 folders that were compared were untouched | held |
-| 43 | four nodes start on another's folder whose top `FORMAT` has been deleted | three refused it, and the repacker, which uses no subfolder, ran. No file changed, but each added its own `FORMAT` | held, as such a folder counts as new. Delete that file again before its owner starts |
+| 43 | four nodes start on another's folder whose top `FORMAT` has been deleted | three refused it, and the repacker, which uses no subfolder, ran. No file changed, but each added its own `FORMAT` | **broken**: [fixed](bugs/stranger-marks-an-unmarked-folder.md) later |
 | 83 | *load*. A put under 19 host names | 11 went to the right bucket, 6 got 400 `InvalidURI`, and 2 named no bucket that exists | held |
 | 86 | *load*. 420 requests with unsupported parameters, headers and elements | 376 got 501. Most others were heeded, or described a body that was not there. Two checksum headers were ignored | **broken**: [fixed](bugs/s3-ignores-checksum-headers.md) |
 | 93 | *load*, a meta node killed. Copies onto itself and onto a link, with new metadata, checksum or class | the same bytes, chunk, expiry and `Last-Modified` | held |
-| 98 | 1,000 appends at once to a stand-in that answers 429 with `Retry-After: 2`, at once or after 1.2 s; `RetryFor` is 10 s | no repeat within 2 s, at most 256 at a time, and all ended in `ErrOverloaded` after 7 to 13 s | held. But with prompt refusals one second had 656 repeats, where docs/go-client.md says 256: a request that gives up hands its turn on at once |
+| 98 | 1,000 appends at once to a stand-in that answers 429 with `Retry-After: 2`, at once or after 1.2 s; `RetryFor` is 10 s | no repeat within 2 s, at most 256 at a time, and all ended in `ErrOverloaded` after 7 to 13 s | held. But with prompt refusals one second had 656 repeats, where docs/go-client.md says 256: [fixed](bugs/repeats-exceed-their-rate.md) later |
 | 99 | eight writers; each of two gateways is paused in turn, in two runs | most left after 1.5 s, but some after 4.5 s or more. The gateway was used again afterwards | **broken**: [fixed](bugs/frozen-gateway-keeps-a-request.md). With the fix, four pauses cost at most 1.6 s. Two more fell into a stall of the disk, when any append took a second |
 | 100, 101 | 44 commands, among them 16 on a bucket's bare name, and 8 while all meta nodes are paused | the listed codes, 0 to 9. Nothing changed on 2. Five writes exited with 7; three of the four on files landed later | held |
 | 106 | SIGINT with a store paused; a start with other flags; SIGTERM | no node was left, the same cluster came back, and `clients.json` had neither secret | held |
@@ -868,7 +868,8 @@ Two promises were broken, and are mended. No trial lost data, gave a wrong answe
 | 125 | *load*. Versions 0, 3 and 5; a store of 51acaee; an unknown command; a snapshot with an unknown field; 26,000 random messages from a store, a repacker and a gateway | refused, and the status named the store; the replica halted and started again unharmed; no other node ended | held |
 
 One run of the client's tests **failed** during that stall of the disk: `TestAppendsSpreadOverTheGatewaysAndLeaveAFrozenOne` has three minutes for some hundreds of appends in a row, and ran out of them at its second pause.
-It passed afterwards, with and without the race detector.
+It passed afterwards, with and without the race detector. To see whether the fix for frozen gateways was the cause, builds with and without it ran side by side on two cores, with six busy loops.
+With it, eight runs took 49 to 57 s; without it, eight took 47 to 69 s. Then the whole machine stalled again, and runs took 182 and 223 s with it, and 208 and 217 s without, start and cleanup included. All passed. The fix is not the cause.
 
 An independent review then ran these, and [changed the test](replaced-tests.md#the-review-of-testoutages-and-of-that-planted-bug):
 

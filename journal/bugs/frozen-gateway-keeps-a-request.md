@@ -10,3 +10,9 @@ answer. The request then asked again only after three seconds, the interval that
 **Tests.** `TestAGatewayThatFreezesWhileARequestWaitsIsLeftPromptly` in client.
 
 **Cost.** While a gateway is alive and answers none of a client's requests, that client asks it and one other for `/healthz` up to twice a second. Its requests share those probes, as before.
+
+**Review.** An independent review found a new bug. With six times as many probes, a slow request met a late one on nearly every attempt, and hopped between starved gateways until `RetryFor` ran out.
+On a simulated clock, with requests of 10 s and half of all probes late, 86 of 200 failed, and none before the fix. Now a request that has left two gateways asks every three seconds again, and 1 of 200 failed.
+They still take longer than before the fix, 23 s against 16 s, and a third gateway that freezes under one request may keep it for 4.5 s. `TestASlowRequestStopsHoppingBetweenStarvedGateways` shows it.
+A client with one gateway sent no probe, and 500 waiting requests sent under eight a second between them. While gateways and meta nodes were paused at random for 45 s, four producers kept their order,
+their followers saw each byte once, and a streamed put went through.
