@@ -869,7 +869,8 @@ Three promises were broken, and are mended. No trial lost data, gave a wrong ans
 
 One run of the client's tests **failed** during that stall of the disk: `TestAppendsSpreadOverTheGatewaysAndLeaveAFrozenOne` has three minutes for some hundreds of appends in a row, and ran out of them at its second pause.
 It passed afterwards, with and without the race detector. To see whether the fix for frozen gateways was the cause, builds with and without it ran side by side on two cores, with six busy loops.
-With it, eight runs took 49 to 57 s; without it, eight took 47 to 69 s. Then the whole machine stalled again, and runs took 182 and 223 s with it, and 208 and 217 s without, start and cleanup included. All passed. The fix is not the cause.
+With it, eight runs took 49 to 57 s; without it, eight took 47 to 69 s. Then the whole machine stalled again, and runs took 182 and 223 s with it, and 208 and 217 s without, start and cleanup included. Those passed, and so did one more with it.
+As the load average rose towards 600, with long waits for the disk, two runs with the fix and two without **failed** by running out of the three minutes. So the fix is not the cause. The test is unchanged, and can fail on such a machine.
 
 An independent review then ran these, and [changed the test](replaced-tests.md#the-review-of-testoutages-and-of-that-planted-bug):
 
