@@ -15,6 +15,7 @@ const (
 	// SuspectAfter is how long to wait for a gateway before asking whether it is [Gateway.Frozen].
 	SuspectAfter = 500 * time.Millisecond
 	probeTimeout = time.Second
+	probePause   = probeTimeout / 5
 	// A gateway that fails is left out for firstCooldown, and for twice as long each time that it fails again.
 	// The cooldown is at least cooldownPerWaste times what its failure took, so that trying it again costs little.
 	firstCooldown, longestCooldown = time.Second, 2 * time.Minute
@@ -108,6 +109,20 @@ func (g *Gateway) answersProbe() bool {
 	return g.balancer.probe(ctx, g.Number)
 }
 
+// answersAnyProbe repeats a probe that fails early, because one broken connection says little about a gateway.
+func (g *Gateway) answersAnyProbe() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	for !g.balancer.probe(ctx, g.Number) {
+		select {
+		case <-time.After(probePause):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
 // Frozen reports whether the gateway leaves a probe unanswered for a second while another
 // gateway answers one. That tells a frozen gateway from a slow request, and from trouble at
 // this end. Callers that ask at the same time share the probes.
@@ -118,7 +133,7 @@ func (g *Gateway) Frozen() bool {
 	result, _, _ := g.checks.Do("", func() (any, error) {
 		witness := make(chan bool, 1)
 		go func() { witness <- g.soundestOther().answersProbe() }()
-		if g.answersProbe() {
+		if g.answersAnyProbe() {
 			g.probedAt.Store(int64(g.now()))
 			return false, nil
 		}

@@ -16,3 +16,7 @@ On a simulated clock, with requests of 10 s and half of all probes late, 86 of 2
 They still take longer than before the fix, 23 s against 16 s, and a third gateway that freezes under one request may keep it for 4.5 s. `TestASlowRequestStopsHoppingBetweenStarvedGateways` shows it.
 A client with one gateway sent no probe, and 500 waiting requests sent under eight a second between them. While gateways and meta nodes were paused at random for 45 s, four producers kept their order,
 their followers saw each byte once, and a streamed put went through.
+
+Two tests that cut every other connection, `TestLostAnswersApplyNothingTwice` and `TestAppendAllKeepsOrderThroughLostAnswers`, failed with "the gateway stalled" under the race detector at a load average of 600.
+One probe whose connection broke was enough for the verdict, so a slow request was ended at every other check, and the fix had made the checks more frequent. A probe that fails early is now repeated
+for the rest of its second: `TestOneBrokenProbeDoesNotMakeAGatewayFrozen`. A request that waits at a gateway which refuses new connections thus leaves after 1.5 s, where it left after 0.5 s.
