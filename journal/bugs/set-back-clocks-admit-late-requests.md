@@ -11,20 +11,27 @@ A first fix had the gateway notice that the time stood still. It missed a pause 
 - Each request says which time its gateway had really heard. If that is from before the moment, any write of the name since then refuses it.
 - The refusal says how long ago that write began. The gateway sends the request again if its sender is still there, or if it arrived later than that write. The second try passes no newer write, however long it is held up.
 - Until the clocks have caught up, the shard's time crawls at a ten-thousandth of their speed, so that writes have an order and an age. At full speed it would stay ahead for ever, and files would expire early.
+- A deadline is brought forward by the time that the shard has lost in crawling since the gateway heard it. With right clocks there is next to none.
 - The root group does the same by log index, always. That also covers [a gateway that has heard no shard](late-admin-request-undoes-a-later-one.md).
 
 **Tests.** `TestNoSetbackLetsAnAbandonedRequestUndoALaterOne`, `TestAnAbandonedRequestUndoesNothingJustAsTheClocksAreSetBack`, `TestAnAbandonedRequestUndoesNothingAfterTheClocksWereSetBack`,
-`TestAGatewayThatFreezesAfterItsCheckUndoesNothingWhileTheClocksCatchUp`, `TestALateCommandUndoesNothingAfterTheClocksWereSetBack`. That no wanted write is lost:
+`TestAGatewayThatFreezesAfterItsCheckUndoesNothingWhileTheClocksCatchUp`, `TestALateCommandUndoesNothingAfterTheClocksWereSetBack`, `TestNoAppendOutlivesItsReceiptAfterASetback`.
+That no wanted write is lost: `TestASetbackMakesNoTimelyRequestLate`,
 `TestAbandonedRequestsKeepTheirOrderWhileTheClocksCatchUp`, `TestABusyFileCanBeReplacedWhileTheClocksCatchUp`, `TestOneTimeHeardTwiceShedsNoWrite`.
 
 **Cost.** One more commit for such a request, and for many commands to the root group. New fields in commands, the shard's summary and the root group's records.
 
-**What remains.** All of this is about a majority of clocks that was wrong, which the guarantees exclude. Requests that are less than half a second apart can still change places if the clocks are
-set back by less than that. A request's deadline is still counted on, so it is too generous by as long as its gateway had not heard the shard when it arrived. That matters only if the gateway then
-stands still a second time, after its own check and for over twelve minutes.
-Both are expected to fail: `TestAnAbandonedRequestUndoesNothingAfterAShortSetback`, `TestNoAppendOutlivesItsReceiptAfterASetback`. The fix above does not reach them. Delays and changes of leader
-move a right shard's time too, so a lower threshold would send right clusters down its path. For the deadline, the shard could count from the time that was really heard. That has not been built: with
-right clocks it would refuse keyed batches after a long outage.
+**What remains.** All of this is about a majority of clocks that was wrong, which the guarantees exclude. Both tests below are expected to fail.
+
+*Short setbacks* (`TestAnAbandonedRequestUndoesNothingAfterAShortSetback`). Requests that are less than half a second apart can change places if the clocks are set back by less than that.
+Any threshold leaves the setbacks below it, so the attempt had none: the shard treated every request as one from before a setback. The test passed, as did setbacks of 100 and 200 ms. But with 100 ms on the way
+to the shard and back again, those two still let the late put win, and with 300 ms all three did. A setback that is shorter than a round trip looks the same as an answer that was slower than its request. The gateway can
+then only drop every request whose order it cannot prove, which is the first loss under Review. The attempt also costs right clusters a second commit whenever a name is written twice between two readings. It was not kept.
+
+*Deadlines* (`TestNoAppendOutlivesItsReceiptAfterASetbackInAnOutage`). A deadline is still too generous by a setback that the crawl does not show. That is one during an outage of the shard, one that a second setback or a restart has
+followed, or one that the gateway heard the end of between a request's first byte and its last. It matters only if the gateway had not heard the shard when the request arrived, and the request is then held up for over twelve minutes.
+The attempt refused every request whose gateway had last heard the shard before a restart, from eleven minutes after that restart. The test passed. But with right clocks, a gateway that woke from a pause
+of 15 minutes across a restart then refused a new append. It was not kept.
 
 **Review.** The fix caused two new losses with right clocks, as a restart of a whole shard counts as a setback. Both dropped the last of several whole uploads whose senders had left, as ffmpeg does.
 
@@ -33,3 +40,8 @@ right clocks it would refuse keyed batches after a long outage.
 - A second try was dropped for any write that had got in between, even an earlier one (`TestASecondTryIsNotDroppedForAnEarlierPut`). Now it is told that write's age too.
 
 Of 24 callers that change one bucket's rules or one node at once, none failed with commits of up to a second. They take up to four times as long as before.
+
+**Second review.** Those two mends were tried with right clocks in about 2,400 random rounds of six puts and six appends, mostly abandoned. The rounds had up to two restarts of a whole shard of one or three replicas,
+one or two gateways, pauses of those, commits of up to 2.5 s, and up to half a second on each message. No append was made twice, and no put was dropped as superseded by an earlier one. With the first mend taken out, 9 of 240 rounds
+gave the last put up. In 17 rounds an abandoned put undid one that had come 30 to 150 ms after it. All had delays of up to 100 or 500 ms on each message, and they were no more frequent with restarts than without:
+a gateway cannot date a request more closely than its fastest recent round trip to the shard. With commits of 1.5 s and more, many writes got 503, also without a restart, so those rounds show less.

@@ -21,6 +21,10 @@ of that time take their space for longer. A new kind of log entry and two fields
 that none of its ticks shows, nothing tells the two apart, and to doubt every suspension would refuse what is served rightly today.
 `TestARacingCounterDoesNotMoveTheTimeWhileANodeIsDown` shows it, and is expected to fail.
 
+The attempt raised `fastestDrift` from a tenth. At a half, that test passes, but the limit has only moved, and a plain suspension of one second can already raise doubt (`TestAPlainSuspensionRaisesNoDoubt`).
+With no limit at all, a suspension of ten seconds does so too, and suspensions in turn put the time 20 seconds back (`TestSuspensionsInTurnDoNotMoveTheTime`). Neither was kept: a racing counter needs broken hardware,
+whereas virtual machines are suspended as a matter of course. No limit can serve both. The two nodes see only the difference of their clocks, and each sees even ticks of its own, whichever of them is at fault.
+
 **Review.** On real processes with one node down, the other two were paused at random for 200 seconds: singly, together, and in stutters. None of 455 files with a life of two seconds expired early, was served
 late or got 503, and the status never spoke of the time. With bounds five minutes apart, files were appended to, renamed, linked and given a longer life, with the third node back and without. None was gone
 early or served late, `fsck` found no short-lived chunk, and all space returned. Such a file can get 503 before its true expiry too, even once the clocks agree again; the guarantees now say so.

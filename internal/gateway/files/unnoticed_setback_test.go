@@ -3,6 +3,7 @@ package files_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -28,14 +29,12 @@ func TestAnAbandonedRequestUndoesNothingAfterAShortSetback(t *testing.T) {
 	})
 }
 
-// The gateway has not heard the shard through a long pause. It dates an append as it wakes, and a copy of that is held up.
-func TestNoAppendOutlivesItsReceiptAfterASetback(t *testing.T) {
-	knownbug.Open(t, "set-back-clocks-admit-late-requests")
+// holdUpAnAppend has a gateway date an append as it wakes from a pause, in which it has not heard the shard. A copy of that is held up.
+func holdUpAnAppend(t *testing.T, pause func(*rig.Cluster)) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		ctx := context.Background()
 		putText(c, "default/log", "old")
-		c.Processes["meta-1"].SetSkew(-20 * time.Minute)
-		c.Freeze(20 * time.Minute)
+		pause(c)
 		term := c.Meta.NewTerm(ctx, "key")
 		times := term.Times(1)
 		send := func() *catalog.Result {
@@ -51,5 +50,46 @@ func TestNoAppendOutlivesItsReceiptAfterASetback(t *testing.T) {
 		c.Sleep(18 * time.Minute)
 		again := send()
 		c.Check(meta.IsLate(again.Outcome) || again.Info.EqualVT(first.Info), "it was made twice: %v, and then %v", first, again)
+	})
+}
+
+func TestNoAppendOutlivesItsReceiptAfterASetback(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates 38 minutes")
+	}
+	t.Parallel()
+	holdUpAnAppend(t, func(c *rig.Cluster) {
+		c.Processes["meta-1"].SetSkew(-20 * time.Minute)
+		c.Freeze(20 * time.Minute)
+	})
+}
+
+// The clocks lose as much as the outage lasts, so the log shows neither.
+func TestNoAppendOutlivesItsReceiptAfterASetbackInAnOutage(t *testing.T) {
+	knownbug.Open(t, "set-back-clocks-admit-late-requests")
+	holdUpAnAppend(t, func(c *rig.Cluster) {
+		c.CutPower("meta-1")
+		c.Sleep(20 * time.Minute)
+		c.Start("meta-1")
+		c.Processes["meta-1"].SetSkew(-20 * time.Minute)
+	})
+}
+
+// A gateway that has only just started must not pay for a setback that is long over, nor one that has run through it.
+func TestASetbackMakesNoTimelyRequestLate(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		putText(c, "default/log", "old")
+		c.Processes["meta-1"].SetSkew(-3 * time.Minute)
+		for round := range 3 {
+			ctx := departingNow(c)
+			c.Sleep(100 * time.Second)
+			c.Must(changeIn(ctx, c, textRequest(catalog.Verb_VERB_APPEND, "default/log", "x", fmt.Sprint(round))))
+		}
+		result, err := c.Meta.Do(context.Background(), 1, &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
+			Verb: catalog.Verb_VERB_APPEND, Target: &catalog.Target{Name: "default/log"}, Key: make([]byte, catalog.KeyBytes),
+			Deadline: c.Processes["meta-1"].Now().Add(catalog.KeyedTerm).UnixNano(), HeardAt: 1,
+		}}})
+		c.Check(err == nil && result.Outcome == catalog.Outcome_OUTCOME_DONE, "a new gateway's append got %v, %v", result, err)
 	})
 }

@@ -15,7 +15,7 @@ func (s *Shard) change(c *Change) *Result {
 	if replayed := s.receipts.replay(c.Key, c.Fingerprint); replayed != nil {
 		return replayed
 	}
-	if refused := cmp.Or(s.receipts.replayRefusal(c), s.late(c.Deadline)); refused != nil {
+	if refused := cmp.Or(s.receipts.replayRefusal(c), s.late(c.Deadline, c.HeardAt)); refused != nil {
 		return refused
 	}
 	if redirect := s.names.checkPreviousShards(c.Target); redirect != nil {

@@ -26,8 +26,9 @@ const (
 )
 
 // late returns the refusal of a command whose deadline has passed, or nil.
-func (c *core) late(deadline int64) *Result {
-	if deadline == 0 || c.summary.Now <= deadline {
+// Its gateway has counted on from heardAt at full speed, also while the log's time crawled.
+func (c *core) late(deadline, heardAt int64) *Result {
+	if deadline == 0 || c.summary.Now+c.summary.lostSince(heardAt) <= deadline {
 		return nil
 	}
 	return &Result{Outcome: Outcome_OUTCOME_TOO_LATE, Time: c.summary.Now}
@@ -156,7 +157,7 @@ func (s *Shard) recall(c *Recall) *Result {
 	if receipt := s.receipts.find(c.Key); receipt != nil {
 		return &Result{Receipt: receipt}
 	}
-	if refused := s.late(c.Deadline); refused != nil {
+	if refused := s.late(c.Deadline, 0); refused != nil {
 		return refused
 	}
 	return &Result{Binding: s.names.get(c.Name).CloneVT()}
@@ -170,7 +171,7 @@ func (s *Shard) switchRepack(c *SwitchRepack) *Result {
 	if replayed := s.receipts.replay(c.Key, 0); replayed != nil {
 		return replayed
 	}
-	if refused := s.late(c.Deadline); refused != nil {
+	if refused := s.late(c.Deadline, c.HeardAt); refused != nil {
 		return refused
 	}
 	if refused := s.superseded(c, s.summary.RepackSwitchBeganAt); refused != nil {

@@ -47,6 +47,14 @@ func (s *Summary) since(moment int64) int64 {
 	return s.Now - moment + crawled*(Slowdown-1)
 }
 
+// lostSince returns how much the log's time has lost by crawling since a gateway heard it. One that has heard nothing says 1.
+func (s *Summary) lostSince(heardAt int64) int64 {
+	if heardAt <= 1 {
+		return 0
+	}
+	return s.since(heardAt) - (s.Now - heardAt)
+}
+
 // awaited is a command that is superseded by later writes.
 type awaited interface {
 	GetAwaitedAt() int64

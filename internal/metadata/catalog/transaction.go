@@ -113,7 +113,7 @@ func (s *Shard) decide(c *Decide) *Result {
 	if t == nil {
 		return ended(Outcome_OUTCOME_ABORTED)
 	}
-	result := cmp.Or(s.receipts.replay(t.Key, t.Fingerprint), s.late(c.Deadline))
+	result := cmp.Or(s.receipts.replay(t.Key, t.Fingerprint), s.late(c.Deadline, c.HeardAt))
 	if result == nil {
 		result = s.commit(t, c)
 	}
