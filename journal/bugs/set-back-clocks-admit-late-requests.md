@@ -21,7 +21,7 @@ That no wanted write is lost: `TestASetbackMakesNoTimelyRequestLate`,
 
 **Cost.** One more commit for such a request, and for many commands to the root group. New fields in commands, the shard's summary and the root group's records.
 
-**What remains.** All of this is about a majority of clocks that was wrong, which the guarantees exclude. Both tests below are expected to fail.
+**What remains.** All of this is about a majority of clocks that was wrong, which the guarantees exclude. The two tests below are expected to fail, as is the one in the last paragraph.
 
 *Short setbacks* (`TestAnAbandonedRequestUndoesNothingAfterAShortSetback`). Requests that are less than half a second apart can change places if the clocks are set back by less than that.
 Any threshold leaves the setbacks below it, so the attempt had none: the shard treated every request as one from before a setback. The test passed, as did setbacks of 100 and 200 ms. But with 100 ms on the way
@@ -44,4 +44,12 @@ Of 24 callers that change one bucket's rules or one node at once, none failed wi
 **Second review.** Those two mends were tried with right clocks in about 2,400 random rounds of six puts and six appends, mostly abandoned. The rounds had up to two restarts of a whole shard of one or three replicas,
 one or two gateways, pauses of those, commits of up to 2.5 s, and up to half a second on each message. No append was made twice, and no put was dropped as superseded by an earlier one. With the first mend taken out, 9 of 240 rounds
 gave the last put up. In 17 rounds an abandoned put undid one that had come 30 to 150 ms after it. All had delays of up to 100 or 500 ms on each message, and they were no more frequent with restarts than without:
-a gateway cannot date a request more closely than its fastest recent round trip to the shard. With commits of 1.5 s and more, many writes got 503, also without a restart, so those rounds show less.
+a gateway cannot date a request more closely than its fastest recent round trip to the shard. That is [a bug of its own](slow-round-trips-blur-the-order.md). With commits of 1.5 s and more, many writes got 503, also without a restart, so those rounds show less.
+
+**Review.** The deadline that counts lost time was read and tried. It can repeat nothing: it only adds refusals, and they come after the look for a receipt. With right clocks a shard crawls only for as long as a new
+leader's clock is behind the last one's, which takes about that much off a term. A keyed append was held through three restarts of a whole shard of three replicas: with equal clocks, with outages of 25 seconds, with clocks
+200 ms off either way, and with one clock an hour ahead or behind. Each time it was made after 114 of its 115 seconds, once in three sends, and another was refused after 116.
+
+One new refusal was found, and it needs a setback of over ten minutes. A renewed term counts from a later reading than the one that the request names, so the time lost in between counts twice. The end of a body names a new
+reading, but the end of a checksum for S3's copy onto itself does not. One that took 605 seconds got 503 and changed nothing; 600 and 630 seconds did not, as a reading of over ten minutes ago is soon dropped.
+`TestALongPreparationIsNotTooLateWhileTheClocksCatchUp` shows it. The old bug made an append twice, so the change stays. The deadline could name a reading of its own, that of the term's start; this has not been tried.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/test/knownbug"
@@ -91,5 +93,22 @@ func TestASetbackMakesNoTimelyRequestLate(t *testing.T) {
 			Deadline: c.Processes["meta-1"].Now().Add(catalog.KeyedTerm).UnixNano(), HeardAt: 1,
 		}}})
 		c.Check(err == nil && result.Outcome == catalog.Outcome_OUTCOME_DONE, "a new gateway's append got %v, %v", result, err)
+	})
+}
+
+// The term has been renewed, but the shard counts the time that it has lost since the request arrived.
+func TestALongPreparationIsNotTooLateWhileTheClocksCatchUp(t *testing.T) {
+	knownbug.Open(t, "set-back-clocks-admit-late-requests")
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		putText(c, "default/name", "first")
+		c.Processes["meta-1"].SetSkew(-time.Hour)
+		c.Sleep(20 * time.Second)
+		c.Must(changeIn(c.Awaited(), c, &files.Request{
+			Verb: catalog.Verb_VERB_SET_ATTRIBUTES, Name: "default/name", IdempotencyKey: "k",
+			Prepare: func() (*entry.Attributes, error) {
+				c.Sleep(catalog.FullTerm + 5*time.Second)
+				return &entry.Attributes{}, nil
+			},
+		}))
 	})
 }
