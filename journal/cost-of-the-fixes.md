@@ -93,3 +93,6 @@ Three alternating runs of each, on 32 cores of an AMD EPYC. The fixes of the las
 | `appends --rate 40000 --duration 15s --quick` | 19.3, 14.7, 18.8 | 15.6, 17.0, 16.6 |
 | `writer --duration 5s` | 3.9, 3.3, 4.0 | 3.2, 3.9, 4.0 |
 | the machine's CPU over all three, s | 598, 546, 575 | 566, 604, 586 |
+
+**Stores on backups.** Each store [counts generations](bugs/wrong-folders-hours-apart.md) in two small files (format 8), with four fsyncs a minute. After three or more stores were restored or replaced within an hour,
+repacks and drains may wait for the operator's word. Before, only empty folders counted.

@@ -19,32 +19,35 @@ import (
 const (
 	// startedFile lies with a store's identity, which outlives its folder. It names the mount point of the last folder that was trusted.
 	startedFile = "started"
-	// emptiedFile lies in the folder that was found empty. So it goes when the real disk is mounted, and comes back with that folder.
+	// emptiedFile lies in the folder that was found empty or old. So it goes when the real disk is mounted, and comes back with that folder.
 	emptiedFile = store.WitnessFile + ".emptied"
 	// emptiedFor is how long an operator is given to notice that a store's disk is not mounted.
 	emptiedFor   = time.Hour
 	emptiedPause = 10 * time.Second
 )
 
-// noteEmptied has a store that has lost its folder say so, until it can trust the new one.
-// It comes before the store's first save of its record, which also makes the mark durable.
+// noteEmptied has a store that has lost its folder say so, until it can trust the new one, which may be empty or a backup.
+// It comes before the store's first save of its record, after which the folder no longer looks empty.
 func (n *Node) noteEmptied(server *store.Server, slabs disk.Dir) {
 	formerMount, unstarted := disk.ReadFile(n.RosterCacheDir, startedFile)
 	_, unwitnessed := slabs.Stat(store.WitnessFile)
 	_, unmarked := slabs.Stat(emptiedFile)
-	if unmarked != nil && (errors.Is(unstarted, fs.ErrNotExist) || !errors.Is(unwitnessed, fs.ErrNotExist)) {
+	found, known := readGeneration(slabs, folderGeneration)
+	trusted, _ := readGeneration(n.RosterCacheDir, identityGeneration)
+	empty, old := !errors.Is(unstarted, fs.ErrNotExist) && errors.Is(unwitnessed, fs.ErrNotExist), known && found < trusted
+	if unmarked != nil && !empty && !old {
 		if unstarted != nil || string(formerMount) != n.DataMount {
 			n.trustFolder()
 		}
 		return
 	}
 	if unmarked != nil {
-		n.Logger.Warn("this store has run before, but its folder is empty; if its disk is not mounted, stop the store and mount it")
-		var mark disk.File
-		if mark, unmarked = slabs.Create(emptiedFile); unmarked == nil {
-			_ = mark.Close() // It has no content to lose.
+		n.Logger.Warn("this store has run before, but its folder is empty or an old copy; if its disk is not mounted, stop the store and mount it")
+		if unmarked = server.WriteFile(emptiedFile, nil); unmarked == nil {
+			// From here on the mark alone counts, so the operator can also delete it while the store is stopped.
+			_ = server.WriteFile(folderGeneration, encodeGeneration(trusted))
 		} else {
-			n.Logger.Warn("the store's empty folder could not be marked", "cause", unmarked)
+			n.Logger.Warn("the store's folder could not be marked", "cause", unmarked)
 		}
 	}
 	var unconfirmed atomic.Bool

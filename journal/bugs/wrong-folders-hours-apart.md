@@ -13,6 +13,25 @@ save what users wrote to those folders, since empty stores must take writes. No 
 
 **Cost.** None.
 
-**Backups.** An independent review found the same loss with three stores that start on backups of their own folders, which nothing marks. Any repack then moves old files onto those, and so does
-a [rescue](stopped-home-stops-repair.md), while repacking is paused too. A backup that was taken as its store stopped is the same as the real disk, byte for byte. Putting the real disks back later is then
-a rollback of every copy of a slab, and no fix exists for that. An older backup could be noticed by a position in the store's identity, which was not tried. `TestOldFilesOutliveStoresThatRanOnBackups` is marked.
+## Backups (partly fixed)
+
+**How it showed.** An independent review found the same loss with three stores that start on backups of their own folders. Any repack then moved old files onto those, and so did
+a [rescue](stopped-home-stops-repair.md), while repacking was paused too.
+
+**Cause.** Only an empty folder was marked.
+
+**Fix.** A store counts generations, in its folder (`WITNESS.generation`) and with its identity (`generation`). It begins one when it starts, when it stops, and each minute.
+A folder that is behind the identity is marked like an empty one, and the same rules end the mark. The folder is written first, so no crash and no failed write puts a current one behind.
+A count that is damaged or cannot be written marks nothing and stops nothing. No generation begins on a marked folder, so the real disk is trusted at once when it returns.
+
+**Tests.** `TestOldFilesOutliveStoresThatRanOnOlderBackups`, `TestOneStoreOnABackupIsTrustedAfterAnHour`, `TestNoPowerCutMakesAStoresFolderLookOld`.
+
+**Cost.** Two small files, and four fsyncs a minute on each store. A hung disk delays a store's stop by a second. Restoring three or more stores within an hour now needs the operator's word, as three new disks do.
+A real disk that returns after another folder was trusted in its place is marked, as it is the older one.
+
+**What remains.** `TestOldFilesOutliveStoresThatRanOnBackups` stays marked. It has the first two of these.
+
+- A backup of the last generation is not noticed. One that was taken after its store had stopped is the same as the real disk, byte for byte, so no fix exists for it. One from the minute before a crash has the same count too.
+- If all stores are marked, repacks go on. Stopping them would leave a cluster of three stores without repacks once each had been restored or replaced within an hour, until an operator came.
+- A backup is not noticed if the identity went back with it, or could not be written since.
+- Backups that come into use hours apart are trusted one after the other, like the empty folders above.

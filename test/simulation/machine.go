@@ -50,10 +50,10 @@ type machine struct {
 	gateway *node.Gateway
 }
 
-// copies names all that a store has on its disk, but for the two files with its record of how far the metadata has come.
+// copies names all that a store has on its disk, but for its records of how far the metadata and the folder have come.
 func (m *machine) copies() []string {
 	return slices.DeleteFunc(m.disk.Names(), func(name string) bool {
-		return slices.Contains([]string{"", ".copy", ".0", ".1", ".emptied"}, strings.TrimPrefix(name, store.WitnessFile))
+		return slices.Contains([]string{"", ".copy", ".0", ".1", ".emptied", ".generation", ".generation.draft"}, strings.TrimPrefix(name, store.WitnessFile))
 	})
 }
 

@@ -58,7 +58,7 @@ func (o observation) problems() []Problem {
 		case node.Disk == roster.Disk_DISK_STALLED:
 			problems = append(problems, badDisk(node.Name+"'s disk has stopped answering."))
 		case report.UnconfirmedFolder:
-			problems = append(problems, Problem{node.Name + " started on an empty folder, and its disk may not be mounted.",
+			problems = append(problems, Problem{node.Name + " started on an empty folder or an old copy, and its disk may not be mounted.",
 				"It serves, but no repack or drain leaves data to such stores alone, so both may wait.",
 				`If its disk is not mounted, stop it, mount the disk, move the *.slab and *.padded files from the wrong folder into the right one, and start it. If the folder is the right one, delete "slabs/WITNESS.emptied" in it.`})
 		case node.Disk == roster.Disk_DISK_FULL:
@@ -157,7 +157,7 @@ func (o observation) slabProblems() (problems []Problem) {
 	if unreadable > 0 {
 		advice := "Bring back the stores that are down, with their disks."
 		if emptied := placement.Emptied(o.roster); len(emptied) > 0 {
-			advice += " These started on empty folders, so check that their disks are mounted: " + strings.Join(emptied, ", ") +
+			advice += " These started on empty folders or old copies, so check that their disks are mounted: " + strings.Join(emptied, ", ") +
 				". Keep those folders until the cluster is healthy, as they hold what was written meanwhile."
 		}
 		advice += ` If none is, the copies are damaged: "quarry fsck" counts the loss. Replace or delete the files that cannot be read.`

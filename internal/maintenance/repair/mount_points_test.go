@@ -89,7 +89,7 @@ func TestOldFilesOutliveDisksThatWentMissingHoursApart(t *testing.T) {
 	})
 }
 
-// The stores start on older copies of their folders, and the file is repacked or rescued onto those.
+// All stores start on copies of their folders, one of which is too recent to be noticed. The file is repacked or rescued onto those.
 func TestOldFilesOutliveStoresThatRanOnBackups(t *testing.T) {
 	knownbug.Open(t, "wrong-folders-hours-apart")
 	for _, shardStops := range []bool{false, true} {

@@ -12,7 +12,7 @@ import (
 // come back. So data that was safe elsewhere is not repacked or moved into depending on such stores alone.
 
 // RestsOnEmptied reports whether a slab on these stores would be lost with the folders of the emptied ones.
-// If all stores are emptied, no slab does worse than the data that it was made from.
+// If all stores are emptied, there is none to wait for. On empty folders no slab then does worse than the data that it was made from.
 func RestsOnEmptied(current *roster.Roster, code entry.Code, stores []string) bool {
 	emptied := 0
 	for _, name := range stores {
@@ -42,7 +42,7 @@ func (p *Picker) Anchor(code entry.Code, stores []string) []string {
 	return nil
 }
 
-// Emptied returns the names of the stores that have lately started on empty folders.
+// Emptied returns the names of the stores that have lately started on empty folders, or on old copies.
 func Emptied(current *roster.Roster) (names []string) {
 	for _, n := range current.WithRole(config.Store) {
 		if n.Emptied {

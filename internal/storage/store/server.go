@@ -105,6 +105,11 @@ func (s *Server) Usage() Usage { return s.engine.Usage() }
 // Probe watches the disk until ctx ends. Usage tells what it has found.
 func (s *Server) Probe(ctx context.Context) { s.engine.Probe(ctx, s.rt) }
 
+// WriteFile replaces a small file beside the copies, durably and atomically. Calls for one name must take turns.
+func (s *Server) WriteFile(name string, content []byte) error {
+	return s.engine.WriteFile(name, content)
+}
+
 var errBusy = errors.New("the store has too much work of this kind; try again later")
 
 // within does work once its limit has room for it.
