@@ -745,3 +745,8 @@ simulated history, and that happened. It now begins uploads until one lies in th
 
 It now keeps the repacker off for the first minute, whose rescue would hide a record that has not returned. An independent review accepts it: its checks and times are the same,
 it still fails if a shard does not make the record again, and the repacker runs for the last 15 minutes as before.
+
+## The simulation's search for orphans
+
+It now also passes over `WITNESS.generation` and its draft, which a store [keeps for good](bugs/wrong-folders-hours-apart.md). An independent review accepts it as just as strict: the two names are exact,
+the files hold 16 bytes and nothing of a slab, and any other file that is left, a draft of another name included, still fails the run.

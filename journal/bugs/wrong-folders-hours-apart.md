@@ -35,3 +35,11 @@ A real disk that returns after another folder was trusted in its place is marked
 - If all stores are marked, repacks go on. Stopping them would leave a cluster of three stores without repacks once each had been restored or replaced within an hour, until an operator came.
 - A backup is not noticed if the identity went back with it, or could not be written since.
 - Backups that come into use hours apart are trusted one after the other, like the empty folders above.
+
+**Review.** An independent review tried to have a current folder taken for an old one. On real processes it tried restarts of `quarry up`, SIGKILL, an identity that takes no new files,
+a folder that turns read-only before the stop, and torn counts on either side. On a simulated disk it had each call that begins a generation fail in three ways, or hang, and then cut the power. Nothing was marked.
+By reading, it takes two faults at once: neither count can be read, and only the folder's can be written, which then begins again at one. That costs a mark, and no data.
+The count is written into a full disk's reserve, as `WITNESS` is, and less often. Three stores that were restored on real processes were marked, and their real folders were trusted on their return.
+
+It found that the advice for a marked store lost data. The runbook and the status said to move the wrong folder's `*.slab` files into the right one, which was harmless while only empty folders were marked.
+A backup has shorter files of the same names. With three stores, `mv` destroyed every copy of ten acknowledged appends, and with `mv -n` nothing was lost. The runbook now says to overwrite nothing.
