@@ -42,4 +42,4 @@ By reading, it takes two faults at once: neither count can be read, and only the
 The count is written into a full disk's reserve, as `WITNESS` is, and less often. Three stores that were restored on real processes were marked, and their real folders were trusted on their return.
 
 It found that the advice for a marked store lost data. The runbook and the status said to move the wrong folder's `*.slab` files into the right one, which was harmless while only empty folders were marked.
-A backup has shorter files of the same names. With three stores, `mv` destroyed every copy of ten acknowledged appends, and with `mv -n` nothing was lost. The runbook now says to overwrite nothing.
+A backup has shorter files of the same names. With three stores, `mv` destroyed every copy of ten acknowledged appends, and with `mv -n` nothing was lost. Both now say to overwrite nothing (`TestTheStatusWarnsOfOverwritingSlabsWithOldCopies`).

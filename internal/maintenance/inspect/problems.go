@@ -60,7 +60,7 @@ func (o observation) problems() []Problem {
 		case report.UnconfirmedFolder:
 			problems = append(problems, Problem{node.Name + " started on an empty folder or an old copy, and its disk may not be mounted.",
 				"It serves, but no repack or drain leaves data to such stores alone, so both may wait.",
-				`If its disk is not mounted, stop it, mount the disk, move the *.slab and *.padded files from the wrong folder into the right one, and start it. If the folder is the right one, delete "slabs/WITNESS.emptied" in it.`})
+				`If its disk is not mounted, stop it, mount the disk, copy each *.slab file that the right folder lacks into it from the wrong one, with its *.padded file, and start it. Overwrite nothing: an old copy has shorter files of the same names. If the folder is the right one, or the newest that is left, delete "slabs/WITNESS.emptied" in it.`})
 		case node.Disk == roster.Disk_DISK_FULL:
 			problems = append(problems, Problem{node.Name + " is full.",
 				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", "Delete files, or add stores."})

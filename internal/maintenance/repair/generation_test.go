@@ -2,7 +2,9 @@ package repair_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,5 +69,23 @@ func TestNoPowerCutMakesAStoresFolderLookOld(t *testing.T) {
 			c.Sleep(time.Duration(i) * 200 * time.Microsecond)
 			c.Check(!slices.Contains(c.Disks["store-1"].Names(), "WITNESS.emptied"), "start %d has marked the folder", i)
 		}
+	})
+}
+
+// A backup has shorter files of the same names as the real disk, so moving all its files there would lose appends.
+func TestTheStatusWarnsOfOverwritingSlabsWithOldCopies(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		backup := c.Copy("store-1")
+		c.Mounts = map[string]string{"store-1": "/data"}
+		c.CutPower("store-1")
+		c.Start("store-1")
+		c.Sleep(time.Second)
+		c.CutPower("store-1")
+		c.Restore("store-1", backup)
+		c.Mounts["store-1"] = "/"
+		c.Start("store-1")
+		c.Sleep(20 * time.Second)
+		problems := fmt.Sprint(c.Inspector.Status(context.Background()).Problems)
+		c.Check(strings.Contains(problems, "Overwrite nothing"), "the status says %s", problems)
 	})
 }
