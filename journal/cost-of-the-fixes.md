@@ -96,3 +96,23 @@ Three alternating runs of each, on 32 cores of an AMD EPYC. The fixes of the las
 
 **Stores on backups.** Each store [counts generations](bugs/wrong-folders-hours-apart.md) in two small files (format 8), with four fsyncs a minute. After three or more stores were restored or replaced within an hour,
 repacks and drains may wait for the operator's word. Before, only empty folders counted.
+
+## All of them: 0742b95 against 8169728
+
+Three alternating runs of each, on 32 cores of an AMD EPYC, with the three commands above and `large`. No request failed. The host withheld some CPU in the first run of 0742b95.
+
+| | 0742b95 | 8169728 |
+|---|---|---|
+| 5,000 a second: an append's p50, ms | 5.7, 5.5, 5.3 | 10.2, 10.0, 10.0 |
+| its p99, ms | 12.7, 8.9, 8.4 | 15.1, 14.1, 14.3 |
+| its server CPU, µs | 752, 651, 639 | 1,381, 1,339, 1,358 |
+| a read's first byte, p50, ms | 2.5, 2.4, 2.3 | 3.3, 3.1, 3.3 |
+| 40,000 a second: an append's p50, ms | 11.5, 9.9, 9.9 | 16.2, 16.3, 16.9 |
+| its p99, ms | 29.1, 19.2, 18.7 | 29.8, 30.0, 30.6 |
+| its server CPU, µs | 226, 197, 196 | 293, 293, 298 |
+| a read's first byte, p50, ms | 3.8, 3.3, 3.3 | 5.1, 5.0, 5.2 |
+| a lone writer's p50, ms | 2.2, 2.1, 2.3 | 4.2, 3.6, 4.1 |
+| large puts, MB/s | 877, 837, 850 | 796, 715, 764 |
+| large reads, MB/s | 4,504, 4,311, 4,715 | 4,163, 4,426, 4,475 |
+
+The earlier steps had cost reads 2 to 4 % each. So most of their loss is new, and probably comes from waiting until the stores know of a shard's last change.

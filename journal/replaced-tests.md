@@ -478,6 +478,7 @@ directly, and `TestTheKeysOfClusterJSONHaveIdempotencyKeysOfTheirOwn` checks tha
 The test was not at fault, only heavy, and its simulated twin is not as strict. Only this one has the real bounds, and a real store that takes seconds to install a snapshot.
 It is back with the same workload, limits and checks. It writes 600,000 files and then 20,000 appends a second, which would starve the tests beside it, so it
 runs only with `QUARRY_HEAVY_TESTS=1`. CI never required it to pass: it had only been there as an expected failure. CI runs the twin.
+
 ## Sealing a damaged copy after a restart
 
 `TestRestartKeepsTheFramesBehindDamage` in `storage/store` required that a restarted store seal a copy with a damaged frame without
@@ -511,6 +512,7 @@ The rig's `GatewayForgets` also hides the gateway's roster from a recovery.
 
 **Both are accepted** by someone who did not change them. The three cases keep their shapes, steps, waits and checks, and two of them must now pass. Hiding the roster takes help away from
 the cluster, and only in a call that is new. It now applies to the script's gateway alone, as a test may have a second.
+
 ## The tests of clients that pipeline or leave
 
 An independent review accepts these changes, and saw each of the tests fail on the code before the fixes.
@@ -575,6 +577,7 @@ An independent review checked this. The workload and the limit are unchanged, a 
 
 It expected three empty folders on their old mount points to be trusted after an hour, which [loses files](bugs/unmounted-store-disks-lose-old-data.md). It now expects the
 status to ask about them, confirms them, and goes on with its former checks.
+
 ## `TestAPipelineOfWritesWithLengthsKeepsItsTail`
 
 When its bug was fixed, its wait changed from 15 s in all to 15 s after the last new file, so that a starved machine cannot fail it. It sends the same bytes and demands all 1,000 files.
@@ -677,6 +680,7 @@ In `TestARemovedNodeGetsNothingThroughAMetaNodeThatMissedItsRemoval`, the forwar
 The test now takes the roster out of the answers to that node. Its checks are the same.
 
 Someone who did not write the change has checked it, and accepts it. It only secures the precondition, and the test still fails if the leader does not ask whether a forwarded request's sender is a member.
+
 ## `TestASuspensionIsNoticedThoughTheOnlyFollowerWasPaused`
 
 It was marked as expected to fail, and wanted a leader to tell the one true time. No system can pass both it and `TestAFollowerWhoseClocksLeapDoesNotMoveTheTimeWhileANodeIsDown`, as the leader sees
@@ -704,6 +708,7 @@ it fails, with 44 copies against 11. The shorter form serves only the new tests 
 
 `TestTheCommitOfTheLongestBodyFits` excludes 200 shards instead of 16, and passes each chunk through `NewChunk.For`, as the gateway now does. An independent review accepts it: the body, the
 command's limit and the check are the same, and it fails if `For` shortens nothing. That the gateway calls `For` is checked by `TestACommitDoesNotListTheOtherShardsThatAreDown`.
+
 ## The planted bug "an old disk trusted"
 
 It was no longer caught: not in 20 minutes of CPU, nor in a few more with the marks switched off too. The marks in the identity and the stores now each stop an old disk
@@ -740,7 +745,8 @@ and rots the third copy, which only a reading of all copies is sure to find. Rot
 ## `TestSeveralRepackersRescueEveryKindOfFile`
 
 It is about the running shard's files, but its upload's random id could put that one into the stopped shard, whose files nobody rescues. An unrelated change shifted the
-simulated history, and that happened. It now begins uploads until one lies in the running shard, as the one of its passing runs did. Its faults, times and checks are unchanged.
+simulated history, and that happened. It now begins uploads until one lies in the running shard, as the one of its passing runs did. Its faults, times and checks are unchanged. A second reader accepts that.
+
 ## `TestAShardThatGoesBackUnnoticedCostsNoOtherShardItsBytes`
 
 It now keeps the repacker off for the first minute, whose rescue would hide a record that has not returned. An independent review accepts it: its checks and times are the same,
