@@ -878,3 +878,30 @@ An independent review then ran these, and [changed the test](replaced-tests.md#t
 - Seed 13402087 again, on the code of that run. It is still too tangled for the whole search, and the narrower search shows that it is linearizable.
 - 150 from 13901000, with the whole load back: 149 passed. 13901130 FAILED, as it never ended: the test waited for a gateway that it kept down itself. It passes now.
 - The twelve default seeds gave the same traces twice. Their slowest history was checked in 0.6 s, at a load average of about 300.
+
+## The check of the promises on 8169728
+
+Someone who had written none of the code ran the check once, with the new seed 958693 and 24 GB for the disks, at a load average of about 40 to 200.
+**All eleven parts held.** Together they judge 37 of the 126 promises by number, beside the general workload's own list.
+
+| part | faults | appends saved | verdict |
+|---|--:|--:|---|
+| three replicas | 86 | 2,815,303 | held |
+| long faults | 53 | 586,437 | held |
+| five replicas, nine stores in three racks | 67 | 1,812,418 | held |
+| old and empty disks in turn | 12 | 142,866 | held; both episodes fitted |
+| the six parts with old meta disks | 1 each | 26,843 to 54,576 | held: the cluster stopped and said why, and with the right folders back had lost nothing |
+| three stores of five empty | 1 | 69,584 | no wrong answer. 378 files of 384 could not be read, which the check does not judge; the status named 15 slabs without a copy, and fsck missed 4,042 chunks |
+
+The reports and histories were also read for what the check allows without judging:
+
+- Eleven slow reads of a retired layout broke off. In each case the read's own gateway was killed or lost its power meanwhile, so promise 8 held.
+- With three replicas, the status once named four slabs with no copy within reach, just after two spoiled stores and five splits of the network. It was healthy 35 s later, and every file was read back.
+- Writes stopped for at most 5.6 s, except for 58 s in the long faults, where all meta nodes are down for about that long.
+
+`faultload` then ran once on the same commit, with the new seed 18538 and the same 24 nodes and 18 faults as before, at a load average of 26 to 187.
+**It passed:** in 265,217 operations, the 37 promises other than `full cluster` were exercised, and held. The cluster was healthy within 6 s of each fault's end.
+Its two pauses that include a gateway had silences of 3.3 and 4.0 s, above the aim of 3 s. These came from the workload's clients, which wait 5 s at the paused gateway:
+each waiting append was answered within 0.2 s of its last attempt, and from 1.5 s into either pause no successful attempt took more than 0.6 s.
+
+Both runs came before 42ac175, which changes a text of the status.
