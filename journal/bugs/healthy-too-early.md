@@ -13,3 +13,7 @@ unconfirmed replica, but an emptied node has no replica to report until a leader
 **Cost.** None.
 
 **Review.** The change was read and the reproduction rerun, and nothing was found. No other version of it was tried.
+
+**Second fix.** On f0aec0f the reproduction showed again, in one of its 30 timings with the disk kept. A shard's leader had changed between two nodes' reports, so none said that it led,
+and only the groups with a leader's report were searched for unconfirmed replicas. That gap was old, and other fixes had moved the timing onto it. A follower's list of voters now stands in
+for the leader's. "A restart as the leader changes" in `TestEachTroubleIsNamedOnce` shows it, and all 60 timings pass.

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -28,10 +29,11 @@ func (o observation) problems() []Problem {
 	problems = append(problems, o.clockProblems()...)
 	problems = append(problems, o.slabProblems()...)
 	leaders := Leaders(o.reports)
+	accounts := o.withFollowers(leaders)
 	for i, node := range o.roster.Nodes {
 		report := o.reports[i]
 		behind, outrun := 0, 0
-		for group, leader := range leaders {
+		for group, leader := range accounts {
 			// For a moment after a quick restart, a leader still goes by what the node's last incarnation said.
 			// So the node must say so too. On an empty disk, it may have no replica yet.
 			confirmed := slices.ContainsFunc(report.GetGroups(), func(own *GroupReport) bool { return own.Group == group && !own.Unconfirmed })
@@ -81,6 +83,20 @@ func (o observation) problems() []Problem {
 		}
 	}
 	return problems
+}
+
+// withFollowers adds a follower's list of voters for each group whose leader has not reported, as when it changed
+// between two nodes' reports. Nobody knows who lags then, but each voter still knows whether it is confirmed.
+func (o observation) withFollowers(leaders map[uint32]*GroupReport) map[uint32]*GroupReport {
+	accounts := maps.Clone(leaders)
+	for _, report := range o.reports {
+		for _, group := range report.GetGroups() {
+			if group.Follows && accounts[group.Group] == nil {
+				accounts[group.Group] = &GroupReport{Voters: group.Voters, CaughtUp: group.Voters}
+			}
+		}
+	}
+	return accounts
 }
 
 func badDisk(what string) Problem {

@@ -44,6 +44,9 @@ func TestEachTroubleIsNamedOnce(t *testing.T) {
 		"a shard waits":    {func(o observation) { o.reports[0].Groups[1].Waiting = "for meta-2" }, []string{"for meta-2"}},
 		"a full store":     {func(o observation) { o.roster.Nodes[2].Disk = roster.Disk_DISK_FULL }, []string{"store-1 is full"}},
 		"a leader changed": {handOver, nil},
+		"a restart as the leader changes": {func(o observation) {
+			o.reports[0].Groups[1].Leads, o.reports[0].Groups[1].Follows, o.reports[1].Groups[1].Unconfirmed = false, true, true
+		}, []string{"meta-2 is behind in 1 groups"}},
 		"the former leader had found a loss": {func(o observation) {
 			handOver(o)
 			o.reports[0].Groups[1].UnreadableSlabs = 4
