@@ -905,3 +905,19 @@ Its two pauses that include a gateway had silences of 3.3 and 4.0 s, above the a
 each waiting append was answered within 0.2 s of its last attempt, and from 1.5 s into either pause no successful attempt took more than 0.6 s.
 
 Both runs came before 42ac175, which changes a text of the status.
+
+## The CI, the reproductions, the runbook and new seeds, from dc6b631 to 21978a9
+
+- `.ci/run` in a fresh clone of dc6b631, at a load average of about 250: **FAILED** `TestALongPipelinedUploadKeepsItsTail/6000`, where one MiB took over a minute. That was during the stall of the disk
+  which the trials above met too, when any append took a second. The rest of `make test-long` passed, as did the tests with other programs and that of memory.
+- `make race` on ea7613c, at a load average of up to 640, was stopped halfway. Until then it **FAILED** two tests of the client, which led to [a fix](bugs/frozen-gateway-keeps-a-request.md),
+  and five scripts of `cli` and `TestEachKeyCanDoWhatItMayAndNothingElse`. In those the root group did not answer in time, and the commands said so.
+- `.ci/run` in a fresh clone of 8169728, beside the check: passed, in 34 minutes. The marked test of the storms did not show, and has two more seeds now.
+- The 123 original reproductions on f0aec0f, beside that CI: 119 passed. restart-waits-for-dead-stores still shows. **healthy-too-early showed again,** and is [fixed](bugs/healthy-too-early.md) in 21978a9.
+- The other two could not run. short-pause-undoes-rclones-writes passed when it ran alone. In last-revived-founder-cannot-find-its-cluster a control did not come back, and that run keeps no logs.
+  It shares its ports with the CI's clusters, so a restarted node may have found its port taken. In 29 runs of that control with logs, 16 came back. The other 13 never started,
+  and the five of those that were looked at had found their ports taken by the runs beside them. Two more runs of the reproduction did not start while those runs' nodes were left. Once they were gone it passed.
+- New seeds from 14100000 on f0aec0f: 1,000 of `TestSeeds`, 700 of `TestWrongMetadata` and 150 of `TestOutages` passed. Of 700 of `TestReshaping` two **FAILED** as [storms](bugs/simulation-storms.md): 14100216 and 14100597.
+- `make demo` and the runbook, in fresh clones of dd4d159 and f0aec0f, with twelve nodes or more, HTTPS and a writer: all went as written, and no acknowledged line was lost or doubled, apart from those that `quarry recover` gives up.
+  That covered adding, draining, replacing and removing nodes, five replicas and back, the rotations, a lost `cluster.json`, a stolen gateway, a rolling restart, killing all nodes, lost disks, a revival, old folders and a recovery.
+  It left out systemd, `excluded-stores`, and unmounted, sick and full disks.

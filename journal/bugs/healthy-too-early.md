@@ -17,3 +17,6 @@ unconfirmed replica, but an emptied node has no replica to report until a leader
 **Second fix.** On f0aec0f the reproduction showed again, in one of its 30 timings with the disk kept. A shard's leader had changed between two nodes' reports, so none said that it led,
 and only the groups with a leader's report were searched for unconfirmed replicas. That gap was old, and other fixes had moved the timing onto it. A follower's list of voters now stands in
 for the leader's. "A restart as the leader changes" in `TestEachTroubleIsNamedOnce` shows it, and all 60 timings pass.
+
+**Review of the second fix.** 1,800 other timings and shapes passed, as they do without it, and 18,000 polls of a healthy cluster blamed nobody. By reading: while no leader reports,
+a confirmed voter that lags goes unnoticed, and during a move a former voter may be called behind for a moment.
