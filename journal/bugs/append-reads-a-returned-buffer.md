@@ -1,5 +1,7 @@
 # A write read its caller's buffer after it had returned
 
+**Found by** the review of 0742b95, which saw it and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** The race detector reported it when a gateway refused a long append before its body was sent.
 
 **Cause.** Go's transport may go on reading a body after the answer.

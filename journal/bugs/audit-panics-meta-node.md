@@ -1,5 +1,7 @@
 # A long answer to an audit made a meta node panic
 
+**Found by** the simulation, seed 41 of `TestReshaping`.
+
 **How it showed.** Seed 41 of `TestReshaping` ended in a panic of a shard's leader.
 
 **Cause.** Each answer with 128 extents or more was taken for the read of one scattered file. Audits of slabs return extents too, but name no file.

@@ -1,5 +1,7 @@
 # The errors of a batch could exhaust a gateway's memory
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review sent gzipped batches of 8 KB whose 1,024 appends each had a long, bad `Quarry-TTL`, and
 read no answer. 81 of them took a gateway past 2 GiB.
 

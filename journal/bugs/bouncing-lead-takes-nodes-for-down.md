@@ -1,5 +1,7 @@
 # A lead that went to and fro made sound nodes look down
 
+**Found by** the simulation, seed 7310367 of `TestReshaping`.
+
 **How it showed.** On e3737be, seed 7310367 of `TestReshaping` failed: "meta-4 is taken for down, though no fault has touched it".
 meta-4 led the root group and was being drained, and meta-5's disk had just been slow. The lead passed between the two 45 times in
 under five seconds, and then meta-5 marked six running nodes as down, itself among them. The checker was right.

@@ -1,5 +1,7 @@
 # A body full of empty rules took 200 MB
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review had the admin of one bucket send 16 bodies of 4 MiB, each with 1.4 million empty rules.
 The gateway took 3.5 GiB.
 

@@ -1,5 +1,7 @@
 # An upload of other ranges of its own object kept Last-Modified
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An object that was rearranged with UploadPartCopy kept its time, so readers got 304 and a sliding expiry did not move.
 
 **Cause.** Any upload whose parts all came from the file that it replaced counted as a mere copy.

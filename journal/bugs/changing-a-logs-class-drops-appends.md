@@ -1,5 +1,7 @@
 # Changing a live log's class with awscli dropped acknowledged appends
 
+**Found by** the review of 0742b95.
+
 **How it showed.** `aws s3 cp s3://b/log s3://b/log --storage-class STANDARD_IA` copies a log of over 8 MiB onto itself in parts. An append that
 came before the completion got 200 and was then gone. An overwrite, a put or a deletion was undone in the same way.
 

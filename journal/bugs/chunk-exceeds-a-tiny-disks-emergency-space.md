@@ -1,5 +1,7 @@
 # A chunk could be larger than the emergency space of a tiny disk
 
+**Found by** a review of the fix of [small-disks-stay-full](small-disks-stay-full.md). The review of 0742b95 had seen the retries on disks of 4 MiB.
+
 **How it showed.** An independent review filled disks of 37 MiB with files of 8 MiB, and truncated each to 6 MiB. No room
 came back. On disks of 4 MiB, a repack had been seen to retry for 20 minutes.
 

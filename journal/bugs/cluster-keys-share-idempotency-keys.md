@@ -1,5 +1,7 @@
 # The keys of cluster.json shared their idempotency keys
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Two programs, with `token` and `admin_token`, appended the same bytes under the same idempotency key. Both got 200, and one append was stored.
 
 **Cause.** All three keys had the empty namespace, so that a request could be repeated across a rotation.

@@ -1,5 +1,7 @@
 # A file never went cold if its rule was removed and added again during an outage
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A renamed file stayed hot for good if its rule was taken away and put back while its name's shard was
 down.
 

@@ -1,5 +1,7 @@
 # Of `quarry bucket rule` commands that ran together, most rules were lost
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Eight commands for eight prefixes all exited with 0, and five rules were missing. Files under those prefixes got the bucket's shorter lifetime.
 
 **Cause.** The command read all rules, changed one, and wrote all back without a condition. It also dropped the name and `abort_after_seconds` of the rule that it replaced.

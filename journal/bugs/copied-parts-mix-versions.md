@@ -1,5 +1,7 @@
 # A copy in parts joined two versions of its source
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** A source was replaced between two `UploadPartCopy` without conditions. The completion got 200, and made an object that had never existed.
 
 **Cause.** Parts were compared only if their source was the object that the upload replaces.

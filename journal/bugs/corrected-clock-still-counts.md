@@ -1,5 +1,7 @@
 # A clock that had been corrected still counted as wrong
 
+**Found by** the review of 0742b95.
+
 **How it showed.** One meta node's clock was ahead and was corrected, and then another's jumped ahead. At no moment were two clocks wrong,
 yet the group's time jumped ahead for good, which expires files early.
 

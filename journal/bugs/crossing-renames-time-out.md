@@ -1,5 +1,7 @@
 # Two renames that crossed got 503 when commits were slow
 
+**Found by** someone who is not recorded. It was first noted as what remained after the fix of [recent-meta-backup-loses-writes](recent-meta-backup-loses-writes.md).
+
 **How it showed.** A rename of a over b ran beside one of b over a. With commits of 400 ms, 2 requests of 20 got 503, and with commits of a second half of them did.
 
 **Cause.** Each froze the other's file, both gave up, and both paused for a random time. So they often met again, and each attempt takes seven commits out of a request's 20 s.

@@ -1,5 +1,7 @@
 # One repacker that could not reach a store kept a cluster full
 
+**Found by** a review of the fix of [full-cluster-of-logs-never-frees](full-cluster-of-logs-never-frees.md).
+
 **How it showed.** An independent review cut the first of two repackers off from one of three full stores, and deleted a third
 of the files. No room came back, although the other repacker was sound.
 

@@ -1,5 +1,7 @@
 # Damage in different places added up within one read
 
+**Found by** the review of 0742b95. For stripes, [an earlier review](../bugs-found-by-review.md) had seen it and left it.
+
 **How it showed.** Three stores each had one damaged place in an extent, each in another frame. A read failed, and in a
 full cluster, where repair cannot run, it failed for good.
 

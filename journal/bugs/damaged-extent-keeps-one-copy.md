@@ -1,5 +1,7 @@
 # The sound frames of an extent with a lost frame got no new copies
 
+**Found by** a review of the fix of [one-lost-frame-blocks-slab-repair](one-lost-frame-blocks-slab-repair.md).
+
 **How it showed.** Two disks of a slab were lost, and the third had one bad frame in an extent of 1 MiB. The extent's other
 frames could be read, but stayed on that disk, and were lost with it.
 

@@ -1,5 +1,7 @@
 # One wrong bit made a store vouch for old metadata
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review flipped a bit in one store's `WITNESS`, and started the meta nodes on a backup. The store counted towards the majority that let them start, and deleted the last copy of a permanent file for them.
 
 **Cause.** A store whose record was damaged or missing started as one that had seen nothing, although it was full of slabs.

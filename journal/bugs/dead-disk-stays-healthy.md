@@ -1,5 +1,7 @@
 # A dead, read-only or hung disk counted as healthy for ever
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A store's file system shut down, turned read-only or hung, while the process ran on. The status stayed
 healthy and no copy was replaced. Three such deaths, however far apart, lost files.
 

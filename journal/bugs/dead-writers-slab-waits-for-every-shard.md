@@ -1,5 +1,7 @@
 # A dead writer's slab was not repaired while any shard was down
 
+**Found by** [an earlier review](../bugs-found-by-review.md), which left it. The review of 0742b95 listed it again.
+
 **How it showed.** A gateway died with a slab open, and an unrelated shard was down. When a store of that slab died too, its
 copy was not replaced until the shard returned.
 

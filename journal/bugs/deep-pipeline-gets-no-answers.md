@@ -1,5 +1,7 @@
 # A client that keeps its pipeline full gets no answers
 
+**Found by** a review of the fix of [unread-answers-cost-unsent-writes](unread-answers-cost-unsent-writes.md).
+
 **How it showed.** A client pipelined thousands of appends from a connection's start, and read its answers. It got none in 12 s. Before
 [the first answers were held](unread-answers-cost-unsent-writes.md) it got each at once. Its writes are carried out, and their answers come whole and in order once it lets up.
 

@@ -1,5 +1,7 @@
 # One key's long conditions made other keys' writes fail
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review sent DeleteObjects with an `ETag` of 4 MB of commas. A third of another key's appends got
 429.
 

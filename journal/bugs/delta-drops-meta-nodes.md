@@ -1,5 +1,7 @@
 # A removed meta node could drop the others from a roster, or end a node
 
+**Found by** a review of the fix of [rollback-freezes-roster](rollback-freezes-roster.md).
+
 **How it showed.** In an independent review, a meta node's thief answered a store in the seconds between its removal and the store's next poll. The store took a roster without any other meta node,
 and ran on it for some seconds. Another answer made the store panic.
 

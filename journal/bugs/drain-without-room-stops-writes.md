@@ -1,5 +1,7 @@
 # A drain was accepted although the only store that could take its copies lacked the room
 
+**Found by** the review of 0742b95.
+
 **How it showed.** One of four stores was small. The drain of another filled it, never ended, and left too few stores for
 any write.
 

@@ -1,5 +1,7 @@
 # An empty `--if-match` replaced the file without any condition
 
+**Found by** the review of 0742b95.
+
 **How it showed.** `quarry put LOCAL NAME --if-match "$etag"`, with the variable empty, replaced another writer's content and exited with 0.
 
 **Cause.** An empty value was taken for a flag that was left out. So were an empty `--ttl`, `--expires-at`, `--unstored` and `--cluster`.

@@ -1,5 +1,7 @@
 # Anyone could fill a gateway's log
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** Each failed TLS handshake logged a line.
 
 **Cause.** Nothing bounded them.

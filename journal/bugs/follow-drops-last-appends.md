@@ -1,5 +1,7 @@
 # A follower missed the last appends before a deletion, and was not told
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A file was appended to and deleted while its follower was still taking earlier bytes. The follow ended with the ordinary `deleted`. If the expiry had changed
 meanwhile, the reason was wrong too.
 

@@ -1,5 +1,7 @@
 # A follow ended as `deleted` although its name still led to its file
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A file had the names A and B. Renaming A over B ended the follows of B.
 
 **Cause.** A follower goes by the origin of its link, and the new link took that of A.

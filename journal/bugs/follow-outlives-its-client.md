@@ -1,5 +1,7 @@
 # A follow did not notice that its client had left
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A follow whose request had a body, or was followed by a byte, kept its place after its client had closed the connection.
 
 **Cause.** The watch for a hang-up only read ahead. It did not start before the body had been read, and ended at the first byte.

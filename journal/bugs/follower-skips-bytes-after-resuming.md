@@ -1,5 +1,7 @@
 # A follower that resumed went on in rewritten content
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A follower lost its gateway, and the file was truncated and written again meanwhile. It went on at its old offset without an error.
 
 **Cause.** It compared only the file's id and the last 4 KiB that it had read, which may be none, or equal.

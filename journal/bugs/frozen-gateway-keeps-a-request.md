@@ -1,5 +1,7 @@
 # A request stayed at a frozen gateway for 4.5 s
 
+**Found by** [the check of the promises on dc6b631](../fault-runs.md#the-rest-of-the-promises-on-dc6b631).
+
 **How it showed.** Eight writers of one Go client appended while one of two gateways was paused. Most left it after 1.5 s, as promised. In three of four pauses, some took about three seconds more.
 
 **Cause.** After half a second a request asks whether its gateway is frozen. The answer is no if the gateway has answered anything in the last half second, which may have been its last

@@ -1,5 +1,7 @@
 # A gateway that was frozen for 15 minutes carried out old requests again
 
+**Found by** the review of 0742b95. Part of it was known before, as a limit in docs/command-line.md.
+
 **How it showed.** A client timed out at a frozen gateway, repeated its PUT, DELETE or append elsewhere under the same key, and went on writing.
 The gateway woke after the receipts were gone, and committed the first attempts as new. Newer content was replaced or deleted, and the append landed twice.
 

@@ -1,5 +1,7 @@
 # fsck reported nothing wrong for a file that was known to be unreadable
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A frame was damaged in every copy of a slab, and a reader and the scrub had reported it. `quarry
 fsck` counted no missing and no under-replicated chunk.
 

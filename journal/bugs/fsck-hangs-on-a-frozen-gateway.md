@@ -1,5 +1,7 @@
 # `quarry fsck` waited without end for a frozen gateway
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Half of all runs hung while one of two gateways was paused. `File.Repack` did the same, and so did a quiet follower with one gateway.
 
 **Cause.** Where an answer may rightly take long, the client's watchdog was switched off.

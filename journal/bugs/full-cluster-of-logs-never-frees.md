@@ -1,5 +1,7 @@
 # A full cluster of logs used up its emergency space without freeing a slab
 
+**Found by** the review of 0742b95.
+
 **How it showed.** The stores were full of logs that had grown side by side. A third or more were deleted while the repacker
 was away for a minute. The stores then got fuller, and writes got 507 for good.
 

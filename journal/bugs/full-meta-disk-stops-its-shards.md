@@ -1,5 +1,7 @@
 # A meta node with a full disk kept the lead, and its shards stopped
 
+**Found by** the review of 0742b95.
+
 **How it showed.** One meta node's disk filled up. Its shards then answered 429 for good, although two sound replicas were there. If
 the Raft log failed first, the process stayed up without any running replica, so it never counted as down.
 

@@ -1,5 +1,7 @@
 # A store without a free byte never deleted again after the meta nodes restarted
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Another program filled a disk, and the meta nodes restarted. The store refused every order to delete or
 seal from then on.
 

@@ -1,5 +1,7 @@
 # A gateway's thief was sent a token that never ends
 
+**Found by** a review of the fix of [removed-gateway-derives-new-keys](removed-gateway-derives-new-keys.md).
+
 **How it showed.** An independent review answered at a gateway's address while the operator ran a command. After that gateway's removal and a rotation of all keys, the token that it had been sent still ran the cluster.
 
 **Cause.** `quarry key rotate`, `quarry up` and the commands that change nodes sent the `authority_token` to every gateway. It cannot be rotated, and with it `/v1/records` gives the current keys.

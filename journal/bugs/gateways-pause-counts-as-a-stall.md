@@ -1,5 +1,7 @@
 # A gateway that woke took its own pause for its client's stall
 
+**Found by** reading the code. Who read it is not recorded.
+
 **How it showed.** It was found by reading. A gateway that stood still for a minute in a head, for two in a body or for five between requests ended the connection as it woke.
 Whole writes that had arrived meanwhile were dropped, and a client that reads no answers did not learn of it.
 

@@ -1,5 +1,7 @@
 # A follower that hung up made its shard count as down
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Four seconds after a client had left a `?follow`, a quiet gateway took the shard for down. A long write to
 a renamed file of that shard was then received whole, and refused with 503.
 

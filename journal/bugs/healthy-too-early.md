@@ -1,5 +1,7 @@
 # The status said healthy before an emptied meta node had its replicas
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A meta node was killed, emptied and started at once. For less than a heartbeat the status said healthy. A script
 that then stopped the next meta node, as the runbook allows, stopped some shards.
 

@@ -1,5 +1,7 @@
 # Over HTTP/1.0, a follow that failed ended as one that succeeded
 
+**Found by** the review of 0742b95.
+
 **How it showed.** The stores died under a follow, and its client got an orderly end of the stream after 7 of 48 MiB.
 
 **Cause.** HTTP/1.0 ends a body of unknown length by closing the connection, and a failure closed it in the same way.

@@ -1,5 +1,7 @@
 # An HTTP/1.0 PUT without Content-Length got 200, and emptied the file
 
+**Found by** the review of 0742b95.
+
 **How it showed.** `PUT … HTTP/1.0` with chunks, or with a body that ends with the connection, was acknowledged and stored as empty. With keep-alive, the body was then read as the next request.
 
 **Cause.** net/http's parser removes and ignores `Transfer-Encoding` in HTTP/1.0, and takes a missing length for zero. Of a request with both headers it silently heeds one.

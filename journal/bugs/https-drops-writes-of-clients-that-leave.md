@@ -1,5 +1,7 @@
 # Over HTTPS, a client that sent a whole write and left lost it
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A script sent one whole PUT and closed its socket without reading. Over HTTP the file was always stored, and over HTTPS hardly ever.
 
 **Cause.** Under TLS 1.3 the gateway sent a session ticket behind its handshake. It lay unread, so the close became a reset, and the client's

@@ -1,5 +1,7 @@
 # Over HTTPS, one stall made ffmpeg's persistent upload lose its end
 
+**Found by** the review of 0742b95.
+
 **How it showed.** The gateway stood still for a second early in a stream. The last segment and the final playlist were missing, and ffmpeg exited with 0.
 
 **Cause.** After each upload ffmpeg makes one read, which under TLS takes one answer. A backlog never shrank, so an answer was unread

@@ -1,5 +1,7 @@
 # A disk whose writes hung was no source for repair
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** The last copy of a slab lay on a disk that could be read, but whose fsyncs hung. It never got new copies.
 
 **Cause.** Repair used only sources that had answered a seal, as that showed that their store had seen the shard's timeline.

@@ -1,5 +1,7 @@
 # A flood of idle connections could close a scrape of the metrics
 
+**Found by** a failed run of `TestStrangersCannotUseUpANodesFileDescriptors`.
+
 **How it showed.** `TestStrangersCannotUseUpANodesFileDescriptors` failed twice on a starved machine: a store's `/metrics` ended without an answer. Held to two busy cores, it failed 12 of 15 runs.
 
 **Cause.** A node that serves only its metrics keeps 256 connections, and closes the oldest idle one for each new one. A flood replaces them all in a few hundredths of a

@@ -1,5 +1,7 @@
 # An idle group started from a backup, and made the right folders unusable
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/guarantees.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** An independent review started six meta nodes in turn on a backup of ten seconds. The first three held a shard that the stores knew no change of. It took writes, which were lost when the right folders came back.
 
 **Cause.** A group of which no replica answered counted as current, and nothing told the three nodes that their own folders were old.

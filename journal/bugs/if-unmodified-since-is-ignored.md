@@ -1,5 +1,7 @@
 # A batch and a read ignored `If-Unmodified-Since`
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A batch with the header was carried out, and a ranged read got bytes of a newer version.
 
 **Cause.** Only single writes looked for the header.

@@ -1,5 +1,7 @@
 # `quarry init` founded a second cluster over a live `cluster.json`
 
+**Found by** the review of 0742b95.
+
 **How it showed.** With `authority.json` in its safe place, running `quarry init` again replaced `cluster.json` and `clients.json` with those of a new cluster.
 
 **Cause.** A missing `authority.json` was taken to mean that there was no cluster.

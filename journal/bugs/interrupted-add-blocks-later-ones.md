@@ -1,5 +1,7 @@
 # An interrupted `node add` blocked all later ones
 
+**Found by** the review of 0742b95, which saw it and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** A command that was killed between writing an identity and `authority.json` left an identity that the authority did not list. Every later run refused to overwrite it.
 
 **Cause.** The two were written one after the other, under their final names.

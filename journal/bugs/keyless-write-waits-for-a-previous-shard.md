@@ -1,5 +1,7 @@
 # A write without a key waited for its name's previous shard
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** For 15 minutes after a name had led to a file of a stopped shard, every write to that name got 503.
 
 **Cause.** The gateway asked that shard for the write's receipt, even if it had made up the key itself.

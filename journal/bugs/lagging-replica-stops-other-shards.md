@@ -1,5 +1,7 @@
 # A stopped shard whose last replica lags kept whole shards from restarting
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review had one of six meta nodes miss a write. Then the power failed, and the two other replicas of that shard stayed down. Shards with all their replicas did not start either.
 
 **Cause.** While all replicas of some group that answer are behind the stores, no group starts on restarted replicas. They may all come from one backup, in which the others merely look current because they were idle.

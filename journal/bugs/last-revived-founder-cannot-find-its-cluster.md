@@ -1,5 +1,7 @@
 # The last founder that was revived elsewhere knew no live address
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Three founding machines died one after the other, and each meta node was revived on another host. After the third revival the cluster stayed down.
 
 **Cause.** A new identity had the founders' first addresses, and its contacts left out all founders, also those that had moved.

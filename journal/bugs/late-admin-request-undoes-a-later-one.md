@@ -1,5 +1,7 @@
 # A gateway that woke carried out an operator's old commands again
 
+**Found by** the review of 0742b95.
+
 **How it showed.** `repack pause`, `node drain` and `node replicas 3` timed out at a paused gateway and succeeded at another. The operator took them back.
 The gateway woke, and all three were in force again.
 

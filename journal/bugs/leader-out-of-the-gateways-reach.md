@@ -1,5 +1,7 @@
 # A leader that no gateway reached stopped its shards
 
+**Found by** the review of 0742b95.
+
 **How it showed.** The gateways were cut off from one meta node, which its peers still heard. Its shards took no request for as long as that lasted, and the status said that they had no leader.
 
 **Cause.** Followers only named the leader, and the client went back to it without end.

@@ -1,5 +1,7 @@
 # A leader whose monotonic clock jumped ahead expired files early
 
+**Found by** a review of the fix of [suspended-leader-expires-files-early](suspended-leader-expires-files-early.md).
+
 **How it showed.** An independent review made both clocks of a leader jump ahead by an hour, as a fault in a machine's counter does. The group's time
 followed at once and for good, although the two other clocks were right. It did so on 0742b95 too. Setting a wall clock does not cause it.
 

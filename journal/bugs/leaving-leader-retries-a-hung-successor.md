@@ -1,5 +1,7 @@
 # A leaving leader kept trying a successor whose disk hung
 
+**Found by** a review of the fix of [bouncing-lead-takes-nodes-for-down](bouncing-lead-takes-nodes-for-down.md).
+
 **How it showed.** In [a review](bouncing-lead-takes-nodes-for-down.md), a meta node was drained while one successor hung and two had just recovered from stalls. The root group took no command for 59 to 112 s.
 
 **Cause.** If every successor counted as slow, `handOver` always picked the first.

@@ -1,5 +1,7 @@
 # A listing gave a key the MD5 of a file that it may not read
 
+**Found by** the review of 0742b95.
+
 **How it showed.** S3's listing had the ETag of the file behind a guest link, so a key for the link's bucket could test guesses of the content.
 
 **Cause.** A listing dropped its key's confinement. Deleting a guest link, and renaming or completing an upload over it, compared conditions with the file's ETag too, and told it.

@@ -1,5 +1,7 @@
 # Older links stayed guests after their file had moved to their bucket
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A file was linked and then renamed into another bucket. That bucket's key got 403 for a write through the link.
 
 **Cause.** Only the new name stopped being a guest.

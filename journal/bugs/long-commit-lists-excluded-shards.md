@@ -1,5 +1,7 @@
 # The commit of a very long body was refused while many other shards were down
 
+**Found by** the review of 0742b95, which expected it at a large size and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** By calculation: 262,144 chunks with over about 30 excluded shards each exceed the 28 MiB of a command. The upload then failed after its last byte.
 
 **Cause.** Each chunk carried the whole list of the shards that its slab excludes. A shard only looks for itself in it.

@@ -1,5 +1,7 @@
 # After a restart, over 1 MiB of damage in an open staging copy hid the sound frames behind it
 
+**Found by** the review of 0742b95.
+
 **How it showed.** The power failed while a staging slab was open, two of its disks were lost, and the third had lost
 1.25 MiB. Other files behind that stretch could not be read.
 

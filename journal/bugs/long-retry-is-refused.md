@@ -1,5 +1,7 @@
 # `quarry append --retry-for 1h` was refused
 
+**Found by** the review of 0742b95, which saw it and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** The flag is documented as the limit on an outage of any length, but the command ended at once with an error.
 
 **Cause.** The value also went to the client, which repeats one request for nine minutes at most.

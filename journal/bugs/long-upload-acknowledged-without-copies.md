@@ -1,5 +1,7 @@
 # A long upload got 200 although its early chunks had lost their copies
 
+**Found by** the review of 0742b95.
+
 **How it showed.** While one body arrived, three stores got new disks, one at a time. The PUT got 200, and the file could
 never be read. Any one lost disk gave a 200 with only two copies.
 

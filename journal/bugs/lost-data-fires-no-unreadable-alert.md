@@ -1,5 +1,7 @@
 # QuarrySlabsUnreadable stayed silent when every copy of a slab was damaged
 
+**Found by** the review of 0742b95.
+
 **How it showed.** All three copies were damaged at one offset and reads failed, but `quarry_repair_unreadable_slabs`
 stayed 0.
 

@@ -1,5 +1,7 @@
 # A lost report of a slab's length stopped its repair
 
+**Found by** the review of 0742b95.
+
 **How it showed.** If a slab's home shard was away for ten seconds when the writer left the slab, the slab was not repaired
 for as long as any other shard was down.
 

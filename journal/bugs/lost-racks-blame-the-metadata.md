@@ -1,5 +1,7 @@
 # A write that lacked racks blamed the metadata
 
+**Found by** the simulation, [seed 9002691](../bugs-found-by-simulation.md). It was left then, and the review of 0742b95 listed it again.
+
 **How it showed.** With two racks of three lost, a write failed, as it must. But its error said that the metadata service did
 not answer, and named no rack.
 

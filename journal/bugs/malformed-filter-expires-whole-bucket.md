@@ -1,5 +1,7 @@
 # A lifecycle filter that was not understood became "the whole bucket"
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A rule with `<Filter>tmp/</Filter>`, `<Filter Prefix="tmp/"/>` or a second, empty `<Prefix/>` got 200. Everything that was written afterwards expired.
 
 **Cause.** encoding/xml silently drops attributes, stray text and the children of a string, and keeps the last of a repeated element.

@@ -1,5 +1,7 @@
 # Many keys together can fill one of a gateway's limits
 
+**Found by** someone who is not recorded. It was a limit in docs/guarantees.md, and the review of 0742b95 listed it as a bug.
+
 **How it showed.** About 30 keys that each keep all that they can get leave nothing for another.
 
 **Cause.** What a request holds cannot be taken back, so a limit can only keep room for keys that may yet come. Its last eighth is that room, and each key gets a 256th of the limit from it.

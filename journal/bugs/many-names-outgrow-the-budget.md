@@ -1,5 +1,7 @@
 # Appends to files with many long names could occupy a shard for long
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** One log entry appended to 64 files, each with 256 names of 1 KiB. It took 50 to 95 ms on an overloaded machine, and a batch may have 16 times as many.
 
 **Cause.** A file's entry has all its names, here 264 KB, and each append decodes and rewrites it. The budget of a log entry counted only extents.

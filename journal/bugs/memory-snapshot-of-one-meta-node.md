@@ -1,5 +1,7 @@
 # One meta node that was reverted to a memory snapshot made a shard deny a file
 
+**Found by** the review of 0742b95. Part of it was known before, as a limit in docs/guarantees.md.
+
 **How it showed.** An independent review reverted one meta node to a snapshot of its memory, while the second was paused and the third lagged. The first and the third elected a leader, which denied an acknowledged file, and the cluster never recovered.
 
 **Cause.** A replica distrusted itself only after a start of its process, so the reverted one still counted as confirmed.

@@ -1,5 +1,7 @@
 # A meta node passed its stated 1 GiB with 650,000 files
 
+**Found by** the review of 0742b95. Part of it was known before, as a limit in docs/guarantees.md.
+
 **How it showed.** Under `quarry bench attacks --attack listings,batch-flood --files 650000`, meta nodes took 1.0 to 1.2 GiB.
 
 **Cause.** About 630 MiB were live, Pebble's cache included, and the collector let as much as 320 MiB of garbage or more gather on top.

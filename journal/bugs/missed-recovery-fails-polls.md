@@ -1,5 +1,7 @@
 # A meta node that missed a recovery failed every node's polls
 
+**Found by** a review of the fix of [removed-meta-node-captures-new-nodes](removed-meta-node-captures-new-nodes.md), by reading.
+
 **How it showed.** An independent review found it by reading. A recovery of whole machines undoes the removal or revival of a meta node, and another meta node, which was down, remembers it.
 While that one answers polls and cannot reach its peers, every poll fails, and after eight seconds all nodes stop serving.
 

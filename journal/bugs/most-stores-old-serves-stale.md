@@ -1,5 +1,7 @@
 # Old metadata started while the stores that knew better were down
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/guarantees.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** An independent review put back the folders of all meta nodes and of three stores of five, and started the other two late. Meanwhile reads gave old content, and writes were accepted and later lost.
 
 **Cause.** A majority of the stores was taken at its word, though it was as old as the metadata.

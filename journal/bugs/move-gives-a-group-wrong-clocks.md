@@ -1,5 +1,7 @@
 # Replacing a replica could give a group a majority of wrong clocks
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** A group with one fast clock lost another replica, which was replaced on a node whose clock was fast too. The group's time jumped ahead by an hour.
 
 **Cause.** Moves took no notice of clocks.

@@ -1,5 +1,7 @@
 # A moment without a free descriptor took a sound disk out of service
 
+**Found by** the review of 0742b95.
+
 **How it showed.** With a limit of 1,024 descriptors, every store came to refuse all requests, and the status said to
 replace its disk.
 

@@ -1,5 +1,7 @@
 # A leader that had once failed to reach an objecting store never asked it again
 
+**Found by** a failed run of `TestStoppingAStoreWithAWrongFolderLetsTheClusterGoOn`.
+
 **How it showed.** After an unrelated change of timing, `TestStoppingAStoreWithAWrongFolderLetsTheClusterGoOn` failed. A store
 came back with a folder that was newer than the metadata. The groups stopped a few times, and then served on.
 

@@ -1,5 +1,7 @@
 # Old metadata started with a majority of the stores, and deleted a permanent file
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/guarantees.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** An independent review made a file permanent while three stores of five were down, and later started the meta nodes on a backup while the other two were down. The old metadata deleted all copies of the file.
 
 **Cause.** The stores that had heard of the change and those that were asked need not overlap.

@@ -1,5 +1,7 @@
 # Stripes from a time of one rack died with it, though the cluster had three
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A cluster grew from six stores in one rack to 6+1+1. Four fragments of each stripe stayed in the
 first rack for good, the status was healthy, and the loss of that rack lost every old cold file.
 

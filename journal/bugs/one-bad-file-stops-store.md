@@ -1,5 +1,7 @@
 # One unreadable file kept a whole store from starting
 
+**Found by** the review of 0742b95.
+
 **How it showed.** If one copy could not be described, or a staging copy or `WITNESS` could not be opened, the store ended
 at every start, and all its other copies were out of reach.
 

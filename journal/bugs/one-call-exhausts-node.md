@@ -1,5 +1,7 @@
 # A store or a removed node could run a node out of memory
 
+**Found by** the review of 0742b95.
+
 **How it showed.** One `meta.ask` with four million empty queries took a meta node to 2.4 GB. Each connection of a removed node held 64 MiB with a record that never ended.
 
 **Cause.** Nothing bounded the queries of a call or the connections of a peer, and the bounds of a connection were sized for a gateway.

@@ -1,5 +1,7 @@
 # One short CompleteMultipartUpload could take gigabytes
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review sent a completion of 140 KB, with a long `xmlns` and 10,000 empty elements. The gateway
 took 2.8 GiB.
 

@@ -1,5 +1,7 @@
 # One bucket's admin could take all of the cluster's rules
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** After it had set 1,000 rules, no other bucket could have one.
 
 **Cause.** The only limit was that of all buckets together.

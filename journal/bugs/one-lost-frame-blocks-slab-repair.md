@@ -1,5 +1,7 @@
 # One lost frame left all other files of its slab with a single copy
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Two of a slab's disks were lost, and the third had one wrong bit, in a deleted file. The slab's other
 files stayed on that one disk for good.
 

@@ -1,5 +1,7 @@
 # One failed page made a snapshot start over
 
+**Found by** the review of 0742b95, which expected it at a large size and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** With one failed call in each transfer, a follower that needed a snapshot never caught up. At gigabytes for each shard, a connection that breaks now and then does that.
 
 **Cause.** The sender gave up at any error, and the follower refused a page that it had stored already.

@@ -1,5 +1,7 @@
 # An older one-off PUT overwrote a newer one
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Two versions of a playlist came on two connections. The head of the first was five seconds late. Both got 200, and the older stayed.
 
 **Cause.** An upload waits only two seconds for an earlier connection that has sent no head, and nothing stopped that one when it came.

@@ -1,5 +1,7 @@
 # A store's certificate stopped all metadata of a running cluster
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Someone with a store's identity answered the meta nodes with points of another founding. All groups stepped down and elected
 nobody, so the store could not be removed either. A claim of many recoveries disabled `quarry recover`.
 

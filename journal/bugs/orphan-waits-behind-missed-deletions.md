@@ -1,5 +1,7 @@
 # An aborted repack's orphan waited behind all deletions that its store had missed
 
+**Found by** the review of 0742b95, which expected it at a large size and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** A store came back having missed 1,200 deletions, each made to take as long as a thousand. Its youngest orphan was still there after ten minutes, against guarantee 5.
 
 **Cause.** The store's sweep went through its copies from the oldest id on, shard after shard, and a round lasted until all were deleted.

@@ -1,5 +1,7 @@
 # An aborted repack's chunks that an old disk brought back outlived the ten minutes
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/guarantees.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** A refused repack's chunk was punched out of the middle of its slab. A store came back with a disk from before
 that seal, and kept the chunk until the scrub reached it.
 

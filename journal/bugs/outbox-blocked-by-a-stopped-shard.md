@@ -1,5 +1,7 @@
 # Messages for a stopped shard blocked a shard's whole outbox
 
+**Found by** [an earlier review](../bugs-found-by-review.md), which left it. The review of 0742b95 reproduced it.
+
 **How it showed.** Once 1,024 messages waited for a stopped shard, their sender delivered none to anybody, and unrelated
 slabs were no longer deleted.
 

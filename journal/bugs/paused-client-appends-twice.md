@@ -1,5 +1,7 @@
 # A paused client repeated a write under a forgotten key
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Ten runs of `quarry append` were stopped for a quarter of an hour with their requests under way. Five stored their line twice, and exited with 0.
 
 **Cause.** `RetryFor` counted from the moment that the first failure was noticed, by the monotonic clock, and was not looked at again after a pause.

@@ -1,5 +1,7 @@
 # A long pipelined upload lost its last files
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/api.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** Of 6,000 PUTs that were pipelined by a client that closed without reading, 5,737 were stored.
 
 **Cause.** Answers were held back only up to 1 MiB. Once they were sent, the client's close reset the connection, and its kernel dropped the unsent bytes.

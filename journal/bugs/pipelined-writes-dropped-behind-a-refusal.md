@@ -1,5 +1,7 @@
 # Whole writes behind a refused one were dropped
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A PUT of 300 KiB was refused for a bad header. The whole PUT behind it on the connection was neither stored nor answered.
 
 **Cause.** The gateway ended a connection if 256 KiB or more of a body were unread. It also ended every pipeline at once when it was told to stop.

@@ -1,5 +1,7 @@
 # Deleting a file handed it to a bucket that had a link to it
 
+**Found by** [an earlier review](../bugs-found-by-review.md), which left it. The review of 0742b95 reproduced it.
+
 **How it showed.** A key linked a log into another bucket, and was revoked. When the log's owner deleted it, every reader of the other bucket got all of it.
 
 **Cause.** A guest link stopped being one when it became the file's only name, whoever had removed the others.

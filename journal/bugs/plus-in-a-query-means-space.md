@@ -1,5 +1,7 @@
 # A `+` in `?rename` meant a space, so the rename replaced another file
 
+**Found by** the review of 0742b95.
+
 **How it showed.** `?rename=default/a+b` got 200 and replaced the file `a b`. `?link`, and `prefix` and `after` in a listing, went the same way.
 
 **Cause.** The query was decoded as a form, where `+` is a space. In a path it is a plus, and many people build both alike.

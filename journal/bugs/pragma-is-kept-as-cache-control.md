@@ -1,5 +1,7 @@
 # `Pragma: no-cache` was kept as `Cache-Control`
 
+**Found by** the review of 0742b95, which saw it and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** A file came back with a header that its put did not have.
 
 **Cause.** net/http's parser makes the one from the other.

@@ -1,5 +1,7 @@
 # A group could not elect a leader just after a promotion
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** A leader of three promoted a fourth member, and died. The new voter had the longest log, but had not heard that its promotion had committed. The group stayed without a leader.
 
 **Cause.** It took itself for a learner and did not campaign. The other two needed its vote, which it refused to their shorter logs.

@@ -1,5 +1,7 @@
 # `File.Put` did not end with its context
 
+**Found by** the review of 0742b95, which saw it and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** A put whose source blocked, such as an idle pipe, went on waiting after its context had ended.
 
 **Cause.** The source was read directly, by the caller or by the transport, which waits for that read.

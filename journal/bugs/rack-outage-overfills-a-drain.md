@@ -1,5 +1,7 @@
 # A rack's outage during a drain filled the cluster
 
+**Found by** [an earlier review](../bugs-found-by-review.md), which left it. The review of 0742b95 listed it again.
+
 **How it showed.** A rack was down for five minutes during a drain. Stripes were rewritten as copies of twice the size, the
 stores filled up, and the drain never ended.
 

@@ -1,5 +1,7 @@
 # Damage that could be read around was reported as loss
 
+**Found by** a review of the fix of [fsck-clean-with-lost-data](fsck-clean-with-lost-data.md).
+
 **How it showed.** In a full cluster, each copy of a slab had a bad sector in another frame. All reads worked, but the status
 and the alert called the slab unreadable. And with repacking paused, fsck counted three missing chunks where one was lost.
 

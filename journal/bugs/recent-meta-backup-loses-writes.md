@@ -1,5 +1,7 @@
 # Meta disks that all went back by under a second lost acknowledged writes
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/guarantees.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** An independent review copied the meta nodes' folders, made a write, and started the nodes on the copies. The cluster called itself healthy, and denied the write.
 
 **Cause.** Only the stores could tell that all folders were old, and they hear of a change up to a second after its client.

@@ -1,5 +1,7 @@
 # `quarry recover` was refused when only some groups were outdated
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Two of three meta disks were lost, and the third lacked one shard's last write. Every group stopped, and the status
 advised `quarry recover`. The command was refused each time, with the false claim that the folders knew nothing of the stores' data.
 

@@ -1,5 +1,7 @@
 # `quarry recover` could not start a backup from before replicas had moved
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review drained a meta node, or left it down for 80 seconds, and then restored all meta nodes from an earlier backup. `quarry recover` failed each time, and the status said "electing a leader" for ever.
 
 **Cause.** By the roster in its identity the node had left its groups, so its restored replicas had no vote. Three restarted replicas need all three votes. Nobody got them, so nobody asked the stores, and there was no objection to override.

@@ -1,5 +1,7 @@
 # `quarry recover` let revoked keys and removed nodes back in, and locked the operator out
 
+**Found by** the review of 0742b95. Part of it was known before, as a limit in docs/operations.md.
+
 **How it showed.** An independent review revoked a key, rotated `admin_token` and removed a gateway, and then recovered from an earlier backup. All three had access again, and the token in `cluster.json` got 401.
 
 **Cause.** A recovery gave the old roster a higher version, so every node dropped its newer one.

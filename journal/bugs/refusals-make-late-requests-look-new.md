@@ -1,5 +1,7 @@
 # A suspended gateway refused its first late requests, and carried out the rest
 
+**Found by** [a review of the first fixes](../bugs-found-by-review.md#the-first-fixes-read-afresh-and-against-each-other).
+
 **How it showed.** An independent review suspended a gateway's virtual machine for 16 minutes, with old puts in it. The first 125 were refused as too late.
 The next replaced a newer version with the old one.
 

@@ -1,5 +1,7 @@
 # `?repack` said "untouched" after it had repacked most of the file
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A file of 10,000 extents was overwritten during its repack. The answer was 409, and the file had 1,810 extents.
 
 **Cause.** Any refused swap ended the request with 409, whatever had committed before it or beside it.

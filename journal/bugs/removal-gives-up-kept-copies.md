@@ -1,5 +1,7 @@
 # A store that was drained while it was away could be removed with the last honest copy
 
+**Found by** someone who is not recorded. It was first noted as what remained after the fix of [unconfirmed-repair-spreads-a-forgery](unconfirmed-repair-spreads-a-forgery.md).
+
 **How it showed.** One store forged a frame while the slab's other two were away, and [repair copied the forgery](unconfirmed-repair-spreads-a-forgery.md).
 The operator drained and removed the two, which the cluster allowed at once. Their disks had the only true bytes, and a removed store is never let back in.
 

@@ -1,5 +1,7 @@
 # `quarry node remove` repeated a refused request for ever
 
+**Found by** the review of 0742b95.
+
 **How it showed.** With too few other stores up, it printed nothing and flooded the root group.
 
 **Cause.** Every refusal was taken for a shard that counts again.

@@ -1,5 +1,7 @@
 # A removed gateway's identity gave the secret of every later key
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/security.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** An independent review removed a gateway, rotated all keys and made a new one. With the old identity and a key's id, which is public, it read a file.
 
 **Cause.** A secret was derived from the id and from a seed that every gateway has for the cluster's whole life.

@@ -1,5 +1,7 @@
 # A removed gateway's certificate is still good for HTTPS (open for other clients than Quarry's)
 
+**Found by** an independent review, by reading.
+
 **How it showed.** An independent review found it by reading. Whoever has a removed gateway's identity, and can draw a client's connection to its host name or an alias, passes for the cluster. They get that client's token, and can give it any answer.
 
 **Cause.** Clients check a certificate against the cluster's CA and a name, and nothing else. Certificates do not expire, so that a wrong clock cuts nobody off.

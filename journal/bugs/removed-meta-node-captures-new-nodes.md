@@ -1,5 +1,7 @@
 # A removed meta node kept its power over nodes that had missed its removal
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review removed a founding meta node, and had its host go on answering with a roster of a high version. A store that had been down, and every node that was added later,
 took that roster and ignored all true ones. Such a store deleted on the removed node's word, and such a gateway let a revoked key in.
 

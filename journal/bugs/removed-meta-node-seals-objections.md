@@ -1,5 +1,7 @@
 # A removed meta node's key still seals objections (open)
 
+**Found by** an independent review, by reading.
+
 **How it showed.** An independent review found it by reading, and a test confirms it. With the identities of a removed meta node and of a store that is a member, a thief seals a point of another timeline. All groups stop. Nothing is lost.
 
 **Cause.** [The seals](one-store-stops-running-cluster.md) have one key for the cluster's life.

@@ -1,5 +1,7 @@
 # Two removed meta nodes can vouch for each other (open for a node that reaches nobody else)
 
+**Found by** a review of the fix of [removed-meta-node-captures-new-nodes](removed-meta-node-captures-new-nodes.md).
+
 **How it showed.** An independent review removed two meta nodes while a gateway was cut off, and then let it reach only their thieves, and the stores. It took the thieves' word for a commit.
 
 **Cause.** A node [believes two meta nodes](removed-meta-node-captures-new-nodes.md) that nobody calls removed, and asked no other role. A meta node counts itself as one, and takes Raft messages a second after its start whatever its poll says.

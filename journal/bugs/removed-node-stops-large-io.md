@@ -1,5 +1,7 @@
 # A removed node's certificate stopped all large reads and writes
 
+**Found by** the review of 0742b95.
+
 **How it showed.** It sent bulk calls to each store and read the refusals slowly. GETs and PUTs of 4 MiB then got 503.
 
 **Cause.** A call kept one of the server's 256 bulk turns while its reply waited for the peer.

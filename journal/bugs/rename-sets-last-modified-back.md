@@ -1,5 +1,7 @@
 # A rename set a name's Last-Modified back
 
+**Found by** the review of 0742b95.
+
 **How it showed.** After an older file was renamed over a newer one, S3 answered `If-Modified-Since` with 304, and a download that resumed with `If-Unmodified-Since` joined two files.
 
 **Cause.** Conditions on time looked at when the file was written, although the name had changed its content later.

@@ -1,5 +1,7 @@
 # An S3 rename that was run twice moved an unrelated object over the first
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: [the journal](../requests-with-two-meanings.md) had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** The bucket `logs` had the keys `logs/a` and `a`. A rename with the source `logs/a` moved the first. Run again, it moved `a` over it, and answered 200.
 
 **Cause.** If no object had the source as its key, the gateway took it for `bucket/key`. So the request's meaning depended on what existed.

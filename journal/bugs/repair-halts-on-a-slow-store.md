@@ -1,5 +1,7 @@
 # Repair onto a slow store came to a halt
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A store of a small cluster came back empty, and 64 shards each ordered a copy. Each order got its turn
 with seconds left, was cancelled half done, and queued again. The link stayed full, and no copy was completed.
 

@@ -1,5 +1,7 @@
 # Repairs and drains tried a nearly full store for ever
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A copy rotted on a store with less room than the slab was long. Repair chose that store 373 times in
 20 minutes, though another had room. A drain did the same with its first choice.
 

@@ -1,5 +1,7 @@
 # Repair waited for a dead writer's lease
 
+**Found by** the review of 0742b95, which saw it and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** After a store had lost its disk, some slabs stayed under-replicated for as long as meta nodes kept
 failing, and 45 s more.
 

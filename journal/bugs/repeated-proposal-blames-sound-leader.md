@@ -1,5 +1,7 @@
 # A repeated proposal took the lead from a sound meta node for two minutes
 
+**Found by** a failed run of `TestALeaderThatFallsSilentPausesWritesBriefly`.
+
 **How it showed.** `TestALeaderThatFallsSilentPausesWritesBriefly` failed on a03e9bc, and passed before and after. Three of its faults were not felt, because
 their victim led nothing. The test is simulated, so any change to the code gives it another history; 24 other seeds passed.
 

@@ -1,5 +1,7 @@
 # After a restart, the meta nodes waited for stores that had died long ago
 
+**Found by** the simulation, seed 5295 of `TestReshaping`. It was then taken for a limit, and the review of 0742b95 listed it as a bug.
+
 **How it showed.** An independent review let three of six stores die, ten minutes apart. All was repaired, but after a restart on their own folders the meta nodes never started.
 In a second case, two of four stores did not come back from the power cut that had restarted the meta nodes.
 

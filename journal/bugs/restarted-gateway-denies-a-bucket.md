@@ -1,5 +1,7 @@
 # A gateway that could not reach the root group said that a bucket did not exist
 
+**Found by** the review of 0742b95.
+
 **How it showed.** After a power cut a gateway was back before the root group, and answered 404 for the bucket `logs`. So `quarry append logs/system` quit, and
 `quarry append logs --split` took `logs` for a key and wrote to the bucket `default`.
 

@@ -1,5 +1,7 @@
 # Restarted stores forgot the room for staged bytes behind 256 newer slabs
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/guarantees.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** With repacking paused, the stores restarted a few times, and writes took the room that had been reserved
 for the repack. The cluster then stayed full.
 

@@ -1,5 +1,7 @@
 # After meta nodes had resumed from memory, the newest folders were taken for old ones
 
+**Found by** [a review of the fixes up to 51acaee](../suspicions.md), in random histories.
+
 **How it showed.** An independent review reverted the meta nodes to snapshots of their memory. They stopped, as they should, and acknowledged nothing. But once the newest
 folders were put back, the status called those an old copy too, and no group started. It took five stores, and a revert within a second or two of the last change.
 

@@ -1,5 +1,7 @@
 # A meta node that was revived at another address did not end the wait
 
+**Found by** the review of 0742b95.
+
 **How it showed.** With four meta nodes and three replicas, `quarry node revive meta-3 --accept-loss --host NEW` left the root group
 "electing a leader" for ever, although all meta nodes ran.
 

@@ -1,5 +1,7 @@
 # `quarry rm -f` reported success while its first attempt was pending
 
+**Found by** the review of 0742b95.
+
 **How it showed.** With one of two gateways paused, `quarry rm -f NAME && quarry put LOCAL NAME` lost 4 of 12 files. The repeat of the delete got 404, and the first attempt
 removed the new file when its gateway woke.
 

@@ -1,5 +1,7 @@
 # After the root group had gone back, a gateway ignored the roster
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review put the meta nodes' folders back to before ten new keys. One gateway then adopted no roster: a key that was revoked afterwards went on working there, and a new one got 401.
 
 **Cause.** Nodes compare bare versions of the roster, and those skipped ahead only after `quarry recover`.

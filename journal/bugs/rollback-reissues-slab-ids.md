@@ -1,5 +1,7 @@
 # After an unnoticed rollback, later appends were lost
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review put the meta nodes' folders back to just before a gateway opened a slab. The gateway went on writing there, the slab's id was issued again, and appends that were acknowledged after the restart could not be read.
 
 **Cause.** Ids skipped ahead and leases ended only after `quarry recover`. But a timeline that nobody has objected to may lack entries too.

@@ -1,5 +1,7 @@
 # `key rotate --finish` could end the new token and keep the old one
 
+**Found by** the review of 0742b95.
+
 **How it showed.** After `rotate --keep-old`, `--finish` was run with a `cluster.json` that had been made anew. It reported that the old secrets had ended, and the leaked token was the only valid one.
 
 **Cause.** A gateway kept whichever version it was given, and a new `cluster.json` got the oldest.

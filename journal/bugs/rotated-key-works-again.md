@@ -1,5 +1,7 @@
 # A gateway that was cut off from the root group accepted an ended token
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/guarantees.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** The network split, and `quarry key rotate` said that the old secrets had ended. On the far side the old token went on deleting files.
 
 **Cause.** The keys of `cluster.json` must work while the root group is down, so a gateway goes by its roster however old that is. The command only named the gateways that had not answered, and only those in its file.

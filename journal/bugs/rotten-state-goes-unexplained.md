@@ -1,5 +1,7 @@
 # A meta node did not say that its key-value store had rotted, or what to do
 
+**Found by** the review of 0742b95, which saw it and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** An independent review flipped bits in Pebble's files. With one in the MANIFEST the node started without a word, and fetched its groups anew.
 With one in an SST file it ended with a panic that gave no advice, at every start.
 

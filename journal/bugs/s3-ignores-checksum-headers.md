@@ -1,5 +1,7 @@
 # S3 ignored a checksum's header in three requests
 
+**Found by** [the check of the promises on dc6b631](../fault-runs.md#the-rest-of-the-promises-on-dc6b631).
+
 **How it showed.** The beginning of an upload with a wrong `x-amz-checksum-crc32` got 200, and so did a rename with `x-amz-checksum-algorithm: BOGUS`. No `x-amz-` header may be ignored.
 
 **Cause.** Every `PUT` and `POST` was taken to heed the algorithm, and each without a source the checksum. A rename, the copy of a part and the beginning of an upload have no body to check.

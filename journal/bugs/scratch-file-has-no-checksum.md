@@ -1,5 +1,7 @@
 # Damage in a gateway's temporary file was stored as good data
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A slow upload gathers each chunk in a temporary file. A bit that flipped there was acknowledged, stored in all three copies, and served.
 
 **Cause.** The chunk was read back unchecked, and only then given its checksums. The pages of a long layout, which a read keeps in such a file, were unchecked too.

@@ -1,5 +1,7 @@
 # The scrub passed over a copy whose store did not answer
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** A store failed one verification for want of a descriptor. Its rotten copy stayed until the next round, which may be a month later.
 
 **Cause.** The scrub moved on unless a copy was found damaged.

@@ -1,5 +1,7 @@
 # A slab that had lost a second copy waited for a long batch of repairs
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** While one store was being refilled, another came back empty. A slab with a single copy left waited behind up to 1,024 that had two.
 
 **Cause.** A batch gave way only to a store that was given up.

@@ -1,5 +1,7 @@
 # Changing a large file's class with awscli parted it from its other links
 
+**Found by** a review of the fix of [changing-a-logs-class-drops-appends](changing-a-logs-class-drops-appends.md).
+
 **How it showed.** An independent review changed the class of a linked file of over 8 MiB with `aws s3 cp`, which copies it onto itself in parts.
 From then on, appends under one name did not show under the other. A smaller file kept its links.
 

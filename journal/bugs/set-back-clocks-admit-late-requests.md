@@ -1,5 +1,7 @@
 # After the clocks were set back, late requests undid newer writes (partly open)
 
+**Found by** a review of the fix of [short-pause-undoes-rclones-writes](short-pause-undoes-rclones-writes.md).
+
 **How it showed.** Most of a shard's clocks were set back by an hour. For that hour, a put that had lain in a paused gateway, and whose sender had left, replaced a later one.
 A first fix had the gateway notice that the time stood still. It missed a pause before it had noticed or after its check, and all commands to the root group.
 

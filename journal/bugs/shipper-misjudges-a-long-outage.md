@@ -1,5 +1,7 @@
 # A Shipper misjudged a long outage, and did not say so
 
+**Found by** the review of 0742b95.
+
 **How it showed.** After an outage of over eight minutes, a line was dropped because it was found inside another writer's, or stored twice without `Repeated` because the file
 that it had made was rotated.
 

@@ -1,5 +1,7 @@
 # A Shipper took another writer's bytes for its own
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/command-line.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** After an outage of over eight minutes, a line was reported as stored and was not, if another writer had added as many bytes, or a line that ended like it.
 
 **Cause.** `shipment.inspect` concluded from the file's size or content that an unanswered attempt had landed.

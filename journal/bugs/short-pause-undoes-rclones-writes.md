@@ -1,5 +1,7 @@
 # A gateway that paused for seconds undid later writes of rclone
 
+**Found by** the review of 0742b95.
+
 **How it showed.** rclone timed out at a paused gateway, hung up, repeated its PUT or DELETE through another, and later stored newer content.
 The gateway woke and carried out the abandoned request. The old content was back, or the new object was gone.
 

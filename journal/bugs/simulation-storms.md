@@ -1,5 +1,7 @@
 # Busy seeds of the simulation passed its limit on steps
 
+**Found by** the simulation, in about 2 seeds of `TestReshaping` in 1,000.
+
 **How it showed.** Once the stores were told of each change, about 2 seeds of `TestReshaping` in 1,000 failed with "a storm of messages", and one default seed
 or another did so from commit to commit. The limit, the workload and the seeds are unchanged.
 

@@ -1,5 +1,7 @@
 # Slow commits had every rename aborted
 
+**Found by** the review of 0742b95.
+
 **How it showed.** When a commit took about a second, renames, links and completions of uploads started again and again, and
 got 503 after 25 s.
 

@@ -1,5 +1,7 @@
 # A follower with a slow disk blocked its shards' writes
 
+**Found by** the review of 0742b95.
+
 **How it showed.** One meta node's fsyncs took seconds. The shards that preferred it took no write for one second in every two, without end.
 
 **Cause.** Their leaders kept handing it the lead. A group takes no command during a transfer, which fails after a second unless the follower has the whole log.

@@ -1,5 +1,7 @@
 # On a slow link the repacker wastes most of its work, or gets none done
 
+**Found by** the review of 0742b95, which saw it and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** A simulated repacker had 128 MiB to merge, and so 384 MiB of copies to write, through one link.
 
 | link | as it is | with the attempt below |

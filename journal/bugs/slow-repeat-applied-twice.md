@@ -1,5 +1,7 @@
 # A repeat with a slow body was applied a second time
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An append was repeated at once under its key, and its body took 16 minutes. The file then had it twice.
 
 **Cause.** The receipt was looked up only when the whole body was in, and by then it was gone.

@@ -1,5 +1,7 @@
 # Slow round trips blur the order of requests
 
+**Found by** a review of the fix of [set-back-clocks-admit-late-requests](set-back-clocks-admit-late-requests.md).
+
 **How it showed.** In 17 of about 2,400 random rounds of [a review](set-back-clocks-admit-late-requests.md), a put whose sender had left undid one that had come 30 to 150 ms after it. Every clock was right, and messages
 were delayed by up to 100 or 500 ms. [The API](../../docs/api.md#late-requests) counts only requests within some tens of milliseconds as simultaneous.
 

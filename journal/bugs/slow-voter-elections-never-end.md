@@ -1,5 +1,7 @@
 # One meta node with a slow disk kept elections from ever ending
 
+**Found by** the review of 0742b95.
+
 **How it showed.** One meta node's fsyncs took 1.3 s or more. Whenever an election needed its vote, as after a power cut or the death
 of another node, none succeeded. The status said only "electing a leader".
 

@@ -1,5 +1,7 @@
 # A full cluster of small disks could not empty a long slab
 
+**Found by** someone who is not recorded. It was a limit in docs/guarantees.md, and the review of 0742b95 listed it as a bug.
+
 **How it showed.** On disks under 2 GB, the live part of a slab could exceed the emergency space. Deletions then made no
 room.
 

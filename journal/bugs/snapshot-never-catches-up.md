@@ -1,5 +1,7 @@
 # A meta node that needed a snapshot never caught up while its shard was busy
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A meta node came back with an empty disk under load. It installed one snapshot after another, and the status said "It
 is catching up" until the load stopped.
 

@@ -1,5 +1,7 @@
 # A signal made `quarry append --split` store half a line
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A producer that buffers its output stood in mid-line at SIGTERM. The half was stored, with exit code 0, and the next append was joined to it.
 
 **Cause.** The unfinished line was sent at the end, whether the input had ended or a signal had ended the run.

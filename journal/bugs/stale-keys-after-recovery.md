@@ -1,5 +1,7 @@
 # After a recovery, a gateway kept a key that was not listed
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review recovered a cluster from a backup, and made a lost key anew. An idle gateway let the lost key in, and refused the new one.
 
 **Cause.** A gateway keeps its index of keys while the roster's counts are the same, and a recovery took those back.

@@ -1,5 +1,7 @@
 # After a PATCH, S3 still gave the old content's MD5 and time
 
+**Found by** the review of 0742b95. Part of it was known before, as a limit in docs/s3.md.
+
 **How it showed.** rclone keeps a file's time and MD5 in user metadata. After a `PATCH` that kept the size, `rclone sync` copied nothing, and `rclone move`
 deleted the only new copy. After an append to a file that rclone had uploaded in parts, `rclone copy` called it corrupted.
 

@@ -1,5 +1,7 @@
 # Unfinished bodies of rules were charged to nothing
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review had the admin of one bucket send nearly 4 MiB of JSON on many connections, and hold back
 the last byte. 358 requests took a gateway past 2 GiB.
 

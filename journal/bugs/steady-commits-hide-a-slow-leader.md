@@ -1,5 +1,7 @@
 # Steady commits hid a leader that stalled
 
+**Found by** a failed run of `TestALeaderIsJudgedUnderALightLoad`.
+
 **How it showed.** `TestALeaderIsJudgedUnderALightLoad/one_of_eight` failed after unrelated changes. On other seeds it missed its seven seconds in 4 of 130 runs.
 
 **Cause.** A leader was reported only if it was late three times as often as the others were nearly late. Most commits take much the same time, so about one in twenty sound ones

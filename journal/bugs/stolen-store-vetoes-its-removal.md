@@ -1,5 +1,7 @@
 # A store could keep itself from being removed
 
+**Found by** the review of 0742b95.
+
 **How it showed.** It claimed to hold an exabyte, and every drain was refused for lack of room.
 
 **Cause.** `checkRoom` believed the leaving store's report.

@@ -1,5 +1,7 @@
 # A slab was not repaired while its home shard was down
 
+**Found by** someone who is not recorded. It was a limit in docs/guarantees.md, and the review of 0742b95 listed it as a bug.
+
 **How it showed.** A file of a running shard lay in a slab whose record was in a stopped shard. When the slab's stores died one
 after another, the file was lost with the third.
 

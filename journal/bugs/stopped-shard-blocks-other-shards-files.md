@@ -1,5 +1,7 @@
 # While one shard was down, files of running shards could not be read
 
+**Found by** the review of 0742b95. Part of it was known before, as a limit in docs/guarantees.md.
+
 **How it showed.** `HEAD` got 200 and `GET` 503, for files whose slabs were recorded in a stopped shard. A read that already
 had its layout broke in the same way. Those slabs were not repaired either.
 

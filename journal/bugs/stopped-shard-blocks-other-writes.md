@@ -1,5 +1,7 @@
 # Writes that waited for a stopped shard held up writes to the others
 
+**Found by** the review of 0742b95.
+
 **How it showed.** While clients went on writing to a stopped shard, the same key's appends to sound shards waited for
 seconds or got 429.
 

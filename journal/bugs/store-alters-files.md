@@ -1,5 +1,7 @@
 # One store could change what a file says
 
+**Found by** the review of 0742b95.
+
 **How it showed.** Bytes on one store's disk were edited so that their CRC-32C stayed the same. Readers got them with 200, and a repack put them on all copies.
 
 **Cause.** The only checks on stored bytes were CRCs, which a store can compute. Repair copied and rebuilt on the same evidence.

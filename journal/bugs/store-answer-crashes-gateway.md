@@ -1,5 +1,7 @@
 # A store's answer to fsck ended the gateway
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A store listed a copy without an id, and the gateway panicked. A store that never sent an empty page kept fsck going for ever. A store's report could hold
 metadata groups, which counted as a meta node's, or a NaN, which broke the status's JSON.
 

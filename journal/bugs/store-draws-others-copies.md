@@ -1,5 +1,7 @@
 # A store can draw one copy of everything to itself
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** One store of nine kept what it was given and reported that it held nothing. After an hour it had a copy of every slab, four times as much as an honest store. Whoever controls it can read those.
 Claiming a huge disk did the same.
 

@@ -1,5 +1,7 @@
 # Clients that read no answers delayed a gateway's stop
 
+**Found by** the review of 0742b95.
+
 **How it showed.** With 80 connections that pipelined PUTs and read nothing, a server took 23 s to stop.
 
 **Cause.** Connections were closed one after the other, and each close waited for its client to take the answers that were held back.

@@ -1,5 +1,7 @@
 # After its virtual machine was paused, a leader stamped writes in the past
 
+**Found by** the review of 0742b95.
+
 **How it showed.** One meta node of three was down, and the leader's machine was paused for ten minutes. From then on the leader stamped
 writes ten minutes early, though only its own clock was wrong. A file with a `ttl` of five minutes vanished as soon as the clock was set.
 

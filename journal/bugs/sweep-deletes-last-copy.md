@@ -1,5 +1,7 @@
 # A store that came back with the last copy of a live slab deleted it
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A store was away, and its copy was replaced. Later the three listed copies were lost. The operator
 brought the first store back, as the status advised, and its sweep deleted the only bytes that were left.
 

@@ -1,5 +1,7 @@
 # The sweep deleted a replaced copy on the strength of an old check
 
+**Found by** a review of the fix of [sweep-deletes-last-copy](sweep-deletes-last-copy.md).
+
 **How it showed.** An independent review of [the sweep's checks](sweep-deletes-last-copy.md) had a store return with replaced copies of two slabs. One slab proved sound at once.
 While the check of the other was still running, the three listed stores lost their disks. The sweep then deleted the first slab's last copy.
 

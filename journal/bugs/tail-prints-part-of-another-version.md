@@ -1,5 +1,7 @@
 # `quarry tail` printed a piece of another version
 
+**Found by** the review of 0742b95.
+
 **How it showed.** While a file was being replaced again and again, about half of the runs printed what was the end of no version, and exited with 0.
 
 **Cause.** The size, the search for lines and the printing were three requests, and nothing tied them together.

@@ -1,5 +1,7 @@
 # A few files that changed their tier kept a cluster full
 
+**Found by** the review of 0742b95.
+
 **How it showed.** In a full cluster one file in twenty-one turned cold, or hot, and a third were deleted. No slab was
 freed.
 

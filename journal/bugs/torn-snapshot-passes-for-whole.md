@@ -1,5 +1,7 @@
 # A store's snapshot from the middle of an append passed for whole
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A store was rolled back to a snapshot that had the second frame of a slab's last append, but not all
 of the first. The copy was sealed and counted as good until the scrub came by.
 

@@ -1,5 +1,7 @@
 # `quarry truncate` misread its size
 
+**Found by** the review of 0742b95.
+
 **How it showed.** `4.1MB` cut a file to 4,099,999 bytes, and `1,5MB` meant 15 MB.
 
 **Cause.** The size went through a float that was rounded down, and commas were dropped.

@@ -1,5 +1,7 @@
 # Two monotonic clocks parted while the third node was down (partly open)
 
+**Found by** someone who is not recorded. It was first noted as what remained after the fixes of [leaps](leaping-leader-expires-files-early.md) and [suspensions](suspended-leader-expires-files-early.md).
+
 **How it showed.** It was what remained of [leaps](leaping-leader-expires-files-early.md) and [suspensions](suspended-leader-expires-files-early.md). With one meta node of three down, the
 leader's counter gained 25 ms again and again, and files expired early by the sum. Or the leader's machine was suspended while its only follower was paused, and new files were dated back.
 

@@ -1,5 +1,7 @@
 # A repair that nobody could confirm put a forgery in the place of honest copies
 
+**Found by** someone who is not recorded. It was first noted as what remained after the fix of [store-alters-files](store-alters-files.md).
+
 **How it showed.** One store forged a frame of its copy, and the slab's other two stores were away for five minutes. They came back whole. Ten minutes later the frame
 could not be read. The same went for a stripe with as many stores away as it tolerates. No wrong byte was served.
 

@@ -1,5 +1,7 @@
 # An unfinished upload held up a drain for as long as its client liked
 
+**Found by** the review of 0742b95, which saw it and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** A client sent 17 MiB, and then a byte every ten seconds. The stores of its first chunks stayed `draining`.
 
 **Cause.** An upload's slabs stay open until its commit, and an open slab cannot move.

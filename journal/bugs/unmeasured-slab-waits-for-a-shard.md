@@ -1,5 +1,7 @@
 # A dead writer's slab waited for a stopped shard if its copies did not show its length
 
+**Found by** someone who is not recorded. It was first noted as what remained after the fix of [dead-writers-slab-waits-for-every-shard](dead-writers-slab-waits-for-every-shard.md).
+
 **How it showed.** A gateway and all three stores of its open slab lost power, and an unrelated shard did not come back. When the
 stores then died one after another, the slab was not repaired, and a file of a running shard was lost with the third.
 

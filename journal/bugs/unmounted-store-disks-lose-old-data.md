@@ -1,5 +1,7 @@
 # Stores that started on empty folders by mistake lost old files when their disks came back
 
+**Found by** the review of 0742b95.
+
 **How it showed.** After a power cut, seven of eight stores started before their disks were mounted. When the real disks
 were put back two minutes later, some old files had no copy left, although every disk held them intact.
 

@@ -1,5 +1,7 @@
 # A copy whose file could not be opened counted as good
 
+**Found by** the review of 0742b95.
+
 **How it showed.** One inode of a store went bad. The scrub and the readers met the error and ignored it, so the slab
 kept two usable copies for good, and the status was healthy.
 

@@ -1,5 +1,7 @@
 # The copies of a store that nobody could reach were never replaced
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A store could call out but took no calls. None of its copies could be read, and none was replaced,
 though the status said that this would happen after a minute.
 

@@ -1,5 +1,7 @@
 # A client that never read its answers lost its last writes
 
+**Found by** a review of the fix of [pipelined-upload-loses-its-tail](pipelined-upload-loses-its-tail.md).
+
 **How it showed.** Of 1,000 PUTs with a `Content-Length`, pipelined by a client that closed without reading, 960 were stored. None had been acknowledged.
 
 **Cause.** A socket that is closed with an answer unread resets its connection, and drops what it has not sent. Those requests never reach the gateway.

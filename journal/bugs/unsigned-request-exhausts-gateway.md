@@ -1,5 +1,7 @@
 # A wrongly signed request could exhaust a gateway's memory
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review sent a header of 16 KB, and a `SignedHeaders` that named it 7,900 times. Twenty
 connections without any secret took a gateway to 3.6 GiB.
 

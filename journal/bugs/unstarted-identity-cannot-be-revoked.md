@@ -1,5 +1,7 @@
 # An identity that had never run could not be removed
 
+**Found by** the review of 0742b95, which reproduced it. It was known before: docs/security.md had it as a limit. Who saw it first is not recorded.
+
 **How it showed.** A meta node's identity was issued and went astray. `quarry node remove` said "no such node", and with its certificate an independent review deleted every copy of a file.
 
 **Cause.** Nodes let in any certificate that the roster has not heard of, as its node may have just joined. Only a member could be removed.

@@ -1,5 +1,7 @@
 # A rollback of any length went unnoticed while the stores could not be told
 
+**Found by** the review of 0742b95.
+
 **How it showed.** An independent review kept the meta nodes from calling the stores for ten seconds, and then put their folders back to the start of that time. All appends of those seconds were gone.
 
 **Cause.** Nothing held commits back while no store heard of them, and the stores were the only witnesses.

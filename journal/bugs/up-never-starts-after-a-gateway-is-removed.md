@@ -1,5 +1,7 @@
 # `quarry up` failed for good after a gateway was removed through the API
 
+**Found by** the review of 0742b95.
+
 **How it showed.** It waited three minutes for a write through the removed gateway, and then stopped the cluster.
 
 **Cause.** `up` needed every gateway of `authority.json`, and never learned of removals.

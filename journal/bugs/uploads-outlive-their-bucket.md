@@ -1,5 +1,7 @@
 # The next owner of a bucket's name got the old one's unfinished uploads
 
+**Found by** the review of 0742b95.
+
 **How it showed.** A gateway died just after it had deleted a bucket. Whoever made a bucket of that name within a week could complete and read the old uploads.
 
 **Cause.** The uploads were discarded after the commit, once, and errors were ignored.

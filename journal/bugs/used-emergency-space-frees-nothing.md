@@ -1,5 +1,7 @@
 # A full cluster freed nothing once another program had used one store's emergency space
 
+**Found by** [an earlier review](../bugs-found-by-review.md), which left it. The review of 0742b95 listed it again.
+
 **How it showed.** With six stores and stripes of 4+2, one disk lost its last free byte. Deleting a third of the files made
 no room.
 

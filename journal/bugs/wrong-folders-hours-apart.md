@@ -1,5 +1,7 @@
 # Wrong folders that came into use hours apart can cost old files (open)
 
+**Found by** someone who is not recorded. It was first noted as what remained after the fix of [unmounted-store-disks-lose-old-data](unmounted-store-disks-lose-old-data.md). An independent review found the case with backups.
+
 **How it showed.** Two stores started on empty folders, and two more an hour later. After another hour old files went cold. When all four real disks were put back at
 once, and the wrong folders' `.slab` files left behind, some of those files were lost.
 

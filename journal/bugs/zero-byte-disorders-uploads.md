@@ -1,5 +1,7 @@
 # A zero byte put the listing of uploads out of order
 
+**Found by** the review of 0742b95, which read it in the code and listed it as [a suspicion](../suspicions.md).
+
 **How it showed.** Uploads of `a` and of `a\0!` were listed in the wrong order, and a marker or a prefix with a zero byte gave the wrong ones.
 
 **Cause.** In an upload's name a zero byte ends the key.
