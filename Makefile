@@ -6,6 +6,9 @@ BUF           = github.com/bufbuild/buf/cmd/buf@v1.75.0
 TOOLS         = $(CURDIR)/bin/tools
 
 # The tests with the build tag "tools", and the Debian packages that they need.
+# They show that real programs work with Quarry; there is no gain to measure. The tag is off because they need
+# those packages. Turn it on ("make test-tools") after a change to the APIs, the console or the metrics. No
+# journal entry treats the tag: see test/README.md.
 TOOL_TESTS    = ./test/console ./test/ffmpeg ./test/monitoring ./test/s3tools
 TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone
 

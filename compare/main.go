@@ -38,6 +38,9 @@ var systems = []system{
 // longestMeasure keeps what is written within Ceph's disks.
 const longestMeasure = 10 * time.Second
 
+// -server-cores keeps the servers and the driver from taking each other's CPU; that gain was not measured. It is
+// off because it depends on the machine; run.sh sets it from eight cores on. No journal entry treats it: see
+// README.md in this folder.
 var (
 	measured    = flag.Duration("measure", 3*time.Second, "how long each load is measured, after its warm-up")
 	serverCores = flag.String("server-cores", "", "the cores of the servers, such as 0-21 (default: the driver's)")

@@ -36,6 +36,9 @@ until grep -q '^ready' "$dir/up.log"; do
 	sleep 0.2
 done
 
+# FAULT shows how long a failure pauses writes; it has no gain to measure. It is off because the pause spoils the
+# other figures. Set it to time a failover. No journal entry treats it: see docs/performance.md, and
+# journal/benchmark-driver.md for what counts as a pause.
 if [ -n "${FAULT:-}" ]; then
 	read -r action node delay <<-END
 		$FAULT

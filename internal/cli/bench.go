@@ -36,11 +36,21 @@ exits with 1 if an answer was wrong, but not for being slow.
 Without a scenario, this is "bench appends".
 
 ` + cmd.Long
+	// --limits makes figures of different machines comparable; there is no gain to measure. It is off because it
+	// first loads the CPU and the disk. Use it for figures that you publish. See journal/benchmark-driver.md.
 	cmd.PersistentFlags().StringVar(&b.limitsDir, "limits", "",
 		"first measure this machine and the disk under this `folder`, and give the figures against that")
+	// --keep leaves the files to be looked at, or as a load for a later run; there is no gain to measure. It is
+	// off because they take the cluster's space. No journal entry treats it; journal/compression.md and
+	// docs/scaling.md use it.
 	cmd.PersistentFlags().BoolVar(&b.keep, "keep", false, "do not delete the files afterwards")
+	// --probe tells a slow disk from a slow cluster; there is no gain to measure. It is off for a cluster on other
+	// machines, whose disks the driver cannot reach. Set it if a folder here lies on the cluster's disk. No
+	// journal entry treats the flag; docs/performance.md has the probe's figures.
 	cmd.PersistentFlags().StringVar(&b.probeDir, "probe", "",
 		"time fsyncs in this `folder` during the run (default: the cluster's, if it is on this machine)")
+	// --target has the verdict check an aim of your own; there is no gain to measure. There is none by default, as
+	// aims depend on the machine. No journal entry treats it: see docs/performance.md.
 	cmd.PersistentFlags().Var(&b.targets, "target", "add a bound on a figure to the verdict, such as 'append_p50_ms<=2.5' or 'appends_per_second>=30000'")
 	cmd.AddCommand(b.writerCommand(), b.idleCommand())
 	cmd.AddCommand(b.appendsCommand(), b.hotFileCommand(), b.repackCommand(), b.readCommand(), b.largeCommand(), b.coldCommand(),

@@ -60,13 +60,22 @@ behind is done.`
 	flags.Var(positive(&s.Files), "files", "logs being written at once")
 	flags.Float64Var(&s.Skew, "skew", s.Skew, "exponent of Zipf's law; 0 is uniform")
 	flags.Var((*recordSize)(&s.Size), "size", "of an append, such as 4KiB; mixed is 200 B to 8 KiB with a mean of 1 KiB, and long is 4 KiB to 16 KiB")
+	// --batch is off, as the usual load is single appends. Use it to measure clients that batch. In batches of
+	// 256, 100,000 appends a second took 141 µs of server CPU each, against 190 for 80,000 single ones
+	// (journal/earlier-figures.md).
 	flags.Var(positive(&s.Batch), "batch", "appends in each batch request; latency counts from when it is full (default: single appends)")
+	// --burst, --pulse and --surge only shape the load, so they have no gain to measure. They are off because the
+	// usual load is steady and follows Zipf's law. Use --burst to repeat the runs on many machines
+	// (journal/many-machines.md), --pulse for clients that send in waves (journal/large-records-and-the-disk.md),
+	// and --surge to see how an overload is shed (journal/surges.md).
 	flags.Var(positive(&s.Burst), "burst", "appends that each file gets in its turn, within 20 s (default: Zipf's law)")
 	flags.DurationVar(&s.Pulse, "pulse", 0, "offer twice the rate for this long, then nothing for as long, and so on")
 	flags.DurationVar(&s.Surge, "surge", 0, "offer twice the rate for this long, in the middle of the load")
 	flags.Var(positive(&s.Connections), "connections", "the most appends in flight, each on a connection of its own")
 	flags.Float64Var(&s.ReadShare, "reads", s.ReadShare, "reads for each append; a tenth of them are scans")
 	flags.DurationVar(&s.Rotation, "rotate", s.Rotation, "how long each file is written")
+	// --quick saves the wait for repacking; how much time that is was not measured. It is off because the run then
+	// understates the CPU and gives no verdict. Use it to compare latencies. See journal/earlier-figures.md.
 	flags.BoolVar(&quick, "quick", false, "do not wait for repacking: gives latency, but neither full CPU nor a verdict")
 	return cmd
 }
@@ -77,6 +86,8 @@ func (b *benchVerbs) writerCommand() *cobra.Command {
 	cmd.Example = `  quarry bench writer
   quarry bench writer --in-flight 64`
 	cmd.Flags().Var(positive(&s.InFlight), "in-flight", "records that may be unanswered at once")
+	// --separate gains nothing, which is why it is off: 13,905 to 15,664 records a second, against 19,414 to
+	// 22,936 when joined (journal/one-ordered-writer.md). Use it to see what the joining is worth.
 	cmd.Flags().BoolVar(&s.Separate, "separate", false, "make each record an append of its own, in batches, where the client would join them")
 	cmd.Flags().Var((*recordSize)(&s.Size), "size", "of a record, or mixed")
 	cmd.Flags().DurationVar(&s.Duration, "duration", s.Duration, "of the load")
@@ -140,6 +151,8 @@ func (b *benchVerbs) coldCommand() *cobra.Command {
 	cmd.Flags().Var(positive(&s.SmallFiles), "small-files", "to make cold")
 	cmd.Flags().Var((*byteCount)(&s.SmallBytes), "small-size", "of each small file")
 	cmd.Flags().Var(positive(&s.Reads), "reads", "of each kind, of which the median counts")
+	// --store-down also measures cold reads without one store: 0.66 to 0.98 of the hot speed (journal/stripes.md).
+	// It has no gain of its own, and is off because someone must stop that store. Use it on a trial cluster.
 	cmd.Flags().DurationVar(&s.StoreDown, "store-down", 0, "then wait this long for you to stop a store, and read again")
 	return cmd
 }

@@ -42,6 +42,8 @@ its limit for uploads. "none" for both times removes the rule.
 			})
 		},
 	}
+	// Both --ttl and --cold-after are off by default: client.Rule says what each gains, and when to set it
+	// (journal/bucket-rules.md).
 	cmd.Flags().StringVar(&ttl, "ttl", "none", "`lifetime` of new files that ask for none, such as 90s, 12h or 30d")
 	cmd.Flags().StringVar(&anchor, "anchor", "", "`time` that --ttl counts from: \"created\" (the default) or \"modified\"")
 	cmd.Flags().StringVar(&coldAfter, "cold-after", "none", "`time` without a write after which a file goes cold")

@@ -57,6 +57,9 @@ A plan is YAML or JSON. Only "host" and "roles" are required:
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", "quarry-cluster", "`folder` for the identities, the authority, cluster.json and clients.json")
+	// Off, as it sends tokens and files unencrypted. It spares clients the CA, and is for a network that you
+	// trust. No gain was measured, and no journal entry weighs it: see docs/deploy.md and
+	// config.Plan.InsecureHTTP.
 	cmd.Flags().BoolVar(&insecureHTTP, "insecure-http", false, insecureHTTPHelp)
 	return cmd
 }

@@ -67,7 +67,11 @@ On a folder that was used before, the same cluster comes back.`,
 	shape.DurationVar(&options.ExpiryGranularity, "expiry-granularity", config.DefaultExpiryGranularity,
 		"the unit to which chunks' lifetimes are rounded up")
 	shape.StringVar(&options.S3Domain, "s3-domain", "localhost", "serve S3 with the bucket in the host name, as BUCKET.`domain`")
+	// None by default: config.PublicNames says why, and when to give one (journal/requests-with-two-meanings.md).
 	shape.StringSliceVar(&options.Aliases, "alias", nil, "another host `name` under which clients reach the gateways")
+	// Off, as it sends tokens and files unencrypted. It spares clients the CA, and is for a network that you
+	// trust. No gain was measured, and no journal entry weighs it: see docs/deploy.md and
+	// config.Plan.InsecureHTTP.
 	shape.BoolVar(&options.InsecureHTTP, "insecure-http", false, insecureHTTPHelp)
 	cmd.Flags().StringVar(&options.Dir, "dir", defaultDir, "`folder` for data, identities, logs and cluster.json")
 	cmd.Flags().AddFlagSet(shape)

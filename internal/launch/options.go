@@ -27,7 +27,7 @@ type Options struct {
 	// Racks is how many racks each role is dealt over. Zero gives each node its own.
 	Racks             int
 	ExpiryGranularity time.Duration
-	InsecureHTTP      bool
+	InsecureHTTP      bool // Off by default: config.Plan.InsecureHTTP says why, and when to turn it on.
 	config.PublicNames
 }
 

@@ -27,6 +27,9 @@ func (n *Node) withPages(api http.Handler, registry *prometheus.Registry) http.H
 	if n.Config.Role == config.Gateway {
 		console.Register(own)
 	}
+	// The profiles show where a running node spends its CPU and memory. They are off because they need no key. Set
+	// this while you look into a node whose port only you can reach. Neither gain nor cost was measured, and no
+	// journal entry or document treats it.
 	if os.Getenv("QUARRY_PPROF") != "" {
 		own.HandleFunc("/debug/pprof/", pprof.Index)
 		own.HandleFunc("/debug/pprof/profile", pprof.Profile)

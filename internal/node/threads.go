@@ -62,6 +62,7 @@ func (c *threadCount) pause(rt task.Runtime) time.Duration {
 
 // paceThreads lowers GOMAXPROCS while the load is light.
 func paceThreads(ctx context.Context, rt task.Runtime) {
+	// Unset by default: tuneRuntime says why, and when to set it (journal/idle-cost.md).
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}

@@ -32,6 +32,9 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 		// Files come due in waves, and each would take all cores from a node on the same machine. A repacker has no disk to wait for.
 		available = max(runtime.GOMAXPROCS(0)/2, 1)
 	}
+	// GOMAXPROCS is unset by default, as it overrides these numbers and turns off paceThreads. Set it to give a
+	// node more threads on a large host of its own (docs/deploy.md); that gain was not measured. For an idle
+	// cluster, a value of 1 saved only a quarter of the CPU (journal/idle-cost.md).
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(threads, available))
 	}
@@ -63,6 +66,9 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 		// A starved machine makes any collection look dear.
 		mostHeadroomBytes = 3 << 29
 	)
+	// GOGC is unset by default, as it turns this pacing off and a high value costs memory: with 400, a meta node
+	// took up to 10.4 GiB while loading (docs/scaling.md). It gained little: in one trial the p99 went from 29-114
+	// ms to 20-109 ms (journal/many-machines.md). Set it only on a host with memory to spare.
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -99,6 +105,9 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 // which that applies grows tenfold in less. The limit rises with what is really in use,
 // because the collector would run without pause if that came near it.
 func limitGarbage(ctx context.Context, rt task.Runtime, limitAt func(usedBytes int64) int64) {
+	// GOMEMLIMIT is unset by default, as it replaces this limit by a fixed one, near which the collector runs
+	// without pause (journal/admission.md). Set it to hold a node to a limit of your own. No gain over this limit
+	// was measured.
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}

@@ -17,6 +17,8 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
+// A -freeze of 16m showed a bug that one of 14 s did not (journal/fault-runs.md, "The drills"). The default is
+// short because each drill waits that long. Use 16m after a change to receipts or late requests.
 var freeze = flag.Duration("freeze", outage, "how long a gateway stays paused behind the requests that it holds; 16m outlasts their receipts")
 
 func TestAbandonedAttemptsWithKeysUndoNothing(t *testing.T) {

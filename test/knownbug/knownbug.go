@@ -16,6 +16,8 @@ import (
 )
 
 // Variable, if it is set in the environment, lets marked tests run and fail like any other.
+// It is off because they fail, and some crash, hang or take much memory. Set it to see one with all its output
+// while you work on its bug. There is no gain to measure, and no journal entry treats it: see test/README.md.
 const Variable = "QUARRY_KNOWN_BUGS"
 
 // Open marks a test as expected to fail because of that bug. It is the first statement of a top-level test.

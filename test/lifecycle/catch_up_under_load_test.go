@@ -27,6 +27,9 @@ func kilobyteName(i int64) string {
 }
 
 func TestEmptiedMetaNodeCatchesUpUnderSteadyLoad(t *testing.T) {
+	// Only this test has the real bounds and a real store, unlike its simulated twin; there is no gain to measure.
+	// It is off because its 600,000 files and 20,000 appends a second would starve other tests. Turn it on after a
+	// change to snapshots. See journal/replaced-tests.md.
 	if os.Getenv("QUARRY_HEAVY_TESTS") == "" {
 		t.Skip("it would starve the tests beside it: run it alone, with QUARRY_HEAVY_TESTS=1")
 	}

@@ -14,6 +14,9 @@ func TestAMetaNodeStaysUnderAGibibyteWithManyFiles(t *testing.T) {
 	if testing.Short() || testcluster.RaceDetector() {
 		t.Skip("it makes 650,000 files, and the race detector multiplies the memory")
 	}
+	// Only this test checks the memory of the real process; there is no gain to measure. It is off because its
+	// floods would starve other tests. Turn it on after a change to what a meta node keeps in memory. See
+	// journal/replaced-tests.md.
 	if os.Getenv("QUARRY_HEAVY_TESTS") == "" {
 		t.Skip("its floods would starve the tests beside it: \"make test-memory\" runs it alone")
 	}

@@ -11,6 +11,9 @@ import (
 	"testing"
 )
 
+// -planted shows that the checkers still catch bugs: all 42 in the run that journal/fault-runs.md records. It is
+// off because it builds the product anew for each bug, and one took 555 seeds. Turn it on after a change to the
+// simulation, or to code in which a bug is planted.
 var plant = flag.Bool("planted", false, "build the product with each planted bug, and run seeds until one catches it")
 
 // plantedBug is a few edits to the product, which exist only in a build's overlay.

@@ -11,8 +11,14 @@ import (
 // PublicNames are the host names, besides their own, under which clients reach the gateways.
 type PublicNames struct {
 	// S3Domain serves S3 with the bucket in the host name, as BUCKET.S3Domain.
+	// That lets in S3 clients which cannot put the bucket in the path; there is no gain to measure. A plan has
+	// none by default ("quarry up" has localhost), because it needs a wildcard in your DNS and a guess could write
+	// to another bucket. Set it for such clients. See journal/requests-with-two-meanings.md.
 	S3Domain string `json:"s3_domain,omitempty" yaml:"s3_domain"`
 	// Aliases are the names or addresses of load balancers, and other names in DNS.
+	// They go into the gateways' certificates, and S3 serves them; there is no gain to measure. There are none by
+	// default, as only the operator knows them. List each name under which clients come, or S3 refuses it if it
+	// has a dot. See journal/requests-with-two-meanings.md.
 	Aliases []string `json:"aliases,omitempty" yaml:"aliases"`
 }
 

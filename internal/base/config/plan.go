@@ -40,6 +40,10 @@ type Plan struct {
 	Hosts       []Host `yaml:"hosts"`
 	PublicNames `yaml:",inline"`
 	// InsecureHTTP keeps the public port plain, even off loopback.
+	// It spares clients the cluster's CA and both sides the work of TLS; that gain was not measured. It is off
+	// because tokens and files would cross the network unencrypted. Turn it on only on a network that you trust.
+	// No journal entry weighs it: see docs/deploy.md, and journal/bugs/plain-http-comes-back.md for gateways that
+	// are added later.
 	InsecureHTTP bool `yaml:"-"`
 }
 

@@ -13,6 +13,9 @@ type BatchLimits struct {
 	QueueWeight int
 	// Pace, if set, is the least time from a batch of so many items to the next,
 	// unless that one is full.
+	// It makes batches larger, so that more items share a call or an fsync. It is off by default because items
+	// wait for it. Set it where a batch costs much more than an item. See journal/commit-rounds.md, which did not
+	// measure its gain apart from other changes.
 	Pace func(items int) time.Duration
 }
 

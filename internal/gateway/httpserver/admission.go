@@ -38,6 +38,9 @@ type Admission struct {
 	Scratch string
 	// AwaitRequests lets a connection in only once it has sent something. Where there is room for
 	// few, a flood would otherwise push it out before that. It too is set before Listen.
+	// So every node turns it on but a gateway, which has room for many. On two busy cores a scrape under a flood
+	// failed 12 of 15 runs, and none of 15 with this and SetApart; they were not measured apart
+	// (journal/bugs/idle-flood-closes-a-scrape.md).
 	AwaitRequests bool
 
 	connLimit *flow.ConnLimit

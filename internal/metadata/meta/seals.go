@@ -23,6 +23,10 @@ import (
 const (
 	sealBytes = 16
 	// ExcludedStoresFile, in a meta node's identity, names the stores that the operator does not want to be heard as witnesses.
+	// It lets the groups go on past a store that objects wrongly, and needs no running group; there is no gain to
+	// measure. There is no such file by default, because the changes that only an excluded store knows of would be
+	// lost. Write it only for a store that is surely wrong and that you cannot stop. See
+	// journal/bugs/one-store-stops-running-cluster.md.
 	ExcludedStoresFile = "excluded-stores"
 )
 

@@ -56,6 +56,7 @@ remove the store 10 s after that.`,
 			return nil
 		},
 	}
+	// Off by default, like that of "run", which says why and when to turn it on (journal/fault-runs.md).
 	command.Flags().BoolVar(&wide, "wide", false, `the history is of "run --wide", and a store was lost and one removed in it`)
 	return command
 }

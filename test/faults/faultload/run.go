@@ -51,6 +51,9 @@ The load ends after --duration, or at SIGUSR1. Heal the last fault just before t
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "chooses the requests")
 	command.Flags().IntVar(&options.Scale, "scale", 1, "multiplies the number of clients")
 	command.Flags().DurationVar(&options.Think, "think", 20*time.Millisecond, "a client's mean pause between two requests")
+	// --wide covers more of the contract, and found two faults (journal/bugs-found-by-review.md); its runs are in
+	// journal/fault-runs.md. It is off because its check also expects that a store was lost and one removed. Turn
+	// it on, for "run" and "check" alike, in a trial that does both.
 	command.Flags().BoolVar(&wide, "wide", false, "also use the S3 door, batches, the cold tier, buckets' rules and keys")
 	return command
 }
