@@ -44,3 +44,8 @@ The marked test had stopped showing the bug, through [a fault of its own](../rep
 **Review of the third fix.** No current node was [taken for reverted or forked](rollback-freezes-roster.md). In the simulation, with 7 to 20 stores in two to four racks, every read was answered while one rack, or two of four, was dead, paused or slow.
 Dead stores cost nothing. But a late store now goes only to the end of the nine. With two racks and over nine stores, each read takes 50 ms while the first rack is slow.
 Where too few of the first ten answer promptly to make up the four or five, reads are as slow as the rest, up to a second.
+
+**Fourth fix.** Reverted nodes out of the stores' reach are not quite like paused ones while a gateway remembers a later change. So a read or a change for which too few stores have answered now asks all gateways,
+as a candidate does, and is refused if one has passed on what the leader lacks (`orGateways`). `TestAGatewayStopsMetaNodesThatResumeFromMemoryOutOfTheStoresReach` shows it.
+The marked test passed with that, as its gateway was the writer. Its gateway now forgets, as after a restart, and it fails as before.
+While most stores are down, each round of requests costs a call to every gateway, and a gateway that falls silent holds up those of one moment for a second. One that was taken over can then stop them, as it can stop a start.

@@ -36,7 +36,7 @@ changes of that moment wait one second, or two. Stores have two more files, and 
 
 **What remains.** A change that no majority could be told of is protected only by the stores that were told, and by its gateway's memory. If all of those are down when the old machines start,
 everything that is up is as it would be had the change never been made, so no rule at the start can tell. The change would have to be refused. But deletes must go on without stores, and writes with any three,
-so that would trade a promise which holds for a case that the promises exclude. Likewise five stores are no majority of eleven, and telling a majority of hundreds in every commit is not affordable.
+so that would trade a promise which holds for a case that the promises exclude.
 `TestWholeMachinesThatGoBackDenyNoWriteThatNoStoreCouldBeToldOf` shows it, and is expected to fail.
 What such a rollback can still spoil is under [slab ids](rollback-reissues-slab-ids.md), and one more way to it under [dead stores](restart-waits-for-dead-stores.md).
 
@@ -66,8 +66,23 @@ Renames that cross pause for as long as an attempt took, now also beyond 200 ms 
 A read now joins the poll of the last change in its view (`awaitChanges` in `meta/witnessed.go`). It polls itself only for what no writer waits for: once in each term, and after an empty entry.
 `TestWhatWasReadDoesNotVanishWhenWholeMachinesGoBack` shows it, also under a new leader. While a shard is being changed, its reads wait for the stores' fsync as its writers do, at most two seconds.
 
-Heartbeats still spread a new roster at once, so a bucket can be found a moment before the stores know of it. Holding them back was not tried: they time out sooner than a poll, and carry the news of failed stores and revoked keys.
-`TestABucketThatWasFoundDoesNotVanishWhenWholeMachinesGoBack` shows it, and is expected to fail.
-
 **Review of the third fix.** A simulated shard was read and changed without a break, while one, two or all of three stores were dead, paused, cut off, full, hung, failing or slow. No read failed.
 One such store added at most about 10 ms, and more held up the reads of one moment for a second. Only slow fsyncs on a majority have a lasting [cost](../cost-of-the-fixes.md).
+
+**Fourth fix,** for the roster. A gateway could get new buckets, rules or keys before the stores knew of them, and they vanished if the machines went back in that moment. There were four ways (`meta/published.go`):
+
+- A heartbeat. It now gets the last roster whose edits the stores know of, and waits at most 100 ms for a later one. So slow stores make none time out, and starve none of news.
+- A read of the roster, which waited for the stores and then took whatever had been applied meanwhile.
+- A roster that a node borrows when it finds no leader. The lender now tells the stores first, even as a follower, but only moves a store along its own timeline.
+- The reclaimer, which gave a shard the rules of its own node's replica. It now reads the roster first.
+
+The states of nodes and the moves of replicas wait for nobody, unless they lie behind an edit. Stores get each roster at once, as one that has just started takes no update without it.
+The tests are `TestABucketThatWasFoundDoesNotVanishWhenWholeMachinesGoBack`, `TestNoEditOfTheRosterReachesAGatewayBeforeTheStores`, `TestAShardGetsNoRulesBeforeTheStoresKnowOfThem` and `TestHeartbeatsBringNewsWhileSlowStoresHoldUpEditAfterEdit`.
+It costs a poll in each term of the root group, and one for each replica that lends a roster with a new edit. News behind an edit comes as much later as that edit's answer, at most two seconds.
+A shard that has missed new rules gets them from its reclaimer only while the root group answers.
+By reading, two things still come early. Any node tells a gateway that is out of touch which of the cluster's own keys have ended. And a restarted meta node may lend the roster from its identity before its replica has caught up with that.
+
+**Fifth fix,** for large clusters. Five stores are no majority of eleven, so old machines started on the other six. Telling a majority of hundreds is not affordable, but it is not needed: the five are among the same nine.
+A start now also needs five of those nine (`areEnough`). `TestOldMachinesOfALargeClusterDoNotStartWithoutTheStoresThatWereTold` shows it.
+It costs availability in clusters of over ten stores: if five of the nine go down with the meta nodes, the start waits for one of them, or for `quarry recover`. One rack has that many only in a cluster of two racks, or if it has most of all stores.
+A change is still unprotected if five of the nine were down, or over 50 ms late, so that others stood in.

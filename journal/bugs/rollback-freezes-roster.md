@@ -21,7 +21,7 @@ That adds eight bytes to the entry that begins a timeline, and as many to a poin
 
 - The answer to a heartbeat names the leader's version. A node that is ahead of it asks again, and takes the lower roster if the followers and enough stores confirm that it is the latest (`meta/lostroster.go`).
   A group's first timeline replaces no roster, as it may be a founding by mistake.
-- A shard's leader whose rules are ahead of the root group's gives them up, with its cordons (`reclaim/lostrules.go`).
+- A shard's leader whose rules are ahead of the root group's gives them up, with its cordons (`reclaim/rules.go`).
 - Raising the leader's version to a node's was the other way. But one lying node could then use up all versions.
 
 `TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollbackWhateverTheClocksSay` shows both. It costs three fields and a command, and no call while the clocks are right but a rare one after an election.

@@ -20,7 +20,7 @@
 **Review.** The gateways', the maintenance's and both APIs' tests also pass with all ids above 2⁶³, and ids reach JSON only as strings. One backup can be recovered from twice
 (`TestOneBackupCanBeRecoveredFromTwice`). But a file's ETag came from its version, so a later write got the ETag of a lost one, and conditions and caches took one content for the other.
 The ETag now counts on from the floor (`TestAnETagIsNotIssuedAgainAfterAnUnnoticedRollback`), which makes it up to 12 characters longer after a restart, and a file's record six bytes.
-The numbers of versions may still repeat. See also [the floor of a recovery](rollback-freezes-roster.md).
+See also [the floor of a recovery](rollback-freezes-roster.md).
 
 **Second fix.** If only some shards' machines went back, the others took chunks in a forgotten slab while its home was down, and for two seconds after. Those writes were lost.
 No check in a commit can prevent that, as shards must go on without each other. So the record is made again: a gateway that leaves a slab sends the record with its length, and the home takes it if the id is one that it has skipped.
@@ -39,11 +39,6 @@ It costs a field, and some six walks through the holds on foreign and unsealed s
 
 **What remains.** Slabs that only the lost part knew stay on the stores. Until the rescue, `quarry fsck` counts their chunks as missing, though they can be read.
 Bytes that are committed after the watch has ended, or while no repacker is up, can be read, but wait up to an hour for their rescue.
-One thing has a test that is expected to fail:
-
-- A lost version's number is used again, also in `Quarry-Rewrite-Version`. An unnoticed rollback looks like any power cut, so versions would have to skip to the floor after each of those.
-  One line does that, and passes `TestAVersionIsNotIssuedAgainAfterAnUnnoticedRollback`. It was not kept: the model of the fault tests holds each write to a step of exactly one, which is how it finds a write that was applied twice, and clients can do the same.
-  No condition of a request rests on these numbers, and a reader that resumes by them is misled by a lost append whatever they are.
 
 **Review of the second fix.** A record that was made again outlived the loss of all three stores in turn, a repack and the deletion of its files, with the writer's report repeated after each. Nothing was lost, and no record stayed.
 But the ids of other shards lie between those that a shard has skipped, and passed for skipped too. So after any power cut, the thief of a gateway could give a live slab a second record in another shard, with copies
@@ -54,3 +49,10 @@ A deleted file was not served, two rotten copies of three were passed over, and 
 
 Without a repacker nobody ever rescued the files, as a gateway hears of no floor. Now the holds are also looked through once an hour, which serves late commits too.
 `TestAForgottenSlabThatNoWatchHasSeenIsRescuedWithinAnHour` shows it. Two hours of appends during a pause, with the loss of a store, took six such looks and moved nothing.
+
+**Fourth fix.** A lost version's number was used again, also in `Quarry-Rewrite-Version`. Now a file that is older than its shard's floor skips to that floor at its next change of any kind (`raiseVersion`), and the ETag follows the version again.
+This had been tried, and dropped in the belief that the fault tests hold each write to a step of one. They do not: their model takes the next number as a lower bound, and finds a second effect by sizes and content.
+The API promises only that versions rise. New files still begin at 1. The tests are `TestAVersionIsNotIssuedAgainAfterAnUnnoticedRollback` and `TestNoKindOfChangeGetsTheVersionOfALostOne`.
+
+An unnoticed rollback looks like any power cut, so versions skip after each restart of most of a shard's replicas. They then have up to 16 digits, which JSON's numbers still hold exactly, and take up to 12 bytes more in a file's record.
+A client that counts writes by subtracting versions is misled. A lost append changes no `Quarry-Rewrite-Version`, so a reader that resumes by that cannot notice the loss.

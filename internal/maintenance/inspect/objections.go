@@ -76,6 +76,6 @@ func (o observation) objectionProblems() (problems []Problem) {
 	add(timeline.Objection_OBJECTION_OTHER_GROUP, "in another group, all replicas that answer are behind the stores, so their own folders may be an old copy too",
 		`Start the meta nodes that are down. Only if they are gone for good, see "quarry recover".`)
 	add(timeline.Objection_OBJECTION_TOO_FEW_STORES, "no majority of the stores answers, so they cannot tell whether the meta nodes' folders are current",
-		`Start the stores. Only if they are gone for good, see "quarry recover".`)
+		`Start the stores. Of over ten, it also takes five of the nine that are told of changes first. Only if they are gone for good, see "quarry recover".`)
 	return problems
 }

@@ -118,7 +118,7 @@ func (s *shardGC) look() *workList {
 	if !a.Sweep {
 		s.sweepsBehind = 0
 	}
-	if !a.Sweep && len(a.slabs)+len(a.localWork)+len(a.OutboxMessages)+len(a.StalledTransactions) == 0 && !s.isAheadOfTheRoster(a.PendingGC) {
+	if !a.Sweep && len(a.slabs)+len(a.localWork)+len(a.OutboxMessages)+len(a.StalledTransactions) == 0 && !s.hasOtherRules(a.PendingGC) {
 		return nil
 	}
 	return a
@@ -152,8 +152,8 @@ func (s *shardGC) pass(ctx context.Context, work *workList) (again bool) {
 	add(len(unfenced), func() error { return s.close(ctx, unfenced) })
 	add(len(closed), func() error { return s.seal(ctx, closed) })
 	add(len(condemned), func() error { return s.delete(ctx, condemned) })
-	if s.isAheadOfTheRoster(pendingGC) {
-		jobs = append(jobs, func() error { return s.giveUpLostRules(ctx, pendingGC) })
+	if s.hasOtherRules(pendingGC) {
+		jobs = append(jobs, func() error { return s.followRules(ctx, pendingGC) })
 	}
 	errs := make([]error, len(jobs))
 	task.Each(s.Runtime, len(jobs), len(jobs), func(i int) { errs[i] = jobs[i]() })
@@ -165,9 +165,6 @@ func (s *shardGC) pass(ctx context.Context, work *workList) (again bool) {
 }
 
 func (s *shardGC) localWork(term uint64, pendingGC *catalog.PendingGC) (commands []*catalog.Command) {
-	if rules := s.Meta.Roster().RuleSet; rules.GetRevision() > pendingGC.RulesRevision {
-		commands = append(commands, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: rules}})
-	}
 	if awaited := pendingGC.AwaitedCode; awaited.Striped() && awaited <= placement.ColdCode(s.Meta.Roster()) {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_OfferCode{OfferCode: awaited}})
 	}

@@ -95,9 +95,17 @@ func (c *Change) editsLayout() bool {
 		c.Verb == Verb_VERB_TRUNCATE && c.Offset > 0
 }
 
+// raiseVersion skips to the floor if the file is older than that, as a lost part of the log may have given it the next numbers.
+func (s *Shard) raiseVersion(e *entry.Entry) {
+	if e.Id <= entry.NewID(s.Shard, s.summary.Floor) {
+		e.Version = max(e.Version, s.summary.Floor)
+	}
+	e.Version++
+}
+
 // alter makes the next version of a file, and returns the offset at which an append went.
 func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
-	e.Version++
+	s.raiseVersion(e)
 	switch c.Verb {
 	case Verb_VERB_APPEND:
 		offset = e.Size
@@ -196,8 +204,7 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 
 // write records a change of content, and lays its chunks over what was there.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
-	// A lost part of the log may have had this version too, and its ETag must not name other content.
-	e.ContentVersion, e.ModifiedAt, e.ModifiedDoubt = s.summary.Floor+e.Version, s.summary.Now, s.doubt()
+	e.ContentVersion, e.ModifiedAt, e.ModifiedDoubt = e.Version, s.summary.Now, s.doubt()
 	if c.Verb != Verb_VERB_PUT_PART { // An upload's attributes describe the file that it will become.
 		e.Attributes = e.Attributes.AfterChange()
 	}

@@ -84,7 +84,7 @@ func (c *Command) NeedsTime() bool {
 	}
 }
 
-// Resume makes it safe to go on from metadata that may be old. Ids skip those that a lost part of the log may have
+// Resume makes it safe to go on from metadata that may be old. Ids and versions skip those that a lost part of the log may have
 // given out. All leases are suspended, as their holders may have slabs whose records were lost with it.
 func (s *Shard) Resume(w kv.Writer, floor uint64) {
 	s.r, s.w = w, w

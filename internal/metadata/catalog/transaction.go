@@ -171,7 +171,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	}
 	s.entries.setLinks(e, append(e.Links, link))
 	e.WriteBeganAt = max(e.WriteBeganAt, s.dated(c.BeganAt, c.Age))
-	e.Version++
+	s.raiseVersion(e)
 	if c.Assembly != nil {
 		s.assemble(e, parts, c.Assembly, t.Destination)
 	}
@@ -212,7 +212,7 @@ func (s *Shard) commitRelabel(t *Transaction, upload *entry.Entry, link *entry.L
 	if sums := a.Attributes.GetSums(); sums != nil {
 		info.Attributes = &entry.Attributes{Sums: sums}
 	}
-	upload.Version++
+	s.raiseVersion(upload)
 	s.retire(upload, link)
 	return s.receipts.issue(t, info)
 }
@@ -239,7 +239,7 @@ func (s *Shard) thaw(c *Thaw) {
 	}
 	s.entries.put(e.Id, e)
 	if c.Committed && c.Relabel == nil {
-		e.Version++
+		s.raiseVersion(e)
 		s.retire(e, link)
 	}
 }

@@ -3,8 +3,10 @@ package meta
 import (
 	"context"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // The stores hear of a change up to a second after its client does. The gateway that passed the
@@ -46,4 +48,42 @@ func (c *Client) GiveAcknowledged(mux rpc.Mux) {
 func (c *Client) askAcknowledged(ctx context.Context, gateway string) (*timeline.Points, error) {
 	points := &timeline.Points{}
 	return points, c.network.Call(ctx, gateway, acknowledgedRoute, &AcknowledgedRequest{}, points)
+}
+
+func gatewaysIn(known *roster.Roster) []*roster.Node { return known.WithRole(config.Gateway) }
+
+// orGateways takes the stores' verdict on a request. If too few of them have answered, the gateways
+// are asked before it is passed on, as the replicas may have resumed from memory out of the stores' reach.
+func (s *Server) orGateways(group uint32, done func(verdict)) func(verdict) {
+	return func(stores verdict) {
+		if stores == agrees || stores == doubts {
+			done(stores)
+			return
+		}
+		s.gatewayPolls.add(&timeline.Point{Group: group}, func(gateways verdict) {
+			if gateways == doubts {
+				done(doubts)
+			} else {
+				done(stores)
+			}
+		})
+	}
+}
+
+// compareWithGateway ignores the points of earlier timelines, which have lower floors. Their loss was a matter for the election that began this one.
+func (s *Server) compareWithGateway(ctx context.Context, w *witness, groups []*timeline.Point) (verdicts []verdict) {
+	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	seen, err := s.client.askAcknowledged(ctx, w.store.Target())
+	for _, p := range groups {
+		switch own, here := seen.Of(p.Group), s.host.AppliedPoint(p.Group); {
+		case err != nil:
+			verdicts = append(verdicts, silent)
+		case own != nil && own.Founding == here.GetFounding() && own.Floor >= here.GetFloor() && !s.host.Holds(own):
+			verdicts = append(verdicts, doubts)
+		default:
+			verdicts = append(verdicts, agrees)
+		}
+	}
+	return verdicts
 }

@@ -28,11 +28,15 @@ var (
 
 // knownRoster answers even without a leader. Every roster was once committed, so
 // the newer of two is the better.
-func (s *Server) knownRoster(_ context.Context, request *RosterRequest) (*Response, error) {
-	if current := s.client.Roster(); current.Version > request.Version {
-		return &Response{Roster: current}, nil
+func (s *Server) knownRoster(ctx context.Context, request *RosterRequest) (*Response, error) {
+	current := s.client.Roster()
+	if current.Version <= request.Version {
+		return &Response{}, nil
 	}
-	return &Response{}, nil
+	if !isWitness(rpc.CallerOf(ctx).Role) && !s.awaitLoan(ctx, current.Version) {
+		return nil, ErrUnavailable
+	}
+	return &Response{Roster: current}, nil
 }
 
 // GiveMetaAddresses lets any node ask this one where the meta nodes are.

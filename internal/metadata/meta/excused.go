@@ -28,8 +28,13 @@ func fewestCounting(stores int) int {
 }
 
 // areEnough reports whether some stores are a majority of all, or include all that are not excused.
+// In a large cluster a change is told to fewer than a majority, so they must also include one of any five of the panel.
 func areEnough(vouching []string, known *roster.Roster) bool {
 	stores := witnessesIn(known)
+	line := lineUp(stores, known)
+	if missing := slices.DeleteFunc(line[:min(len(line), panelSize)], func(n *roster.Node) bool { return slices.Contains(vouching, n.Name) }); len(missing) >= mostTold {
+		return false
+	}
 	counting, present := 0, 0
 	for _, store := range stores {
 		if !slices.Contains(known.ExcusedWitnesses, store.Name) {

@@ -110,10 +110,14 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 			}
 		}
 	}
-	// The machine publishes its roster before the entries in it count as applied.
-	current := s.applied.Load()
-	if current.Version <= request.Version {
-		return &Response{RosterVersion: current.Version}, nil
+	current, err := s.rosterFor(ctx, request)
+	if err != nil {
+		return nil, err
 	}
-	return current.since(request.Version), nil
+	response := &Response{}
+	if current != nil && current.Version > request.Version {
+		response = current.since(request.Version)
+	}
+	response.RosterVersion = s.applied.Load().Version
+	return response, nil
 }

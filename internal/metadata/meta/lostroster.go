@@ -36,5 +36,9 @@ func (s *Server) replaceLostRoster(ctx context.Context, version uint64) (*Respon
 	if stores != agrees || current.Version >= version || latest.Of(roster.RootGroup).GetFloor() == 0 {
 		return &Response{}, nil
 	}
-	return &Response{Roster: current, ReplacesLostRoster: true}, nil
+	published, err := s.awaitPublished(ctx)
+	if err != nil || published.Version >= version {
+		return &Response{}, err
+	}
+	return &Response{Roster: published.Roster, ReplacesLostRoster: true}, nil
 }

@@ -20,6 +20,8 @@ func (s *Server) newMachine(group uint32, stored kv.Reader) raftgroup.Machine {
 		s.caches[group].Store(shard.Cache())
 		return &shardMachine{shard: shard, watchers: &s.watchers, changedAt: &s.changedAt[group]}
 	}
+	s.published.forget() // The new state may be of another history.
+	s.editedAt.Store(0)
 	m := &rootMachine{server: s, roster: s.loadRoster(stored)}
 	m.Applied()
 	return m
@@ -90,7 +92,9 @@ func (m *rootMachine) Apply(w kv.Writer, index uint64, now time.Time, encoded []
 	} else {
 		m.roster = m.roster.Apply(&command)
 	}
-	m.server.changedAt[roster.RootGroup].Store(index)
+	if m.server.changedAt[roster.RootGroup].Store(index); isEdit(&command) {
+		m.server.editedAt.Store(index)
+	}
 	response.Roster, response.Committed = m.roster, &timeline.Point{}
 	return response
 }

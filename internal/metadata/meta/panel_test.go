@@ -51,3 +51,22 @@ func TestAllMetaNodesOfALargeClusterTellTheSameNineStores(t *testing.T) {
 		c.Check(len(told) >= 5 && len(told) <= 9, "clients have waited for %v", told)
 	})
 }
+
+// Five stores are no majority of eleven, and the other six are.
+func TestOldMachinesOfALargeClusterDoNotStartWithoutTheStoresThatWereTold(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 11}, func(c *rig.Cluster) {
+		backup, told, others := quietBackup(c), storeNames(11)[:5], storeNames(11)[5:]
+		for _, name := range allMetas { // The others hear of it only later in any case, but which they are depends on the leader.
+			forEachNode(others, func(store string) { c.Cut(name, store) })
+		}
+		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
+		forEachNode(told, c.CutPower)
+		restartMachines(c, allMetas, backup)
+		c.Heal()
+		c.Until("the status to say so", 20*time.Second, says(c, "no majority of the stores answers"))
+		wantNotDenied(c, "default/saved")
+		c.Start(told[0])
+		c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
+	})
+}

@@ -37,6 +37,8 @@ const (
 // came since its last. If too few stores answer, a request goes on with those that do, unless one of them doubts.
 type polls struct {
 	server *Server
+	// among returns the stores, or the gateways that stand in for them.
+	among func(*roster.Roster) []*roster.Node
 	// ask returns a verdict for each point.
 	ask func(context.Context, *witness, []*timeline.Point) []verdict
 	// needed tells how many of so many stores are enough.
@@ -264,8 +266,20 @@ func (p *polls) askAgainLater(store *polledStore, points *timeline.Points) {
 	store.missed = points
 }
 
-// followRoster lines up the stores that serve and count at a restart. Neighbours
-// in that line are in different racks, and each meta node begins at another place of the panel.
+// lineUp returns the witnesses that serve and count at a restart. Neighbours in that line are in different racks.
+func lineUp(witnesses []*roster.Node, known *roster.Roster) (line []*roster.Node) {
+	inRack, rank := map[string]int{}, map[*roster.Node]int{}
+	for _, node := range witnesses {
+		if node.Serving() && !slices.Contains(known.ExcusedWitnesses, node.Name) {
+			line, rank[node] = append(line, node), inRack[node.Rack]
+			inRack[node.Rack]++
+		}
+	}
+	slices.SortStableFunc(line, func(a, b *roster.Node) int { return cmp.Or(cmp.Compare(rank[a], rank[b]), cmp.Compare(a.Rack, b.Rack)) })
+	return line
+}
+
+// followRoster renews the line. Each meta node begins at another place of the panel.
 func (p *polls) followRoster() {
 	known := p.server.client.Roster()
 	if known == p.roster {
@@ -275,21 +289,14 @@ func (p *polls) followRoster() {
 	for _, store := range p.stores {
 		before[store.node.Name] = store
 	}
-	all, inRack, rank := witnessesIn(known), map[string]int{}, map[*polledStore]int{}
+	all := p.among(known)
 	p.roster, p.enough, p.stores = known, p.needed(len(all)), nil
-	for _, node := range all {
-		if !node.Serving() || slices.Contains(known.ExcusedWitnesses, node.Name) {
-			continue
-		}
+	for _, node := range lineUp(all, known) {
 		store := cmp.Or(before[node.Name], &polledStore{witness: witness{urgent: true}})
 		store.silent = store.silent && store.node.Incarnation == node.Incarnation
-		store.node, rank[store] = node, inRack[node.Rack]
+		store.node = node
 		p.stores = append(p.stores, store)
-		inRack[node.Rack]++
 	}
-	slices.SortStableFunc(p.stores, func(a, b *polledStore) int {
-		return cmp.Or(cmp.Compare(rank[a], rank[b]), cmp.Compare(a.node.Rack, b.node.Rack))
-	})
 	if panel, count := p.panel(), uint64(len(p.panel())); count > 0 {
 		first := p.server.id % count * (mostTold + spareStores) % count
 		copy(panel, slices.Concat(panel[first:], panel[:first]))

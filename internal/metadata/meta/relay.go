@@ -79,7 +79,7 @@ func (s *Server) relay(ctx context.Context, request *RosterRequest) (*Response, 
 		return nil, heartbeat.err
 	}
 	response := &Response{Leader: s.client.groups[roster.RootGroup].leader.Load()}
-	response.RosterVersion = max(heartbeat.response.RosterVersion, heartbeat.response.Roster.GetVersion())
+	response.RosterVersion = heartbeat.response.RosterVersion
 	if heartbeat.response.Roster.GetVersion() > request.Version {
 		response.Roster, response.UnchangedNodes = heartbeat.response.Roster, heartbeat.response.UnchangedNodes
 	}

@@ -30,6 +30,9 @@ func (d *rosterDeltas) follow(later *roster.Roster) *rosterDeltas {
 	return next
 }
 
+// reaches is false of nil.
+func (d *rosterDeltas) reaches(version uint64) bool { return d != nil && d.Version >= version }
+
 // since answers someone who has an earlier version.
 func (d *rosterDeltas) since(version uint64) *Response {
 	if version == 0 {

@@ -60,14 +60,18 @@ type Server struct {
 	stop     context.CancelFunc
 	// applied is the roster as this node's replica of the root group has it.
 	applied atomic.Pointer[rosterDeltas]
+	// published is the latest of those that the stores know of.
+	published publishedRoster
+	// editedAt is the log index of the roster's last edit. It is zero at first for one that was loaded.
+	editedAt atomic.Uint64
 
 	witnesses Witnesses
 	identity  disk.Dir
 	// sealSecret opens what the stores keep of the rosters.
 	sealSecret string
-	// changePolls and readPolls hold answers back until the stores have had their say.
-	changePolls, readPolls *polls
-	heard                  *heardPoints
+	// The polls hold answers back until the stores have had their say.
+	changePolls, readPolls, loanPolls, gatewayPolls *polls
+	heard                                           *heardPoints
 	// changedAt holds, for each group, the log index of the last change that the stores should hear of.
 	changedAt []atomic.Uint64
 	// recoveringUntil is the elapsed time until which the operator's acceptance of a loss holds.
@@ -100,8 +104,10 @@ func Open(c Config) (*Server, error) {
 	s.witnesses, s.identity = sealingWitnesses{c.Witnesses, []byte(c.Node.WitnessKey)}, c.Identity
 	s.sealSecret = c.Node.WitnessKey
 	s.changedAt = make([]atomic.Uint64, entry.MaxShards+1)
-	s.changePolls = &polls{server: s, ask: s.tellChanges, needed: toBeTold}
-	s.readPolls = &polls{server: s, ask: s.compareForReads, needed: toBeAsked}
+	s.changePolls = &polls{server: s, among: witnessesIn, ask: s.tellChanges, needed: toBeTold}
+	s.readPolls = &polls{server: s, among: witnessesIn, ask: s.compareForReads, needed: toBeAsked}
+	s.loanPolls = &polls{server: s, among: witnessesIn, ask: s.tellBeforeLoan, needed: toBeTold}
+	s.gatewayPolls = &polls{server: s, among: gatewaysIn, ask: s.compareWithGateway, needed: func(all int) int { return all }}
 	s.heard = openHeardPoints(c.Log)
 	s.merger = s.newMerger()
 	s.relayed = task.NewBatcher(s.rt, relayLimits, s.passOn)

@@ -3,16 +3,17 @@ package meta_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -128,8 +129,45 @@ func TestEveryNodeFollowsTheRosterAfterAnUnnoticedRollbackWhateverTheClocksSay(t
 	}
 }
 
+func TestNoKindOfChangeGetsTheVersionOfALostOne(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		link := func(verb catalog.Verb, from, to string) {
+			_, err := c.Files.Change(context.Background(), &files.Request{Verb: verb, Name: from, Destination: to})
+			c.Must(err)
+		}
+		changes := map[string]func(name string){
+			"default/append": func(name string) { c.Must(c.Append(name, []byte("more"))) },
+			"default/put":    func(name string) { c.Must(c.Write(catalog.Verb_VERB_PUT, name, 0, nil)) },
+			"default/link":   func(name string) { link(catalog.Verb_VERB_LINK, name, name+"2") },
+			"default/rename": func(name string) { link(catalog.Verb_VERB_RENAME, name+"1", name+"2") },
+		}
+		names, lost := slices.Sorted(maps.Keys(changes)), map[string]uint64{}
+		changeAll := func() {
+			for _, name := range names {
+				changes[name](name)
+				version := c.Stat(name).Version
+				c.Check(version > lost[name], "%s has version %d, and had %d", name, version, lost[name])
+				lost[name] = version
+			}
+		}
+		for _, name := range names {
+			c.Must(c.Append(name, []byte("old")))
+			link(catalog.Verb_VERB_LINK, name, name+"1")
+		}
+		unnoticed(c, quietBackup(c), changeAll)
+		c.Until("health", time.Minute, c.Healthy)
+		changeAll()
+
+		c.Must(c.Append("default/append", []byte("more")))
+		c.Check(c.Stat("default/append").Version == lost["default/append"]+1, "the version has skipped again")
+		c.Must(c.Append("default/new", []byte("new")))
+		c.Check(c.Stat("default/new").Version == 1, "a new file does not begin with version 1")
+	})
+}
+
 func TestAVersionIsNotIssuedAgainAfterAnUnnoticedRollback(t *testing.T) {
-	knownbug.Open(t, "recent-meta-backup-loses-writes")
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
 		c.Must(c.Append("default/log", []byte("old")))
 		var lost *catalog.Info

@@ -38,13 +38,14 @@ func (s *Server) proposeWitnessed(entries []raftgroup.Proposal) {
 				entry.Done(result, err)
 				return
 			}
-			s.changePolls.add(response.Committed, func(v verdict) {
+			s.changePolls.add(response.Committed, s.orGateways(response.Committed.Group, func(v verdict) {
 				if v == doubts {
 					entry.Done(nil, raftgroup.ErrUnknown)
 				} else {
+					s.published.advance(response.Roster)
 					entry.Done(result, nil)
 				}
-			})
+			}))
 		}
 	}
 	s.host.ProposeAll(entries)
@@ -94,10 +95,10 @@ func (s *Server) readWitnessed(ctx context.Context, group uint32) (*raftgroup.Vi
 func (s *Server) readWithVerdict(ctx context.Context, group uint32) (*raftgroup.View, verdict, error) {
 	polled, stores := make(chan struct{}), silent
 	poll := func() {
-		s.readPolls.add(&timeline.Point{Group: group}, func(v verdict) {
+		s.readPolls.add(&timeline.Point{Group: group}, s.orGateways(group, func(v verdict) {
 			stores = v
 			close(polled)
-		})
+		}))
 	}
 	_, leading := s.host.Leading(group)
 	if leading {
@@ -125,14 +126,20 @@ func (s *Server) awaitChanges(ctx context.Context, group uint32, view *raftgroup
 		stores = v
 		close(polled)
 	}
-	if !s.changePolls.join(group, view.Term, min(view.Index, s.changedAt[group].Load()), done) {
-		point := s.host.PointOf(group, view)
-		if point == nil {
-			return true
-		}
-		s.changePolls.add(point, done)
-	}
+	s.pollUpTo(group, view, s.changedAt[group].Load(), done)
 	return s.rt.Wait(ctx, polled, task.Forever) && stores != doubts
+}
+
+// pollUpTo has done called once the stores have been told of a view's changes up to an index.
+func (s *Server) pollUpTo(group uint32, view *raftgroup.View, index uint64, done func(verdict)) {
+	if s.changePolls.join(group, view.Term, min(view.Index, index), done) {
+		return
+	}
+	if point := s.host.PointOf(group, view); point != nil {
+		s.changePolls.add(point, done)
+	} else {
+		done(abstains)
+	}
 }
 
 func (s *Server) compareForReads(ctx context.Context, w *witness, groups []*timeline.Point) []verdict {

@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -54,9 +53,9 @@ func TestWhatWasReadDoesNotVanishWhenWholeMachinesGoBack(t *testing.T) {
 	}
 }
 
-// Heartbeats spread a new roster without waiting for the stores.
+// A heartbeat comes between the commit and the stores' hearing of it.
 func TestABucketThatWasFoundDoesNotVanishWhenWholeMachinesGoBack(t *testing.T) {
-	knownbug.Open(t, "recent-meta-backup-loses-writes")
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		ctx, beaten := context.Background(), false
 		quietBackup(c)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -136,9 +137,33 @@ func TestWholeMachinesThatGoBackDenyNoWriteThatNoStoreCouldBeToldOf(t *testing.T
 	})
 }
 
+// The gateway that passed the answer on still runs, and need not be the one that is asked afterwards.
+func TestAGatewayStopsMetaNodesThatResumeFromMemoryOutOfTheStoresReach(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		c.AddGateway("gateway-2")
+		c.Until("health", time.Minute, c.Healthy)
+		c.Sleep(5 * time.Second)
+		revert := snapshotAllMetas(c)
+		put := &files.Request{Verb: catalog.Verb_VERB_PUT, Name: "default/saved", Body: strings.NewReader("")}
+		written := make(chan struct{})
+		c.Processes["gateway-2"].Go(func() {
+			_, err := c.OtherGateway("gateway-2").Files.Change(context.Background(), put)
+			c.Must(err)
+			close(written)
+		})
+		c.Runtime.Wait(context.Background(), written, time.Minute)
+		cutMetasFromStores(c)
+		revert()
+		wantNotDenied(c, "default/saved")
+		c.Check(c.Write(catalog.Verb_VERB_PUT, "default/later", 0, nil) != nil, "a change is acknowledged on top of the loss")
+	})
+}
+
 func TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite(t *testing.T) {
 	knownbug.Open(t, "memory-snapshot-of-one-meta-node")
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		c.GatewayForgets = true
 		revert := snapshotAllMetas(c)
 		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
 		cutMetasFromStores(c)

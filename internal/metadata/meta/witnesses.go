@@ -48,7 +48,7 @@ func (s *Server) askWitnesses(ctx context.Context) (t raftgroup.WitnessReport) {
 	task.All(s.rt,
 		func() { t.Witnesses = s.askEach(asking, stores, s.witnesses.Seen) },
 		func() {
-			t.Gateways = s.askEach(asking, known.WithRole(config.Gateway), s.client.askAcknowledged)
+			t.Gateways = s.askEach(asking, gatewaysIn(known), s.client.askAcknowledged)
 		})
 	var vouching []string
 	for _, w := range t.Witnesses {

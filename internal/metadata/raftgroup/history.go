@@ -79,6 +79,17 @@ func (h *Host) LatestPoints() (points []*timeline.Point) {
 	return points
 }
 
+// AppliedPoint returns how far this node's replica has come, whether or not it leads. It returns nil before the group's first timeline.
+func (h *Host) AppliedPoint(group uint32) (p *timeline.Point) {
+	g := h.group(group)
+	g.do(func() {
+		if g.history != nil {
+			p = g.point(g.applied.Index, g.applied.Term)
+		}
+	})
+	return p
+}
+
 // PointOf describes the last entry in a view. It returns nil before the group's first timeline.
 func (h *Host) PointOf(group uint32, view *View) *timeline.Point {
 	history := readHistory(view)

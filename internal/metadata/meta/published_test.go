@@ -1,0 +1,136 @@
+package meta_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/test/rig"
+)
+
+// delayUpdates has the stores hear of all changes late, though within their time.
+func delayUpdates(c *rig.Cluster) {
+	c.Carry = func(ctx context.Context, from string, message rpc.Message) error {
+		if _, ok := message.(*timeline.Updates); ok && !task.Sleep(ctx, c.Assembled(from).Runtime, 900*time.Millisecond) {
+			return ctx.Err()
+		}
+		return nil
+	}
+}
+
+// wantRollbackNoticed puts the machines back as soon as something has been seen.
+func wantRollbackNoticed(c *rig.Cluster, backup machines, seen func() bool) {
+	for deadline := c.Runtime.Elapsed() + 20*time.Second; !seen(); c.Sleep(time.Millisecond) {
+		c.Check(c.Runtime.Elapsed() < deadline, "the change is never seen")
+	}
+	forEachNode(allMetas, c.CutPower)
+	c.Carry = nil
+	restartMachines(c, allMetas, backup)
+	c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
+}
+
+func putRules(bucket string) *roster.Command {
+	rules := &entry.RuleSet{Rules: []*entry.Rule{{Bucket: bucket, Name: "rule", ColdAfter: int64(time.Hour)}}}
+	return &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: &roster.PutBucket{Bucket: bucket, Rules: rules}}}
+}
+
+func TestNoEditOfTheRosterReachesAGatewayBeforeTheStores(t *testing.T) {
+	t.Parallel()
+	addKey := func(id string) *roster.Command {
+		return &roster.Command{Kind: &roster.Command_AddKey{AddKey: &roster.AddKey{Key: &roster.Key{Id: id}}}}
+	}
+	ways := map[string]func(c *rig.Cluster, edit func()){
+		"heartbeats": func(c *rig.Cluster, edit func()) { edit() },
+		"a read that began earlier": func(c *rig.Cluster, edit func()) {
+			c.Runtime.Go(func() { _, _ = c.Meta.RefreshRoster(context.Background()) })
+			c.Sleep(100 * time.Millisecond)
+			edit()
+		},
+		"a loan from a follower": func(c *rig.Cluster, edit func()) {
+			known := c.Meta.Roster()
+			leader := known.NodeByID(known.Groups[roster.RootGroup].Replicas[0]).Name
+			edit()
+			for slices.ContainsFunc(allMetas, func(name string) bool { return c.Assembled(name).Meta.Roster().Version == known.Version }) {
+				c.Sleep(time.Millisecond)
+			}
+			c.CutPower(leader)
+			for _, from := range allMetas { // No new leader is elected.
+				forEachNode(allMetas, func(to string) { c.Cut(from, to) })
+			}
+		},
+	}
+	for way, spread := range ways {
+		for i, command := range []*roster.Command{putRules("default"), addKey("new"), {Kind: &roster.Command_RevokeKey{RevokeKey: "old"}}} {
+			t.Run(fmt.Sprint(way, "/", i), func(t *testing.T) {
+				t.Parallel()
+				rig.Play(t, replicated, func(c *rig.Cluster) {
+					_, err := c.Meta.ChangeRoster(context.Background(), addKey("old"))
+					c.Must(err)
+					backup, before := quietBackup(c), c.Meta.Roster().Version
+					c.Sleep(time.Duration(i) * time.Second / 3) // Heartbeats come once a second.
+					delayUpdates(c)
+					late := c.Carry
+					c.Carry = func(ctx context.Context, from string, message rpc.Message) error {
+						if _, ok := message.(*store.SeenRequest); ok && way == "a read that began earlier" {
+							task.Sleep(ctx, c.Assembled(from).Runtime, 200*time.Millisecond)
+						}
+						return late(ctx, from, message)
+					}
+					spread(c, func() { c.Runtime.Go(func() { _, _ = c.Meta.ChangeRoster(context.Background(), command) }) })
+					wantRollbackNoticed(c, backup, func() bool {
+						seen := c.Meta.Roster().Version > before
+						if seen {
+							c.Heal()
+						}
+						return seen
+					})
+				})
+			})
+		}
+	}
+}
+
+func TestAShardGetsNoRulesBeforeTheStoresKnowOfThem(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		quietBackup(c)
+		delayUpdates(c)
+		revision := func() uint64 {
+			answer, err := c.Meta.Ask(context.Background(), 1, &catalog.Query{Kind: &catalog.Query_PendingGc{PendingGc: &catalog.Page{}}})
+			c.Must(err)
+			return answer.PendingGc.RulesRevision
+		}
+		for i := range 5 { // The reclaimers look only now and then.
+			before := revision()
+			c.Runtime.Go(func() { _, _ = c.Meta.ChangeRoster(context.Background(), putRules(fmt.Sprint("bucket-", i))) })
+			c.Sleep(850 * time.Millisecond)
+			c.Check(revision() == before, "a shard has rules that could still vanish")
+			c.Until("the shard to follow", 20*time.Second, func() bool { return revision() > before })
+		}
+	})
+}
+
+func TestHeartbeatsBringNewsWhileSlowStoresHoldUpEditAfterEdit(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		quietBackup(c)
+		delayUpdates(c)
+		watcher := c.Assembled("repacker-1").Meta
+		for i := range 40 {
+			c.Runtime.Go(func() { _ = c.Buckets.Create(context.Background(), buckets.Call{Bucket: fmt.Sprint("bucket-", i)}) })
+			c.Sleep(250 * time.Millisecond)
+			c.Check(watcher.InTouch(), "a heartbeat was not answered")
+			c.Check(i < 20 || watcher.Roster().HasBucket(fmt.Sprint("bucket-", i-20)), "a bucket is unknown after five seconds")
+		}
+	})
+}
