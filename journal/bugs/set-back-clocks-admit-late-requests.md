@@ -23,22 +23,20 @@ That no wanted write is lost: `TestASetbackMakesNoTimelyRequestLate`,
 
 **Cost.** One more commit for such a request, and for many commands to the root group. New fields in commands, the shard's summary and the root group's records.
 
-**What remains.** All of this is about a majority of clocks that was wrong, which the guarantees exclude. The two tests below are expected to fail, as is the one in the last paragraph.
+**Short setbacks.** Those of under half a second went unnoticed, and let requests change places. Now the shard treats every request as one from before a setback, and its time rises with every entry.
+That became possible with [an exact order within one gateway](slow-round-trips-blur-the-order.md), which has the costs. Tests: `TestAnAbandonedRequestUndoesNothingAfterAShortSetback`, `TestAShortSetbackBetweenTwoTriesUndoesNothing`.
 
-*Short setbacks* (`TestAnAbandonedRequestUndoesNothingAfterAShortSetback`). Requests that are less than half a second apart can change places if the clocks are set back by less than that.
-Any threshold leaves the setbacks below it, so the attempt had none: the shard treated every request as one from before a setback. The test passed, as did setbacks of 100 and 200 ms. But with 100 ms on the way
-to the shard and back again, those two still let the late put win, and with 300 ms all three did. A setback that is shorter than a round trip looks the same as an answer that was slower than its request. The gateway can
-then only drop every request whose order it cannot prove, which is the first loss under Review. The attempt also costs right clusters a second commit whenever a name is written twice between two readings. It was not kept.
+**What remains.** All of this is about a majority of clocks that was wrong, which the guarantees exclude. The test below is expected to fail.
 
-*Deadlines* (`TestNoAppendOutlivesItsReceiptAfterASetbackInAnOutage`). A deadline is still too generous by a setback that the crawl does not show. That is one during an outage of the shard, one that a second setback or a restart has
-followed, or one that the gateway heard the end of between a request's first byte and its last. It matters only if the gateway had not heard the shard when the request arrived, and the request is then held up for over twelve minutes.
+*Deadlines* (`TestNoAppendOutlivesItsReceiptAfterASetbackInAnOutage`). A deadline is still too generous by a setback that the crawl does not show. That is one during an outage of the shard, or one that a second setback or a restart has
+followed. It matters only if the gateway had not heard the shard when the request arrived, and the request is then held up for over twelve minutes.
 The attempt refused every request whose gateway had last heard the shard before a restart, from eleven minutes after that restart. The test passed. But with right clocks, a gateway that woke from a pause
 of 15 minutes across a restart then refused a new append. It was not kept.
 
 **Review.** The fix caused two new losses with right clocks, as a restart of a whole shard counts as a setback. Both dropped the last of several whole uploads whose senders had left, as ffmpeg does.
 
 - If an answer took longer than the uploads were apart, no try could show which came first, and the gateway gave up (`TestTheLastAbandonedPutStandsAfterAShardHasRestarted`). Now the refusal says what
-  the clocks show. If they are where the gateway had expected them, its own dates decide again. So a setback that is shorter than that answer took, two seconds at most, may pass unnoticed.
+  the clocks show. If they are where the gateway had expected them, its own dates decide again. The exact order within one gateway has since replaced this.
 - A second try was dropped for any write that had got in between, even an earlier one (`TestASecondTryIsNotDroppedForAnEarlierPut`). Now it is told that write's age too.
 
 Of 24 callers that change one bucket's rules or one node at once, none failed with commits of up to a second. They take up to four times as long as before.
@@ -54,4 +52,5 @@ leader's clock is behind the last one's, which takes about that much off a term.
 
 One new refusal was found, and it needs a setback of over ten minutes. A renewed term counts from a later reading than the one that the request names, so the time lost in between counts twice. The end of a body names a new
 reading, but the end of a checksum for S3's copy onto itself does not. One that took 605 seconds got 503 and changed nothing; 600 and 630 seconds did not, as a reading of over ten minutes ago is soon dropped.
-`TestALongPreparationIsNotTooLateWhileTheClocksCatchUp` shows it. The old bug made an append twice, so the change stays. The deadline could name a reading of its own, that of the term's start; this has not been tried.
+`TestALongPreparationIsNotTooLateWhileTheClocksCatchUp` showed it. Now the deadline names a reading of its own, the one that it was counted from. That also covers a setback whose end the gateway heard between
+a request's first byte and its last (`TestNoAppendWithASlowBodyOutlivesItsReceiptAfterASetback`).

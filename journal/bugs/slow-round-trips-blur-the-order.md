@@ -1,4 +1,4 @@
-# Slow round trips blur the order of requests
+# Slow round trips blurred the order of requests (partly open)
 
 **Found by** a review of the fix of [set-back-clocks-admit-late-requests](set-back-clocks-admit-late-requests.md).
 
@@ -15,20 +15,45 @@ It needs no restart and no second gateway. With 150 ms each way, and the abandon
 
 Answers to commits that take 300 ms do the same, with a span that grows half as fast. On a fast link 10 ms were always safe. A client that still waits has no order to lose, and an append undoes nothing.
 
-**Cause.** A gateway knows a shard's clock only to within a round trip (`meta/shardtime.go`). An earlier, faster one narrows that, but wears off by a thousandth of its age on either side. `Term.Times` dates a write
-by the earliest time that it may have begun, and a sender by the latest at which it may have been there, so that no request is dropped for one that came before it. So within the span between the two, the abandoned request passes.
+**Found by** that review. Its relatives below were found while fixing it.
 
-**Fix.** None. The attempt took the middle of the span for both dates. The test passed, with gaps down to 10 ms, and so did the package's other tests of abandoned requests and setbacks. But the middle is wrong if one way is slower
-than the other, as it is with any slow commit. With 600 ms on one gateway's answers, its abandoned put was dropped for one that had come 260 ms *earlier* through another gateway. That loses the last playlist of
-ffmpeg, which waits for no answer, and which stands today. It was not kept.
+**Cause.** A gateway knows a shard's clock only to within a round trip (`meta/shardtime.go`). A write was dated by the earliest time that it may have begun, and a sender by the latest at which
+it may have been there. So within the span between the two, the abandoned request passed. It also passed after a short setback of the clocks, after the other gateway's virtual machine had been suspended,
+and within the grace of up to two seconds that a waiting sender got on a busy file, if it left just then.
 
-These could be tried:
+**Fix.** A request passes a write only if it is shown to be the later one (`catalog/late.go`). An estimate of the shard's clock can refuse a request, but never lets one pass.
 
-- Take the time from an answer that needs no commit. That leaves only the network's share of the span.
-- Have a write remember its gateway's process and that one's own clock. Two requests through one gateway then have an exact order. It adds to each file's record and each tombstone.
+- A file, a part and a tombstone remember the process that took their last write, and its own clock. So two requests through one gateway have an exact order, on any link.
+- Another gateway's write passes if it began by a time that this gateway had really heard. If not, the refusal says how long ago it began at least, as it did only after a setback.
+  If that leaves the order open, the gateway asks for the shard's time without a commit. So slow disks do not count, only the network.
+- A write's date is the latest at which it may have begun, by its gateway's estimate and by its age.
+- A sender is presumed to stay for 20 ms at most. Instead, a request that is refused twice sets a barrier on its name and file, and writes that begin after that wait for it (`catalog/barriers.go`).
+  The root group does the same for a subject.
 
-Between two gateways on slow links, no rule can do without trusting their wall clocks: a slow way there and a slow way back look the same. One of the two losses must then be chosen.
+In 400 random rounds each with up to 100 and 500 ms on every message, and 30 to 150 ms between two puts, an abandoned put undid 8 and 76 of 200 later ones. Now it undoes none.
 
-**Tests.** `TestAnAbandonedPutUndoesNothingOverASlowLink` is expected to fail.
+**Attempts that were not kept.** Taking the middle of the span for both dates is wrong whenever one way is slower than the other. Barriers that held off all other writes, and not only newer ones,
+made contenders take turns: with 32 of them and commits of 50 ms, appends waited for up to 7 s, and with 300 ms some writes got 503.
 
-**Cost.** None, as nothing has changed.
+**What remains, and why it must.** Between two gateways, an abandoned request is dropped if the order stays open, although it may have been the later one. In those rounds that befell 13 and 88 of 100 such puts,
+and none of those through one gateway. With up to 10 ms on each message it befell none.
+
+Take a run in which a gateway's messages need 300 ms to the shard and none back, and its abandoned put came 100 ms before another gateway's. Move all that happens at that gateway 300 ms later.
+Now the way back is the slow one, and the put came 200 ms after the other. Every node sees the same messages at the same readings of its own clock, so it decides the same, and is wrong in one of the two runs.
+Only the gateways' wall clocks differ, and the guarantees let those decide nothing. So one loss must be chosen, and it is the request that nobody was told had succeeded.
+The root group has always chosen so, and knows no order within one gateway either.
+
+**Tests.** `TestAnAbandonedPutUndoesNothingOverASlowLink`, `TestAnAbandonedRequestUndoesNothingThatAnotherGatewayTook`, `TestAnAbandonedPutUndoesNothingThatASuspendedGatewayTook`,
+`TestAbandonedPutsKeepTheirOrderOverALopsidedLink`, `TestAPutThatIsGivenUpBetweenItsTriesUndoesNothing`, `TestACommandThatIsGivenUpBetweenItsTriesUndoesNothing`. That no wanted write is lost:
+`TestSlowCommitsDropNoAbandonedPutForAnEarlierOne`, `TestAnotherGatewaysAppendsHoldOffNoWaitingWriter`, `TestABarrierHoldsOffNewerWritesOnlyUntilItsRequestIsBackOrItRunsOut`.
+`TestASlowWayBackDropsNoAbandonedPutForAnEarlierOne` is expected to fail.
+
+**Cost.** About 35 more bytes in each change, and 20 to 30 in each file's record and tombstone. The protocol and the disk format have new fields. A change other than an append needs a second commit if another
+gateway has written the name since the last renewal of the lease, and a third on a busy file. Newer writes then wait for a round trip. If its gateway dies or its client leaves just then, they wait for
+0.2 s and two tries' time, ten seconds at most. Eight appenders and 32 overwriters on one file, through two gateways, got this much done in 30 simulated seconds, and none failed:
+
+| a commit takes | appends before | now | overwrites before | now |
+|---|---|---|---|---|
+| a few ms | 2,089 | 2,010 | 8,373 | 7,137 |
+| 50 ms more | 1,442 | 1,042 | 5,599 | 2,868 |
+| 300 ms more | 485 | 292 | 1,886 | 738 |

@@ -924,10 +924,10 @@ type Entry struct {
 	// Set while an edit of the layout is pending. It names the layout that has the extents which
 	// the edit has yet to put in place. The counts of extents leave those out.
 	EditSource *uint64 `protobuf:"varint,23,opt,name=edit_source,json=editSource,proto3,oneof" json:"edit_source,omitempty"`
-	// When the latest request began to arrive that has changed the content or the names,
-	// and the latest that has changed only the expiry, the tier or the attributes.
-	WriteBeganAt      int64 `protobuf:"fixed64,70,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
-	AdjustmentBeganAt int64 `protobuf:"fixed64,71,opt,name=adjustment_began_at,json=adjustmentBeganAt,proto3" json:"adjustment_began_at,omitempty"`
+	// The requests that have changed the content or the names,
+	// and those that have changed only the expiry, the tier or the attributes.
+	Writes      *Arrivals `protobuf:"bytes,72,opt,name=writes,proto3" json:"writes,omitempty"`
+	Adjustments *Arrivals `protobuf:"bytes,73,opt,name=adjustments,proto3" json:"adjustments,omitempty"`
 	// How much later than created_at and modified_at it may have been, if the shard's clocks had parted.
 	CreatedDoubt  int64 `protobuf:"varint,120,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
 	ModifiedDoubt int64 `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
@@ -1126,18 +1126,18 @@ func (x *Entry) GetEditSource() uint64 {
 	return 0
 }
 
-func (x *Entry) GetWriteBeganAt() int64 {
+func (x *Entry) GetWrites() *Arrivals {
 	if x != nil {
-		return x.WriteBeganAt
+		return x.Writes
 	}
-	return 0
+	return nil
 }
 
-func (x *Entry) GetAdjustmentBeganAt() int64 {
+func (x *Entry) GetAdjustments() *Arrivals {
 	if x != nil {
-		return x.AdjustmentBeganAt
+		return x.Adjustments
 	}
-	return 0
+	return nil
 }
 
 func (x *Entry) GetCreatedDoubt() int64 {
@@ -1150,6 +1150,78 @@ func (x *Entry) GetCreatedDoubt() int64 {
 func (x *Entry) GetModifiedDoubt() int64 {
 	if x != nil {
 		return x.ModifiedDoubt
+	}
+	return 0
+}
+
+// Arrivals says when the latest of some requests began to arrive. It is replaced, and never changed.
+type Arrivals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// None began after this time on the shard's clock.
+	Latest int64 `protobuf:"fixed64,1,opt,name=latest,proto3" json:"latest,omitempty"`
+	// The process that took the latest, if that is known, and when that began on the process's own clock.
+	Process uint64 `protobuf:"fixed64,2,opt,name=process,proto3" json:"process,omitempty"`
+	Moment  int64  `protobuf:"varint,3,opt,name=moment,proto3" json:"moment,omitempty"`
+	// As latest, for the requests that the moment does not cover.
+	Others        int64 `protobuf:"fixed64,4,opt,name=others,proto3" json:"others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrivals) Reset() {
+	*x = Arrivals{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrivals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrivals) ProtoMessage() {}
+
+func (x *Arrivals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
+func (*Arrivals) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Arrivals) GetLatest() int64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *Arrivals) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Arrivals) GetMoment() int64 {
+	if x != nil {
+		return x.Moment
+	}
+	return 0
+}
+
+func (x *Arrivals) GetOthers() int64 {
+	if x != nil {
+		return x.Others
 	}
 	return 0
 }
@@ -1173,7 +1245,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1257,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1270,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rule) GetBucket() string {
@@ -1255,7 +1327,7 @@ type RuleSet struct {
 
 func (x *RuleSet) Reset() {
 	*x = RuleSet{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1339,7 @@ func (x *RuleSet) String() string {
 func (*RuleSet) ProtoMessage() {}
 
 func (x *RuleSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1352,7 @@ func (x *RuleSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
 func (*RuleSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RuleSet) GetRevision() uint64 {
@@ -1365,7 +1437,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xe1\a\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xf5\a\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1395,12 +1467,17 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x0fpermanent_holds\x18\x15 \x01(\bR\x0epermanentHolds\x12\x1c\n" +
 	"\tassembled\x18\x16 \x01(\bR\tassembled\x12$\n" +
 	"\vedit_source\x18\x17 \x01(\x04H\x00R\n" +
-	"editSource\x88\x01\x01\x12$\n" +
-	"\x0ewrite_began_at\x18F \x01(\x10R\fwriteBeganAt\x12.\n" +
-	"\x13adjustment_began_at\x18G \x01(\x10R\x11adjustmentBeganAt\x12#\n" +
+	"editSource\x88\x01\x01\x12.\n" +
+	"\x06writes\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x128\n" +
+	"\vadjustments\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\vadjustments\x12#\n" +
 	"\rcreated_doubt\x18x \x01(\x03R\fcreatedDoubt\x12%\n" +
 	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubtB\x0e\n" +
-	"\f_edit_source\"\xb8\x01\n" +
+	"\f_edit_source\"l\n" +
+	"\bArrivals\x12\x16\n" +
+	"\x06latest\x18\x01 \x01(\x10R\x06latest\x12\x18\n" +
+	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x16\n" +
+	"\x06moment\x18\x03 \x01(\x03R\x06moment\x12\x16\n" +
+	"\x06others\x18\x04 \x01(\x10R\x06others\"\xb8\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1437,7 +1514,7 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),           // 0: quarry.entry.Code
 	(Anchor)(0),         // 1: quarry.entry.Anchor
@@ -1452,8 +1529,9 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(*PartRun)(nil),     // 10: quarry.entry.PartRun
 	(*Attributes)(nil),  // 11: quarry.entry.Attributes
 	(*Entry)(nil),       // 12: quarry.entry.Entry
-	(*Rule)(nil),        // 13: quarry.entry.Rule
-	(*RuleSet)(nil),     // 14: quarry.entry.RuleSet
+	(*Arrivals)(nil),    // 13: quarry.entry.Arrivals
+	(*Rule)(nil),        // 14: quarry.entry.Rule
+	(*RuleSet)(nil),     // 15: quarry.entry.RuleSet
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -1469,13 +1547,15 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	8,  // 10: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
 	2,  // 11: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
 	11, // 12: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
-	6,  // 13: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	13, // 14: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 13: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
+	13, // 14: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
+	6,  // 15: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	14, // 16: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -1490,7 +1570,7 @@ func file_internal_base_entry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

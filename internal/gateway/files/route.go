@@ -64,7 +64,7 @@ func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result
 		if r.target.Name == "" {
 			return ErrNotFound
 		}
-		next.Retired, next.WriteBeganAt = r.target.Pointer.Generation, result.WriteBeganAt
+		next.Retired, next.Writes = r.target.Pointer.Generation, result.Writes
 	case catalog.Outcome_OUTCOME_BLOCKED:
 		r.backoff.Sleep(ctx, ro.rt)
 		if err := ro.meta.Unblock(ctx, result.Blocker); err != nil {

@@ -10,13 +10,11 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // Every clock is right, and nothing restarts. The later put is acknowledged before the abandoned one is read.
 func TestAnAbandonedPutUndoesNothingOverASlowLink(t *testing.T) {
-	knownbug.Open(t, "slow-round-trips-blur-the-order")
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const name = "default/name"
 		putText(c, name, "old")

@@ -21,7 +21,8 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 
 	home := entry.ShardOfName(t.Destination, c.meta.Shards())
 	times := w.term.Times(home)
-	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: c.rosterVersionFor(t.Destination), AwaitedAt: times.AwaitedAt, HeardAt: times.HeardAt}
+	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: c.rosterVersionFor(t.Destination)}
+	lock.BeganAt, lock.AwaitedAt, lock.HeardAt, lock.Age, lock.Timing = times.BeganAt, times.AwaitedAt, times.HeardAt, times.Age, times.Timing
 	locked, err := c.meta.Do(ctx, home, &catalog.Command{Kind: &catalog.Command_Lock{Lock: lock}})
 	if locked.GetOutcome() == catalog.Outcome_OUTCOME_STALE_ROSTER {
 		return &catalog.Result{Outcome: catalog.Outcome_OUTCOME_ABORTED}, c.keepBucket(ctx, t.Destination)
@@ -34,11 +35,12 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination}
 		times = w.term.Times(entry.ShardOf(held.Pointer.File))
-		freeze.AwaitedAt, freeze.HeardAt = times.AwaitedAt, times.HeardAt
+		freeze.BeganAt, freeze.AwaitedAt, freeze.HeardAt, freeze.Age, freeze.Timing = times.BeganAt, times.AwaitedAt, times.HeardAt, times.Age, times.Timing
 		freeze.Adjusts = decide.Assembly.GetVerbatim() && decide.Assembly.CopyOf == held.Pointer.File
 		frozen, err := c.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
 		switch {
-		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED || frozen.Outcome == catalog.Outcome_OUTCOME_TIME_UNKNOWN || meta.IsLate(frozen.Outcome):
+		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED || frozen.Outcome == catalog.Outcome_OUTCOME_ABORTED,
+			frozen.Outcome == catalog.Outcome_OUTCOME_TIME_UNKNOWN || meta.IsLate(frozen.Outcome):
 			return frozen, err
 		case frozen.Outcome == catalog.Outcome_OUTCOME_DONE:
 			decide.Replaced, replaced = held.Pointer, frozen.Info
@@ -58,7 +60,7 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 	}
 	decide.Unmet = !w.request.DestinationConditions.Met(replaced)
 	times = w.term.Times(entry.ShardOf(t.Id))
-	decide.HeardAt, decide.Age = times.HeardAt, times.Age
+	decide.HeardAt, decide.Age, decide.Timing = times.HeardAt, times.Age, times.Timing
 	decide.Deadline, decide.BeganAt, decide.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
 	result, err := w.take(c.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
 	switch {

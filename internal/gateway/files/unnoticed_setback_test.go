@@ -16,7 +16,6 @@ import (
 )
 
 func TestAnAbandonedRequestUndoesNothingAfterAShortSetback(t *testing.T) {
-	knownbug.Open(t, "set-back-clocks-admit-late-requests")
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		const name = "default/name"
 		putText(c, name, "old")
@@ -33,16 +32,25 @@ func TestAnAbandonedRequestUndoesNothingAfterAShortSetback(t *testing.T) {
 
 // holdUpAnAppend has a gateway date an append as it wakes from a pause, in which it has not heard the shard. A copy of that is held up.
 func holdUpAnAppend(t *testing.T, pause func(*rig.Cluster)) {
+	holdUpAnAppendWithABody(t, pause, 0)
+}
+
+func holdUpAnAppendWithABody(t *testing.T, pause func(*rig.Cluster), bodyTakes time.Duration) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		ctx := context.Background()
 		putText(c, "default/log", "old")
 		pause(c)
 		term := c.Meta.NewTerm(ctx, "key")
+		if bodyTakes > 0 {
+			c.Sleep(bodyTakes)
+			term.BodyEnded()
+		}
 		times := term.Times(1)
 		send := func() *catalog.Result {
 			result, err := c.Meta.Do(ctx, 1, &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
 				Verb: catalog.Verb_VERB_APPEND, Target: &catalog.Target{Name: "default/log"}, Key: make([]byte, catalog.KeyBytes),
 				Deadline: times.Deadline, BeganAt: times.BeganAt, AwaitedAt: times.AwaitedAt, HeardAt: times.HeardAt, Age: times.Age,
+				Timing: times.Timing,
 			}}})
 			c.Must(err)
 			return result
@@ -64,6 +72,18 @@ func TestNoAppendOutlivesItsReceiptAfterASetback(t *testing.T) {
 		c.Processes["meta-1"].SetSkew(-20 * time.Minute)
 		c.Freeze(20 * time.Minute)
 	})
+}
+
+// The gateway hears the shard between the append's first byte and its last, but the deadline counts from before that.
+func TestNoAppendWithASlowBodyOutlivesItsReceiptAfterASetback(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates 38 minutes")
+	}
+	t.Parallel()
+	holdUpAnAppendWithABody(t, func(c *rig.Cluster) {
+		c.Processes["meta-1"].SetSkew(-20 * time.Minute)
+		c.Freeze(20 * time.Minute)
+	}, 20*time.Second)
 }
 
 // The clocks lose as much as the outage lasts, so the log shows neither.
@@ -96,9 +116,8 @@ func TestASetbackMakesNoTimelyRequestLate(t *testing.T) {
 	})
 }
 
-// The term has been renewed, but the shard counts the time that it has lost since the request arrived.
+// The term has been renewed, so the shard must not count the time that it has lost since the request arrived.
 func TestALongPreparationIsNotTooLateWhileTheClocksCatchUp(t *testing.T) {
-	knownbug.Open(t, "set-back-clocks-admit-late-requests")
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		putText(c, "default/name", "first")
 		c.Processes["meta-1"].SetSkew(-time.Hour)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -59,4 +61,51 @@ func TestAGatewayThatHasHeardNoShardUndoesNothingAfterItsOwnCheck(t *testing.T) 
 			})
 		})
 	}
+}
+
+// impatient is a sender that leaves just after its gateway has found it there for the last time.
+type impatient struct {
+	checks *int
+	leave  func()
+}
+
+func (impatient) Ages() (first, last time.Duration) { return 0, 0 }
+
+func (i impatient) Left() bool {
+	if *i.checks--; *i.checks == 0 {
+		i.leave()
+	}
+	return *i.checks < 0
+}
+
+// Others keep undraining the store, over a faster link. A drain gets through if its sender waits, and undoes nothing if it has left.
+func TestACommandThatIsGivenUpBetweenItsTriesUndoesNothing(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+		now, operator := context.Background(), c.Operator()
+		c.Carry = func(ctx context.Context, _ string, message rpc.Message) error {
+			var command roster.Command
+			if request, ok := message.(*meta.ProposeRequest); ok && request.Group == roster.RootGroup && command.UnmarshalVT(request.Command) == nil && command.GetDrain() != "" {
+				c.Sleep(200 * time.Millisecond)
+			}
+			return ctx.Err()
+		}
+		for _, checks := range []int{3, 4, 5, 100} {
+			left, busy, over := checks, true, false
+			c.Runtime.Go(func() {
+				for ; busy; c.Sleep(10 * time.Millisecond) {
+					c.Must(operator.Undrain(now, "store-4"))
+				}
+				if left <= 0 {
+					c.Sleep(100 * time.Millisecond)
+					c.Must(operator.Undrain(now, "store-4"))
+				}
+				over = true
+			})
+			err := operator.Drain(sender.With(now, impatient{&left, func() { busy = false }}), "store-4")
+			busy = false
+			c.Until("the others to stop", time.Minute, func() bool { return over })
+			c.Check(left > 0 && err == nil || left <= 0 && !c.Meta.Roster().Node("store-4").Draining(), "after %d checks a drain got %v", checks-left, err)
+		}
+	})
 }

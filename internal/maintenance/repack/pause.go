@@ -25,7 +25,8 @@ func (r *Repacker) switchEverywhere(ctx context.Context, wanted *catalog.SwitchR
 	return r.meta.EachShard(func(shard uint32) error {
 		for term := whole; ; {
 			times, c := term.Times(shard), wanted.CloneVT()
-			c.Deadline, c.BeganAt, c.AwaitedAt, c.HeardAt = times.Deadline, times.BeganAt, times.AwaitedAt, times.HeardAt
+			c.Deadline, c.BeganAt, c.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
+			c.HeardAt, c.Age, c.Timing = times.HeardAt, times.Age, times.Timing
 			result, err := r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_SwitchRepack{SwitchRepack: c}})
 			if err != nil || !meta.IsLate(result.Outcome) {
 				return err

@@ -15,7 +15,7 @@ func (s *Shard) change(c *Change) *Result {
 	if replayed := s.receipts.replay(c.Key, c.Fingerprint); replayed != nil {
 		return replayed
 	}
-	if refused := cmp.Or(s.receipts.replayRefusal(c), s.late(c.Deadline, c.HeardAt)); refused != nil {
+	if refused := cmp.Or(s.receipts.replayRefusal(c), s.late(c.Deadline, countedFrom(c))); refused != nil {
 		return refused
 	}
 	if redirect := s.names.checkPreviousShards(c.Target); redirect != nil {
@@ -26,19 +26,19 @@ func (s *Shard) change(c *Change) *Result {
 	}
 	e, link, redirect := s.locate(c.Target)
 	if redirect.GetOutcome() == Outcome_OUTCOME_RETIRED {
-		redirect.WriteBeganAt = s.lastWrite(c.Target.Name, c.Target.Pointer, 0)
+		redirect.Writes = s.writesOf(c.Target.Name, c.Target.Pointer, 0)
 	}
 	if redirect != nil {
 		return redirect
 	}
-	if refused := s.changeSuperseded(c, e); refused != nil {
+	if refused := s.contendChange(c, e); refused != nil {
 		return refused
 	}
 	if c.Confined && link.GetGuest() && c.Verb != Verb_VERB_DELETE {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
 	}
 	if e == nil && c.Verb == Verb_VERB_DELETE && c.MayBeMissing {
-		s.addTombstone(c.Target.Name, c.BeganAt)
+		s.addTombstone(c.Target.Name, s.arrival(c.BeganAt, c.Age, c.Timing))
 		return s.receipts.issue(c, nil)
 	}
 	refusal := s.check(c, e, link)

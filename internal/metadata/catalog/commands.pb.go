@@ -1100,8 +1100,8 @@ type Target struct {
 	Roster uint64 `protobuf:"varint,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The revision of the rules in that roster, or in a later one.
 	Rules uint64 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"`
-	// With retired: when the last request began that wrote the name, as the file's shard has said.
-	WriteBeganAt  int64 `protobuf:"varint,70,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
+	// With retired: the requests that wrote the name, as the file's shard has said.
+	Writes        *entry.Arrivals `protobuf:"bytes,71,opt,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,11 +1185,11 @@ func (x *Target) GetRules() uint64 {
 	return 0
 }
 
-func (x *Target) GetWriteBeganAt() int64 {
+func (x *Target) GetWrites() *entry.Arrivals {
 	if x != nil {
-		return x.WriteBeganAt
+		return x.Writes
 	}
-	return 0
+	return nil
 }
 
 // Change is a user's request.
@@ -1231,8 +1231,9 @@ type Change struct {
 	BeganAt   int64 `protobuf:"fixed64,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	AwaitedAt int64 `protobuf:"fixed64,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
 	// A time that the shard had reached by awaited_at, whatever has become of its clocks, and how long ago the request began (setback.go).
-	HeardAt       int64 `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
-	Age           int64 `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
+	HeardAt       int64   `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Age           int64   `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
+	Timing        *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1435,6 +1436,93 @@ func (x *Change) GetAge() int64 {
 	return 0
 }
 
+func (x *Change) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// Timing is what a gateway knows of a request's times without asking the shard's clock.
+type Timing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gateway's process, and began_at and awaited_at on its own clock.
+	Process uint64 `protobuf:"fixed64,1,opt,name=process,proto3" json:"process,omitempty"`
+	Began   int64  `protobuf:"varint,2,opt,name=began,proto3" json:"began,omitempty"`
+	Awaited int64  `protobuf:"varint,3,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// The time that the deadline was counted on from. Without one, that is heard_at.
+	CountedFrom int64 `protobuf:"fixed64,4,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`
+	// If the request is superseded again, newer writes are to wait for it for so long (barriers.go).
+	Barrier       int64 `protobuf:"varint,5,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Timing) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Timing) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Timing) GetAwaited() int64 {
+	if x != nil {
+		return x.Awaited
+	}
+	return 0
+}
+
+func (x *Timing) GetCountedFrom() int64 {
+	if x != nil {
+		return x.CountedFrom
+	}
+	return 0
+}
+
+func (x *Timing) GetBarrier() int64 {
+	if x != nil {
+		return x.Barrier
+	}
+	return 0
+}
+
 // Replay returns the answer that a change got in this shard, or NOT_FOUND. It changes nothing.
 type Replay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1446,7 +1534,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1546,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1559,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Replay) GetKey() []byte {
@@ -1501,7 +1589,7 @@ type Remember struct {
 
 func (x *Remember) Reset() {
 	*x = Remember{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1601,7 @@ func (x *Remember) String() string {
 func (*Remember) ProtoMessage() {}
 
 func (x *Remember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1614,7 @@ func (x *Remember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remember.ProtoReflect.Descriptor instead.
 func (*Remember) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Remember) GetKey() []byte {
@@ -1563,7 +1651,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1663,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1676,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Recall) GetKey() []byte {
@@ -1620,14 +1708,16 @@ type SwitchRepack struct {
 	Deadline      int64                  `protobuf:"varint,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	BeganAt       int64                  `protobuf:"varint,4,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	AwaitedAt     int64                  `protobuf:"varint,5,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	Age           int64                  `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
 	HeardAt       int64                  `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Timing        *Timing                `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SwitchRepack) Reset() {
 	*x = SwitchRepack{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1729,7 @@ func (x *SwitchRepack) String() string {
 func (*SwitchRepack) ProtoMessage() {}
 
 func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1742,7 @@ func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRepack.ProtoReflect.Descriptor instead.
 func (*SwitchRepack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SwitchRepack) GetPaused() bool {
@@ -1690,11 +1780,25 @@ func (x *SwitchRepack) GetAwaitedAt() int64 {
 	return 0
 }
 
+func (x *SwitchRepack) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 func (x *SwitchRepack) GetHeardAt() int64 {
 	if x != nil {
 		return x.HeardAt
 	}
 	return 0
+}
+
+func (x *SwitchRepack) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
 }
 
 // Lock keeps a transaction's destination as it is, and returns where it leads.
@@ -1705,15 +1809,18 @@ type Lock struct {
 	// As in a Target.
 	Roster uint64 `protobuf:"varint,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	// As in a Change.
-	AwaitedAt     int64 `protobuf:"varint,70,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
-	HeardAt       int64 `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	AwaitedAt     int64   `protobuf:"varint,70,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	BeganAt       int64   `protobuf:"varint,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	Age           int64   `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
+	HeardAt       int64   `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Timing        *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1832,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1845,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -1769,6 +1876,20 @@ func (x *Lock) GetAwaitedAt() int64 {
 	return 0
 }
 
+func (x *Lock) GetBeganAt() int64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
+func (x *Lock) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 func (x *Lock) GetHeardAt() int64 {
 	if x != nil {
 		return x.HeardAt
@@ -1776,24 +1897,34 @@ func (x *Lock) GetHeardAt() int64 {
 	return 0
 }
 
+func (x *Lock) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 // Freeze stops requests that had already looked the destination up.
 type Freeze struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Pointer     *Pointer               `protobuf:"bytes,2,opt,name=pointer,proto3" json:"pointer,omitempty"`
-	// The destination, and the time as in a Change.
+	// The destination, and the times as in a Change.
 	Name      string `protobuf:"bytes,70,opt,name=name,proto3" json:"name,omitempty"`
 	AwaitedAt int64  `protobuf:"varint,71,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	BeganAt   int64  `protobuf:"varint,73,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	Age       int64  `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
 	// The transaction would leave the file's content as it is, and change only its attributes and tier.
-	Adjusts       bool  `protobuf:"varint,72,opt,name=adjusts,proto3" json:"adjusts,omitempty"`
-	HeardAt       int64 `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Adjusts       bool    `protobuf:"varint,72,opt,name=adjusts,proto3" json:"adjusts,omitempty"`
+	HeardAt       int64   `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Timing        *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1936,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1949,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -1849,6 +1980,20 @@ func (x *Freeze) GetAwaitedAt() int64 {
 	return 0
 }
 
+func (x *Freeze) GetBeganAt() int64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
+func (x *Freeze) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 func (x *Freeze) GetAdjusts() bool {
 	if x != nil {
 		return x.Adjusts
@@ -1861,6 +2006,13 @@ func (x *Freeze) GetHeardAt() int64 {
 		return x.HeardAt
 	}
 	return 0
+}
+
+func (x *Freeze) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
 }
 
 // Decide commits a transaction if it can, and otherwise aborts it.
@@ -1877,18 +2029,19 @@ type Decide struct {
 	// Present if the file is an upload, which the rename completes.
 	Assembly *Assembly `protobuf:"bytes,6,opt,name=assembly,proto3" json:"assembly,omitempty"`
 	// As in a Change.
-	Deadline      int64 `protobuf:"varint,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	BeganAt       int64 `protobuf:"varint,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
-	AwaitedAt     int64 `protobuf:"varint,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
-	HeardAt       int64 `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
-	Age           int64 `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
+	Deadline      int64   `protobuf:"varint,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	BeganAt       int64   `protobuf:"varint,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	AwaitedAt     int64   `protobuf:"varint,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	HeardAt       int64   `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Age           int64   `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
+	Timing        *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2053,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2066,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -1993,6 +2146,13 @@ func (x *Decide) GetAge() int64 {
 	return 0
 }
 
+func (x *Decide) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 // Assembly says what file an upload becomes.
 type Assembly struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2013,7 +2173,7 @@ type Assembly struct {
 
 func (x *Assembly) Reset() {
 	*x = Assembly{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2185,7 @@ func (x *Assembly) String() string {
 func (*Assembly) ProtoMessage() {}
 
 func (x *Assembly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2198,7 @@ func (x *Assembly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
 func (*Assembly) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Assembly) GetParts() []*ChosenPart {
@@ -2103,7 +2263,7 @@ type Lifespan struct {
 
 func (x *Lifespan) Reset() {
 	*x = Lifespan{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2275,7 @@ func (x *Lifespan) String() string {
 func (*Lifespan) ProtoMessage() {}
 
 func (x *Lifespan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2288,7 @@ func (x *Lifespan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifespan.ProtoReflect.Descriptor instead.
 func (*Lifespan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lifespan) GetExpiry() *entry.Expiry {
@@ -2197,7 +2357,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2369,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2382,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -2251,7 +2411,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2423,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2436,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -2306,7 +2466,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2478,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2491,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -2376,7 +2536,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2548,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2561,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -2437,15 +2597,15 @@ type Unbind struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// When the last request began that wrote the name.
-	WriteBeganAt  int64 `protobuf:"varint,70,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
+	// The requests that wrote the name.
+	Writes        *entry.Arrivals `protobuf:"bytes,71,opt,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2617,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2630,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Unbind) GetName() string {
@@ -2487,11 +2647,11 @@ func (x *Unbind) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *Unbind) GetWriteBeganAt() int64 {
+func (x *Unbind) GetWrites() *entry.Arrivals {
 	if x != nil {
-		return x.WriteBeganAt
+		return x.Writes
 	}
-	return 0
+	return nil
 }
 
 // Swap replaces the extents of [from, to) with new chunks, if the digest holds.
@@ -2515,7 +2675,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2687,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2700,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -2634,7 +2794,7 @@ type RepackReport struct {
 
 func (x *RepackReport) Reset() {
 	*x = RepackReport{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2806,7 @@ func (x *RepackReport) String() string {
 func (*RepackReport) ProtoMessage() {}
 
 func (x *RepackReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2819,7 @@ func (x *RepackReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepackReport.ProtoReflect.Descriptor instead.
 func (*RepackReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepackReport) GetFile() uint64 {
@@ -2752,7 +2912,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2924,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2937,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -2811,7 +2971,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2983,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2996,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -2868,7 +3028,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +3040,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3053,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -2939,7 +3099,7 @@ type LeaveSlab struct {
 
 func (x *LeaveSlab) Reset() {
 	*x = LeaveSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3111,7 @@ func (x *LeaveSlab) String() string {
 func (*LeaveSlab) ProtoMessage() {}
 
 func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3124,7 @@ func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
 func (*LeaveSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LeaveSlab) GetSlab() uint64 {
@@ -3010,7 +3170,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3182,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3195,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -3082,7 +3242,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3254,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3267,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -3127,7 +3287,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3299,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3312,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -3181,7 +3341,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3353,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3366,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -3243,7 +3403,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3415,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3428,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -3310,7 +3470,7 @@ type KeptCopy struct {
 
 func (x *KeptCopy) Reset() {
 	*x = KeptCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3482,7 @@ func (x *KeptCopy) String() string {
 func (*KeptCopy) ProtoMessage() {}
 
 func (x *KeptCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3495,7 @@ func (x *KeptCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
 func (*KeptCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KeptCopy) GetSlab() uint64 {
@@ -3363,7 +3523,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3535,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3548,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -3414,7 +3574,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3586,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3599,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 // RecheckRules has a file checked against the rules, once they have reached this revision.
@@ -3453,7 +3613,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3625,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3638,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -3507,7 +3667,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3679,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3692,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -3568,7 +3728,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3740,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3753,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -3650,7 +3810,7 @@ type Result struct {
 	// To Recall.
 	Receipt *Receipt `protobuf:"bytes,71,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// With a Change's RETIRED, for the next Target.
-	WriteBeganAt int64 `protobuf:"varint,72,opt,name=write_began_at,json=writeBeganAt,proto3" json:"write_began_at,omitempty"`
+	Writes *entry.Arrivals `protobuf:"bytes,73,opt,name=writes,proto3" json:"writes,omitempty"`
 	// With SUPERSEDED, if the request may not be older after all.
 	Rival         *Rival `protobuf:"bytes,120,opt,name=rival,proto3" json:"rival,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3659,7 +3819,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3831,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3844,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -3813,11 +3973,11 @@ func (x *Result) GetReceipt() *Receipt {
 	return nil
 }
 
-func (x *Result) GetWriteBeganAt() int64 {
+func (x *Result) GetWrites() *entry.Arrivals {
 	if x != nil {
-		return x.WriteBeganAt
+		return x.Writes
 	}
-	return 0
+	return nil
 }
 
 func (x *Result) GetRival() *Rival {
@@ -3832,11 +3992,11 @@ type Rival struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long ago it began, at least.
 	Age int64 `protobuf:"varint,1,opt,name=age,proto3" json:"age,omitempty"`
-	// A second try passes this write with the first, and all that have been made with the second.
-	// They are times in a shard, and log indexes in the root group.
+	// A second try passes this write with the first, and all that the root group has made with the second.
+	// The first is a time in a shard. In the root group both are log indexes.
 	Mark       int64 `protobuf:"varint,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	LatestMark int64 `protobuf:"varint,3,opt,name=latest_mark,json=latestMark,proto3" json:"latest_mark,omitempty"`
-	// What the group's clocks showed. It is zero while a shard's time is ahead of them.
+	// What the root group's clocks showed.
 	Stamp         int64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3844,7 +4004,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +4016,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +4029,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Rival) GetAge() int64 {
@@ -3963,7 +4123,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rrecheck_rules\x18% \x01(\v2\x1c.quarry.catalog.RecheckRulesH\x00R\frecheckRules\x12$\n" +
 	"\rgive_up_rules\x18x \x01(\x04H\x00R\vgiveUpRules\x12%\n" +
 	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEditB\x06\n" +
-	"\x04kind\"\x80\x02\n" +
+	"\x04kind\"\x8a\x02\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x18\n" +
@@ -3971,8 +4131,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x10checked_revision\x18\x04 \x01(\x04R\x0fcheckedRevision\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
-	"\x05rules\x18\a \x01(\x04R\x05rules\x12$\n" +
-	"\x0ewrite_began_at\x18F \x01(\x03R\fwriteBeganAt\"\xd7\x06\n" +
+	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\x87\a\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -4003,7 +4163,14 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"awaited_at\x18H \x01(\x10R\tawaitedAt\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12\x10\n" +
-	"\x03age\x18y \x01(\x03R\x03age\"<\n" +
+	"\x03age\x18y \x01(\x03R\x03age\x12.\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x8f\x01\n" +
+	"\x06Timing\x12\x18\n" +
+	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
+	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
+	"\aawaited\x18\x03 \x01(\x03R\aawaited\x12!\n" +
+	"\fcounted_from\x18\x04 \x01(\x10R\vcountedFrom\x12\x18\n" +
+	"\abarrier\x18\x05 \x01(\x03R\abarrier\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"R\n" +
@@ -4014,30 +4181,38 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\"\xa9\x01\n" +
+	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\"\xeb\x01\n" +
 	"\fSwitchRepack\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18\x04 \x01(\x03R\abeganAt\x12\x1d\n" +
 	"\n" +
-	"awaited_at\x18\x05 \x01(\x03R\tawaitedAt\x12\x19\n" +
-	"\bheard_at\x18x \x01(\x10R\aheardAt\"\x8e\x01\n" +
+	"awaited_at\x18\x05 \x01(\x03R\tawaitedAt\x12\x10\n" +
+	"\x03age\x18y \x01(\x03R\x03age\x12\x19\n" +
+	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xeb\x01\n" +
 	"\x04Lock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06roster\x18\x03 \x01(\x04R\x06roster\x12\x1d\n" +
 	"\n" +
 	"awaited_at\x18F \x01(\x03R\tawaitedAt\x12\x19\n" +
-	"\bheard_at\x18x \x01(\x10R\aheardAt\"\xc5\x01\n" +
+	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x10\n" +
+	"\x03age\x18y \x01(\x03R\x03age\x12\x19\n" +
+	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xa2\x02\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x12\n" +
 	"\x04name\x18F \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"awaited_at\x18G \x01(\x03R\tawaitedAt\x12\x18\n" +
+	"awaited_at\x18G \x01(\x03R\tawaitedAt\x12\x19\n" +
+	"\bbegan_at\x18I \x01(\x03R\abeganAt\x12\x10\n" +
+	"\x03age\x18y \x01(\x03R\x03age\x12\x18\n" +
 	"\aadjusts\x18H \x01(\bR\aadjusts\x12\x19\n" +
-	"\bheard_at\x18x \x01(\x10R\aheardAt\"\xed\x02\n" +
+	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x9d\x03\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -4051,7 +4226,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"awaited_at\x18H \x01(\x03R\tawaitedAt\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12\x10\n" +
-	"\x03age\x18y \x01(\x03R\x03age\"\x8d\x02\n" +
+	"\x03age\x18y \x01(\x03R\x03age\x12.\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x8d\x02\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x128\n" +
 	"\n" +
@@ -4088,13 +4264,13 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04file\x18\x03 \x01(\x04R\x04file\x12\x1c\n" +
-	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\"b\n" +
+	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\"l\n" +
 	"\x06Unbind\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12$\n" +
-	"\x0ewrite_began_at\x18F \x01(\x03R\fwriteBeganAt\"\xfd\x01\n" +
+	"generation\x12.\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xfd\x01\n" +
 	"\x04Swap\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
@@ -4178,7 +4354,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xae\x06\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xb8\x06\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -4202,8 +4378,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"sweepAgain\x12\x18\n" +
 	"\aediting\x18\x1e \x01(\x04R\aediting\x12\x12\n" +
 	"\x04time\x18F \x01(\x03R\x04time\x121\n" +
-	"\areceipt\x18G \x01(\v2\x17.quarry.catalog.ReceiptR\areceipt\x12$\n" +
-	"\x0ewrite_began_at\x18H \x01(\x03R\fwriteBeganAt\x12+\n" +
+	"\areceipt\x18G \x01(\v2\x17.quarry.catalog.ReceiptR\areceipt\x12.\n" +
+	"\x06writes\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x12+\n" +
 	"\x05rival\x18x \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"d\n" +
 	"\x05Rival\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x12\n" +
@@ -4272,7 +4448,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                // 0: quarry.catalog.Verb
 	(Outcome)(0),             // 1: quarry.catalog.Outcome
@@ -4280,134 +4456,144 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Command)(nil),          // 3: quarry.catalog.Command
 	(*Target)(nil),           // 4: quarry.catalog.Target
 	(*Change)(nil),           // 5: quarry.catalog.Change
-	(*Replay)(nil),           // 6: quarry.catalog.Replay
-	(*Remember)(nil),         // 7: quarry.catalog.Remember
-	(*Recall)(nil),           // 8: quarry.catalog.Recall
-	(*SwitchRepack)(nil),     // 9: quarry.catalog.SwitchRepack
-	(*Lock)(nil),             // 10: quarry.catalog.Lock
-	(*Freeze)(nil),           // 11: quarry.catalog.Freeze
-	(*Decide)(nil),           // 12: quarry.catalog.Decide
-	(*Assembly)(nil),         // 13: quarry.catalog.Assembly
-	(*Lifespan)(nil),         // 14: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),       // 15: quarry.catalog.ChosenPart
-	(*Resolve)(nil),          // 16: quarry.catalog.Resolve
-	(*Thaw)(nil),             // 17: quarry.catalog.Thaw
-	(*Unlock)(nil),           // 18: quarry.catalog.Unlock
-	(*Unbind)(nil),           // 19: quarry.catalog.Unbind
-	(*Swap)(nil),             // 20: quarry.catalog.Swap
-	(*RepackReport)(nil),     // 21: quarry.catalog.RepackReport
-	(*Renew)(nil),            // 22: quarry.catalog.Renew
-	(*ExpireLease)(nil),      // 23: quarry.catalog.ExpireLease
-	(*Fence)(nil),            // 24: quarry.catalog.Fence
-	(*LeaveSlab)(nil),        // 25: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),        // 26: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),       // 27: quarry.catalog.MarkSealed
-	(*Released)(nil),         // 28: quarry.catalog.Released
-	(*ReserveCopy)(nil),      // 29: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),      // 30: quarry.catalog.ReplaceCopy
-	(*KeptCopy)(nil),         // 31: quarry.catalog.KeptCopy
-	(*AbandonCopy)(nil),      // 32: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),            // 33: quarry.catalog.Sweep
-	(*RecheckRules)(nil),     // 34: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),    // 35: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),          // 36: quarry.catalog.Blocker
-	(*Result)(nil),           // 37: quarry.catalog.Result
-	(*Rival)(nil),            // 38: quarry.catalog.Rival
-	(entry.Code)(0),          // 39: quarry.entry.Code
-	(*Slab)(nil),             // 40: quarry.catalog.Slab
-	(*CordonedStores)(nil),   // 41: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),    // 42: quarry.entry.RuleSet
-	(*Pointer)(nil),          // 43: quarry.catalog.Pointer
-	(*Conditions)(nil),       // 44: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 45: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 46: quarry.entry.Expiry
-	(entry.Tier)(0),          // 47: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 48: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 49: quarry.entry.Field
-	(*Info)(nil),             // 50: quarry.catalog.Info
-	(*Relabel)(nil),          // 51: quarry.catalog.Relabel
-	(*Lease)(nil),            // 52: quarry.catalog.Lease
-	(*Binding)(nil),          // 53: quarry.catalog.Binding
-	(*Transaction)(nil),      // 54: quarry.catalog.Transaction
-	(*Hold)(nil),             // 55: quarry.catalog.Hold
-	(*Receipt)(nil),          // 56: quarry.catalog.Receipt
+	(*Timing)(nil),           // 6: quarry.catalog.Timing
+	(*Replay)(nil),           // 7: quarry.catalog.Replay
+	(*Remember)(nil),         // 8: quarry.catalog.Remember
+	(*Recall)(nil),           // 9: quarry.catalog.Recall
+	(*SwitchRepack)(nil),     // 10: quarry.catalog.SwitchRepack
+	(*Lock)(nil),             // 11: quarry.catalog.Lock
+	(*Freeze)(nil),           // 12: quarry.catalog.Freeze
+	(*Decide)(nil),           // 13: quarry.catalog.Decide
+	(*Assembly)(nil),         // 14: quarry.catalog.Assembly
+	(*Lifespan)(nil),         // 15: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),       // 16: quarry.catalog.ChosenPart
+	(*Resolve)(nil),          // 17: quarry.catalog.Resolve
+	(*Thaw)(nil),             // 18: quarry.catalog.Thaw
+	(*Unlock)(nil),           // 19: quarry.catalog.Unlock
+	(*Unbind)(nil),           // 20: quarry.catalog.Unbind
+	(*Swap)(nil),             // 21: quarry.catalog.Swap
+	(*RepackReport)(nil),     // 22: quarry.catalog.RepackReport
+	(*Renew)(nil),            // 23: quarry.catalog.Renew
+	(*ExpireLease)(nil),      // 24: quarry.catalog.ExpireLease
+	(*Fence)(nil),            // 25: quarry.catalog.Fence
+	(*LeaveSlab)(nil),        // 26: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),        // 27: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),       // 28: quarry.catalog.MarkSealed
+	(*Released)(nil),         // 29: quarry.catalog.Released
+	(*ReserveCopy)(nil),      // 30: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),      // 31: quarry.catalog.ReplaceCopy
+	(*KeptCopy)(nil),         // 32: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),      // 33: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),            // 34: quarry.catalog.Sweep
+	(*RecheckRules)(nil),     // 35: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),    // 36: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),          // 37: quarry.catalog.Blocker
+	(*Result)(nil),           // 38: quarry.catalog.Result
+	(*Rival)(nil),            // 39: quarry.catalog.Rival
+	(entry.Code)(0),          // 40: quarry.entry.Code
+	(*Slab)(nil),             // 41: quarry.catalog.Slab
+	(*CordonedStores)(nil),   // 42: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),    // 43: quarry.entry.RuleSet
+	(*Pointer)(nil),          // 44: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),   // 45: quarry.entry.Arrivals
+	(*Conditions)(nil),       // 46: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 47: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 48: quarry.entry.Expiry
+	(entry.Tier)(0),          // 49: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 50: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 51: quarry.entry.Field
+	(*Info)(nil),             // 52: quarry.catalog.Info
+	(*Relabel)(nil),          // 53: quarry.catalog.Relabel
+	(*Lease)(nil),            // 54: quarry.catalog.Lease
+	(*Binding)(nil),          // 55: quarry.catalog.Binding
+	(*Transaction)(nil),      // 56: quarry.catalog.Transaction
+	(*Hold)(nil),             // 57: quarry.catalog.Hold
+	(*Receipt)(nil),          // 58: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
 	5,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
-	6,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
-	7,  // 3: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
-	8,  // 4: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
-	10, // 5: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	11, // 6: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	12, // 7: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	16, // 8: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	17, // 9: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	18, // 10: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	19, // 11: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	20, // 12: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	21, // 13: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	39, // 14: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	9,  // 15: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	22, // 16: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	23, // 17: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	24, // 18: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	40, // 19: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	25, // 20: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	26, // 21: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	27, // 22: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	28, // 23: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	29, // 24: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	30, // 25: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	32, // 26: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	31, // 27: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	31, // 28: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	31, // 29: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	41, // 30: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	33, // 31: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	42, // 32: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	34, // 33: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	43, // 34: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	0,  // 35: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 36: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	44, // 37: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	45, // 38: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	46, // 39: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	47, // 40: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	48, // 41: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	49, // 42: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	43, // 43: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	43, // 44: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	13, // 45: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	15, // 46: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	48, // 47: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	14, // 48: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	50, // 49: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	46, // 50: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	43, // 51: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	51, // 52: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	45, // 53: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	39, // 54: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	52, // 55: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	40, // 56: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 57: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	43, // 58: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 59: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	50, // 60: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	43, // 61: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	36, // 62: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	53, // 63: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	54, // 64: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	40, // 65: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	55, // 66: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	14, // 67: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	56, // 68: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	38, // 69: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	7,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
+	8,  // 3: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
+	9,  // 4: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
+	11, // 5: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	12, // 6: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	13, // 7: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	17, // 8: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	18, // 9: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	19, // 10: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	20, // 11: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	21, // 12: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	22, // 13: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	40, // 14: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	10, // 15: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	23, // 16: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	24, // 17: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	25, // 18: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	41, // 19: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	26, // 20: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	27, // 21: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	28, // 22: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	29, // 23: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	30, // 24: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	31, // 25: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	33, // 26: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	32, // 27: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	32, // 28: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	32, // 29: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	42, // 30: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	34, // 31: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	43, // 32: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	35, // 33: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	44, // 34: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	45, // 35: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	0,  // 36: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 37: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	46, // 38: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	47, // 39: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	48, // 40: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	49, // 41: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	50, // 42: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	51, // 43: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	6,  // 44: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	6,  // 45: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	6,  // 46: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	44, // 47: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	6,  // 48: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	44, // 49: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	14, // 50: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	6,  // 51: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	16, // 52: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	50, // 53: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	15, // 54: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	52, // 55: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	48, // 56: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	44, // 57: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	53, // 58: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	45, // 59: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	47, // 60: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	40, // 61: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	54, // 62: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	41, // 63: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 64: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	44, // 65: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 66: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	52, // 67: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	44, // 68: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	37, // 69: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	55, // 70: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	56, // 71: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	41, // 72: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	57, // 73: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	15, // 74: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	58, // 75: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	45, // 76: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	39, // 77: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -4463,15 +4649,15 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_GiveUpRules)(nil),
 		(*Command_ContinueEdit)(nil),
 	}
-	file_internal_metadata_catalog_commands_proto_msgTypes[20].OneofWrappers = []any{}
-	file_internal_metadata_catalog_commands_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

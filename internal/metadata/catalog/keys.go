@@ -57,7 +57,7 @@ const (
 	placeSpace           space = 'c' // store, bin, slab
 	inventoryDigestSpace space = 'T' // store                  → InventoryDigest
 	// Names that have lately lost their file (late.go).
-	tombstoneSpace space = 'y' // period, name           → when its last write began
+	tombstoneSpace space = 'y' // period, name           → Arrivals of its writes
 	// receiptLog.
 	endingSpace  space = 'g' // period, origin         → Ending
 	receiptSpace space = 'z' // period, log index      → a page of Receipts; a long one has a key for each section

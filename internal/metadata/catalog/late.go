@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -10,10 +11,19 @@ import (
 // whether a request is still wanted, by three times that come with it, all on the shard's clock:
 //
 //	deadline    From then on, a receipt that should stop the request may be gone. It is TOO_LATE.
-//	began_at    When it began to arrive. The file that it writes remembers that, and so
+//	began_at    When it began to arrive, at the latest. The file that it writes remembers that, and so
 //	            does a tombstone for the name that it frees.
 //	awaited_at  When its sender was last known to want it. If a request that began later has
 //	            written the name, it is SUPERSEDED. A sender that is still there only needs a newer time.
+//
+// A gateway knows the shard's clock only to within a round trip. So these times can show that a write came
+// first, or leave that open, and a request passes no write unless it is shown:
+//
+//   - Two requests that one process has taken are compared by that one's own clock, which is exact.
+//   - Another's write came first if it began by a time that the gateway had actually heard (heard_at).
+//   - If it began between that and awaited_at, the refusal says how long ago. A gateway that can tell
+//     by this that its request is the later one sends it again, to pass that write and no later one.
+//   - If the sender is still there after a refusal, the next try passes all that had begun by that refusal (see barriers.go).
 //
 // A time that is zero is not checked. For clocks that were set back, see setback.go.
 
@@ -26,38 +36,61 @@ const (
 )
 
 // late returns the refusal of a command whose deadline has passed, or nil.
-// Its gateway has counted on from heardAt at full speed, also while the log's time crawled.
-func (c *core) late(deadline, heardAt int64) *Result {
-	if deadline == 0 || c.summary.Now+c.summary.lostSince(heardAt) <= deadline {
+// Its gateway has counted on at full speed from a time that it had heard, also while the log's time crawled.
+func (c *core) late(deadline, countedFrom int64) *Result {
+	if deadline == 0 || c.summary.Now+c.summary.lostSince(countedFrom) <= deadline {
 		return nil
 	}
 	return &Result{Outcome: Outcome_OUTCOME_TOO_LATE, Time: c.summary.Now}
 }
 
-// superseded returns the refusal of a command whose sender has not been heard of since another began, or nil.
-func (c *core) superseded(command awaited, otherBeganAt int64) *Result {
+func countedFrom(command awaited) int64 {
+	return cmp.Or(command.GetTiming().GetCountedFrom(), command.GetHeardAt())
+}
+
+// superseded returns the refusal of a command whose sender is not known to have been there since some writes began, or nil.
+func (c *core) superseded(command awaited, writes *entry.Arrivals) *Result {
 	forgotten := c.summary.Now - int64(receiptsKeptAtLeast) // Older tombstones may be gone.
+	timing, other, overtaken := command.GetTiming(), writes.GetLatest(), false
+	if timing.GetProcess() != 0 && timing.Process == writes.GetProcess() {
+		other, overtaken = writes.Others, writes.Moment > timing.Awaited && writes.Latest > concernedSince(command)
+	}
 	var rival *Rival
 	switch {
 	case command.GetAwaitedAt() == 0:
 		return nil
-	case command.GetAwaitedAt() < forgotten:
-	case otherBeganAt <= max(c.awaitedAt(command), forgotten):
+	case command.GetAwaitedAt() < forgotten, overtaken:
+	case other <= max(awaitedAt(command), forgotten):
 		return nil
-	case c.misdated(command), command.GetAwaitedAt() == command.GetHeardAt(): // A second try has only a mark for a date.
-		rival = &Rival{Age: c.summary.since(otherBeganAt), Mark: otherBeganAt, LatestMark: c.summary.Now}
-		if !c.summary.crawls() {
-			rival.Stamp = c.stamp.UnixNanos
-		}
+	case other <= command.GetAwaitedAt(), c.misdated(command):
+		rival = &Rival{Age: c.summary.since(other), Mark: other}
 	}
 	return &Result{Outcome: Outcome_OUTCOME_SUPERSEDED, Time: c.summary.Now, Rival: rival}
 }
 
-// dated keeps a gateway's estimate of when a request began from lying in the future. While
+// concernedSince is the time up to which no write can supersede a command, not even one that another shard has dated.
+// The moments of older writes mean nothing if the gateway has since gone back to a snapshot of its memory.
+func concernedSince(command awaited) int64 { return awaitedAt(command) - setBackAfter }
+
+// arrival is the record of one request.
+func (c *core) arrival(beganAt, age int64, timing *Timing) *entry.Arrivals {
+	return &entry.Arrivals{Latest: c.dated(beganAt, age), Process: timing.GetProcess(), Moment: timing.GetBegan()}
+}
+
+// adopted is a record that may have been dated by another shard.
+func (c *core) adopted(a *entry.Arrivals) *entry.Arrivals {
+	return &entry.Arrivals{Latest: c.dated(a.GetLatest(), 0), Process: a.GetProcess(), Moment: a.GetMoment(), Others: min(a.GetOthers(), c.summary.Now)}
+}
+
+// dated keeps a gateway's estimate of when a request began from lying in the future. It may also be too early, if the
+// gateway's clock has stood still or the shard's has jumped, so it counts only as far as the request's age bears it out. While
 // the log's time crawls, only the request's age is of use. Without one, it counts as new.
 func (c *core) dated(beganAt, age int64) int64 {
 	if beganAt > 0 && c.summary.crawls() {
 		return max(c.summary.Now-max(age, 0)/Slowdown, c.summary.SetBack.GetFrom())
+	}
+	if beganAt > 0 && age > 0 {
+		beganAt = max(beganAt, c.summary.Now-age)
 	}
 	return min(beganAt, c.summary.Now)
 }
@@ -75,22 +108,22 @@ func (s *Shard) changeSuperseded(c *Change, e *entry.Entry) *Result {
 	case c.Verb == Verb_VERB_PUT_PART && e == nil:
 		return nil
 	case c.Verb == Verb_VERB_PUT_PART:
-		return s.superseded(c, load[Part](s.r, partKey(e, c.Offset)).GetBeganAt())
+		return s.superseded(c, load[Part](s.r, partKey(e, c.Offset)).GetWrites())
 	}
-	last := max(s.lastWrite(c.Target.Name, s.pointerOf(c.Target), s.awaitedAt(c)), e.GetWriteBeganAt())
+	writes := s.writesOf(c.Target.Name, s.pointerOf(c.Target), concernedSince(c)).With(e.GetWrites())
 	if c.adjusts() {
-		last = max(last, e.GetAdjustmentBeganAt())
+		writes = writes.With(e.GetAdjustments())
 	}
-	return s.superseded(c, last)
+	return s.superseded(c, writes)
 }
 
 // noteChange has a file remember a change that is being made. A part has a record of its own.
 func (s *Shard) noteChange(e *entry.Entry, c *Change) {
-	switch began := s.dated(c.BeganAt, c.Age); {
+	switch arrival := s.arrival(c.BeganAt, c.Age, c.Timing); {
 	case c.adjusts():
-		e.AdjustmentBeganAt = max(e.AdjustmentBeganAt, began)
+		e.Adjustments = arrival.With(e.Adjustments)
 	case c.Verb != Verb_VERB_PUT_PART:
-		e.WriteBeganAt = max(e.WriteBeganAt, began)
+		e.Writes = arrival.With(e.Writes)
 	}
 }
 
@@ -101,16 +134,16 @@ func (s *Shard) pointerOf(target *Target) *Pointer {
 	return s.names.get(target.Name).GetPointer()
 }
 
-// lastWrite returns when the latest request began that this shard knows to have written a name, or
-// the file that it leads to, expired or not. It may overlook those that began before since.
-func (s *Shard) lastWrite(name string, pointer *Pointer, since int64) int64 {
-	last := s.tombstone(name, since)
+// writesOf returns the requests that this shard knows to have written a name, or the
+// file that it leads to, expired or not. It may overlook those that began before since.
+func (s *Shard) writesOf(name string, pointer *Pointer, since int64) *entry.Arrivals {
+	writes := s.tombstone(name, since)
 	if pointer != nil && entry.ShardOf(pointer.File) == s.Shard {
 		if e := s.entries.get(pointer.File); e != nil && e.Link(pointer.Generation) != nil {
-			last = max(last, e.WriteBeganAt)
+			writes = writes.With(e.Writes)
 		}
 	}
-	return last
+	return writes
 }
 
 // Tombstones are filed by the periods of receipts, and dropped with them.
@@ -118,29 +151,28 @@ func tombstoneKey(period uint32, name string) []byte {
 	return append(tombstoneSpace.key(uint64(period)), name...)
 }
 
-// tombstone is lastWrite for the requests whose file has lost the name.
-func (c *core) tombstone(name string, since int64) int64 {
-	if c.summary.LatestTombstone <= since {
-		return 0
+// tombstone is writesOf for the requests whose file has lost the name.
+func (c *core) tombstone(name string, since int64) (writes *entry.Arrivals) {
+	if since = max(since, 0); c.summary.LatestTombstone <= since {
+		return nil
 	}
 	oldest := max(receiptPeriod(since), oldestReceiptPeriod(c.summary.Now))
 	for period := receiptPeriod(c.summary.LatestTombstone) + 1; period > oldest; period-- {
-		if at := c.loadOffset(tombstoneKey(period-1, name)); at != 0 {
-			return at
-		}
+		writes = writes.With(load[entry.Arrivals](c.r, tombstoneKey(period-1, name)))
 	}
-	return 0
+	return writes
 }
 
-// addTombstone keeps the time of the last write to a name whose file is going.
-func (c *core) addTombstone(name string, beganAt int64) {
-	beganAt = c.dated(beganAt, 0)
-	period := receiptPeriod(beganAt)
-	if beganAt <= 0 || period < oldestReceiptPeriod(c.summary.Now) || entry.IsUpload(name) || c.tombstone(name, beganAt) > beganAt {
+// addTombstone keeps the writes to a name whose file is going.
+func (c *core) addTombstone(name string, writes *entry.Arrivals) {
+	writes = c.adopted(writes)
+	period := receiptPeriod(writes.Latest)
+	if writes.Latest <= 0 || period < oldestReceiptPeriod(c.summary.Now) || entry.IsUpload(name) {
 		return
 	}
-	c.saveOffset(tombstoneKey(period, name), beganAt)
-	c.summary.LatestTombstone = max(c.summary.LatestTombstone, beganAt)
+	key := tombstoneKey(period, name)
+	save(c.w, key, writes.With(load[entry.Arrivals](c.r, key)))
+	c.summary.LatestTombstone = max(c.summary.LatestTombstone, writes.Latest)
 }
 
 func (c *core) dropTombstones(from, to uint32) {
@@ -171,12 +203,12 @@ func (s *Shard) switchRepack(c *SwitchRepack) *Result {
 	if replayed := s.receipts.replay(c.Key, 0); replayed != nil {
 		return replayed
 	}
-	if refused := s.late(c.Deadline, c.HeardAt); refused != nil {
+	if refused := s.late(c.Deadline, countedFrom(c)); refused != nil {
 		return refused
 	}
-	if refused := s.superseded(c, s.summary.RepackSwitchBeganAt); refused != nil {
+	if refused := s.superseded(c, s.summary.RepackSwitches); refused != nil {
 		return refused
 	}
-	s.summary.RepackPaused, s.summary.RepackSwitchBeganAt = c.Paused, max(s.summary.RepackSwitchBeganAt, s.dated(c.BeganAt, 0))
+	s.summary.RepackPaused, s.summary.RepackSwitches = c.Paused, s.arrival(c.BeganAt, c.Age, c.Timing).With(s.summary.RepackSwitches)
 	return s.receipts.issue(&Change{Key: c.Key}, nil)
 }

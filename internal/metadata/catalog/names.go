@@ -62,7 +62,7 @@ func (t *nameTable) checkPreviousShards(target *Target) *Result {
 	}
 	if target.Retired != 0 {
 		t.unbind(target.Name, target.Retired)
-		t.addTombstone(target.Name, target.WriteBeganAt)
+		t.addTombstone(target.Name, target.Writes)
 	}
 	binding := t.get(target.Name)
 	if len(binding.GetPreviousShards()) == 0 || binding.Revision == target.CheckedRevision {

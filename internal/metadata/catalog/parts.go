@@ -53,7 +53,7 @@ func (t *partTable) chosen(e *entry.Entry, a *Assembly) (parts []*Part, complete
 
 func (s *Shard) putPart(e *entry.Entry, c *Change) {
 	part := &Part{Number: c.Offset, Offset: e.Size, Length: totalLength(c.Chunks), WrittenAt: s.summary.Now, Attributes: c.Attributes}
-	part.BeganAt = s.dated(c.BeganAt, c.Age)
+	part.Writes = s.arrival(c.BeganAt, c.Age, c.Timing).With(load[Part](s.r, partKey(e, c.Offset)).GetWrites())
 	old := s.parts.put(e, part)
 	s.write(e, part.Offset, c)
 	if old != nil {

@@ -966,7 +966,7 @@ type Answer struct {
 	Summary    *Summary   `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
 	// How long the oldest file in the repack queue has been due.
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// To a FileQuery with detail: the shard's time.
+	// To a FileQuery with detail, and to a query for the summary: the shard's time.
 	Now   int64   `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
 	Parts []*Part `protobuf:"bytes,21,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The query is too long for a lookup. It has no answer yet, and must be asked as a long one.

@@ -174,11 +174,12 @@ type Summary struct {
 	LastHoldDiedAt uint64 `protobuf:"varint,40,opt,name=last_hold_died_at,json=lastHoldDiedAt,proto3" json:"last_hold_died_at,omitempty"`
 	// The latest time that any tombstone has.
 	LatestTombstone int64 `protobuf:"varint,70,opt,name=latest_tombstone,json=latestTombstone,proto3" json:"latest_tombstone,omitempty"`
-	// When the latest request began that has paused or resumed repacking.
-	RepackSwitchBeganAt int64 `protobuf:"varint,71,opt,name=repack_switch_began_at,json=repackSwitchBeganAt,proto3" json:"repack_switch_began_at,omitempty"`
+	// The requests that have paused or resumed repacking.
+	RepackSwitches *entry.Arrivals `protobuf:"bytes,72,opt,name=repack_switches,json=repackSwitches,proto3" json:"repack_switches,omitempty"`
 	// Where the counters went on when the latest timeline began.
-	Floor         uint64   `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
-	SetBack       *SetBack `protobuf:"bytes,120,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
+	Floor         uint64     `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
+	SetBack       *SetBack   `protobuf:"bytes,120,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
+	Barriers      []*Barrier `protobuf:"bytes,121,rep,name=barriers,proto3" json:"barriers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,11 +382,11 @@ func (x *Summary) GetLatestTombstone() int64 {
 	return 0
 }
 
-func (x *Summary) GetRepackSwitchBeganAt() int64 {
+func (x *Summary) GetRepackSwitches() *entry.Arrivals {
 	if x != nil {
-		return x.RepackSwitchBeganAt
+		return x.RepackSwitches
 	}
-	return 0
+	return nil
 }
 
 func (x *Summary) GetFloor() uint64 {
@@ -402,6 +403,101 @@ func (x *Summary) GetSetBack() *SetBack {
 	return nil
 }
 
+func (x *Summary) GetBarriers() []*Barrier {
+	if x != nil {
+		return x.Barriers
+	}
+	return nil
+}
+
+// Barrier makes newer writes to a name or a file wait for a request (barriers.go).
+type Barrier struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the name, and the file that it leads to. Either may be zero.
+	Name uint64 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`
+	File uint64 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
+	// The request, as in its Timing.
+	Process uint64 `protobuf:"fixed64,3,opt,name=process,proto3" json:"process,omitempty"`
+	Began   int64  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
+	// It holds off the writes that began after from, for length.
+	From          int64 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	Length        int64 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Barrier) Reset() {
+	*x = Barrier{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Barrier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Barrier) ProtoMessage() {}
+
+func (x *Barrier) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
+func (*Barrier) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Barrier) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Barrier) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Barrier) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Barrier) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Barrier) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Barrier) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 // Pointer leads from a name to one link of a file.
 type Pointer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +509,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +521,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +534,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Pointer) GetFile() uint64 {
@@ -467,7 +563,7 @@ type PreviousShard struct {
 
 func (x *PreviousShard) Reset() {
 	*x = PreviousShard{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +575,7 @@ func (x *PreviousShard) String() string {
 func (*PreviousShard) ProtoMessage() {}
 
 func (x *PreviousShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +588,7 @@ func (x *PreviousShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousShard.ProtoReflect.Descriptor instead.
 func (*PreviousShard) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PreviousShard) GetShard() uint32 {
@@ -523,7 +619,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +631,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +644,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Binding) GetPointer() *Pointer {
@@ -608,7 +704,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +716,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +729,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Info) GetFile() uint64 {
@@ -748,7 +844,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +856,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +869,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ending) GetSize() int64 {
@@ -812,15 +908,15 @@ type Part struct {
 	Length     int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	WrittenAt  int64                  `protobuf:"varint,4,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
 	Attributes *entry.Attributes      `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	// When its request began to arrive.
-	BeganAt       int64 `protobuf:"varint,70,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	// The requests that have written it.
+	Writes        *entry.Arrivals `protobuf:"bytes,71,opt,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +928,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +941,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -883,11 +979,11 @@ func (x *Part) GetAttributes() *entry.Attributes {
 	return nil
 }
 
-func (x *Part) GetBeganAt() int64 {
+func (x *Part) GetWrites() *entry.Arrivals {
 	if x != nil {
-		return x.BeganAt
+		return x.Writes
 	}
-	return 0
+	return nil
 }
 
 // ExtentPage is some neighbouring extents of a layout, in order.
@@ -900,7 +996,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1008,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1021,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -947,7 +1043,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1055,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1068,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -1008,7 +1104,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1116,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1129,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -1072,7 +1168,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1180,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1193,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -1142,7 +1238,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1250,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1263,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -1225,7 +1321,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1333,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1346,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -1359,14 +1455,14 @@ type Relabel struct {
 	Attributes *entry.Attributes `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Tier       entry.Tier        `protobuf:"varint,3,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
 	// When the completion began. The file remembers that, as a new one would (see late.go).
-	BeganAt       int64 `protobuf:"varint,4,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	Writes        *entry.Arrivals `protobuf:"bytes,5,opt,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Relabel) Reset() {
 	*x = Relabel{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1474,7 @@ func (x *Relabel) String() string {
 func (*Relabel) ProtoMessage() {}
 
 func (x *Relabel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1487,7 @@ func (x *Relabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
 func (*Relabel) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Relabel) GetVersion() uint64 {
@@ -1415,11 +1511,11 @@ func (x *Relabel) GetTier() entry.Tier {
 	return entry.Tier(0)
 }
 
-func (x *Relabel) GetBeganAt() int64 {
+func (x *Relabel) GetWrites() *entry.Arrivals {
 	if x != nil {
-		return x.BeganAt
+		return x.Writes
 	}
-	return 0
+	return nil
 }
 
 // Lease covers one process's writes and reads in one shard.
@@ -1445,7 +1541,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1553,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1566,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -1562,7 +1658,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1670,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1683,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -1706,7 +1802,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1814,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1827,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -1762,7 +1858,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1870,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1883,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -1828,7 +1924,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1936,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1949,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Copy) GetStore() string {
@@ -1881,7 +1977,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1989,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2002,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -1959,7 +2055,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2067,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2080,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -2125,7 +2221,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2233,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2246,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -2183,7 +2279,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2291,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2304,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -2252,7 +2348,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2360,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2373,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -2308,7 +2404,7 @@ type SetBack struct {
 
 func (x *SetBack) Reset() {
 	*x = SetBack{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2416,7 @@ func (x *SetBack) String() string {
 func (*SetBack) ProtoMessage() {}
 
 func (x *SetBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2429,7 @@ func (x *SetBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
 func (*SetBack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetBack) GetFrom() int64 {
@@ -2361,7 +2457,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xb1\a\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xf2\a\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2389,10 +2485,18 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\frepacks_from\x18\x14 \x01(\x03R\vrepacksFrom\x12\x1b\n" +
 	"\tscrub_end\x18\x15 \x01(\x04R\bscrubEnd\x12)\n" +
 	"\x11last_hold_died_at\x18( \x01(\x04R\x0elastHoldDiedAt\x12)\n" +
-	"\x10latest_tombstone\x18F \x01(\x03R\x0flatestTombstone\x123\n" +
-	"\x16repack_switch_began_at\x18G \x01(\x03R\x13repackSwitchBeganAt\x12\x14\n" +
+	"\x10latest_tombstone\x18F \x01(\x03R\x0flatestTombstone\x12?\n" +
+	"\x0frepack_switches\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x0erepackSwitches\x12\x14\n" +
 	"\x05floor\x18\x1f \x01(\x04R\x05floor\x122\n" +
-	"\bset_back\x18x \x01(\v2\x17.quarry.catalog.SetBackR\asetBack\"=\n" +
+	"\bset_back\x18x \x01(\v2\x17.quarry.catalog.SetBackR\asetBack\x123\n" +
+	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\"\x8d\x01\n" +
+	"\aBarrier\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x18\n" +
+	"\aprocess\x18\x03 \x01(\x06R\aprocess\x12\x14\n" +
+	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\x03R\x04from\x12\x16\n" +
+	"\x06length\x18\x06 \x01(\x03R\x06length\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +
@@ -2430,7 +2534,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x1c\n" +
-	"\tsuccessor\x18\x04 \x01(\x04R\tsuccessor\"\xc2\x01\n" +
+	"\tsuccessor\x18\x04 \x01(\x04R\tsuccessor\"\xd7\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -2439,8 +2543,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"written_at\x18\x04 \x01(\x03R\twrittenAt\x128\n" +
 	"\n" +
 	"attributes\x18\x05 \x01(\v2\x18.quarry.entry.AttributesR\n" +
-	"attributes\x12\x19\n" +
-	"\bbegan_at\x18F \x01(\x03R\abeganAt\"<\n" +
+	"attributes\x12.\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"<\n" +
 	"\n" +
 	"ExtentPage\x12.\n" +
 	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"l\n" +
@@ -2484,14 +2588,14 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\tdisplaced\x18\v \x01(\x04R\tdisplaced\x12-\n" +
 	"\x12other_fingerprints\x18\f \x03(\x06R\x11otherFingerprints\x121\n" +
 	"\arelabel\x18\r \x01(\v2\x17.quarry.catalog.RelabelR\arelabel\x12\x1a\n" +
-	"\bpatience\x18P \x01(\x03R\bpatience\"\xa0\x01\n" +
+	"\bpatience\x18P \x01(\x03R\bpatience\"\xb5\x01\n" +
 	"\aRelabel\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\n" +
 	"attributes\x18\x02 \x01(\v2\x18.quarry.entry.AttributesR\n" +
 	"attributes\x12&\n" +
-	"\x04tier\x18\x03 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12\x19\n" +
-	"\bbegan_at\x18\x04 \x01(\x03R\abeganAt\"\xf0\x01\n" +
+	"\x04tier\x18\x03 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12.\n" +
+	"\x06writes\x18\x05 \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xf0\x01\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -2603,72 +2707,78 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
 	(*Summary)(nil),          // 2: quarry.catalog.Summary
-	(*Pointer)(nil),          // 3: quarry.catalog.Pointer
-	(*PreviousShard)(nil),    // 4: quarry.catalog.PreviousShard
-	(*Binding)(nil),          // 5: quarry.catalog.Binding
-	(*Info)(nil),             // 6: quarry.catalog.Info
-	(*Ending)(nil),           // 7: quarry.catalog.Ending
-	(*Part)(nil),             // 8: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 9: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 10: quarry.catalog.Edit
-	(*Move)(nil),             // 11: quarry.catalog.Move
-	(*Receipt)(nil),          // 12: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 13: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 14: quarry.catalog.Transaction
-	(*Relabel)(nil),          // 15: quarry.catalog.Relabel
-	(*Lease)(nil),            // 16: quarry.catalog.Lease
-	(*Hold)(nil),             // 17: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 18: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 19: quarry.catalog.BackRef
-	(*Copy)(nil),             // 20: quarry.catalog.Copy
-	(*Gap)(nil),              // 21: quarry.catalog.Gap
-	(*Slab)(nil),             // 22: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 23: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 24: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 25: quarry.catalog.CordonedStores
-	(*SetBack)(nil),          // 26: quarry.catalog.SetBack
-	(entry.Tier)(0),          // 27: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 28: quarry.entry.Attributes
-	(*entry.Extent)(nil),     // 29: quarry.entry.Extent
-	(entry.Code)(0),          // 30: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 31: quarry.entry.Chunk
+	(*Barrier)(nil),          // 3: quarry.catalog.Barrier
+	(*Pointer)(nil),          // 4: quarry.catalog.Pointer
+	(*PreviousShard)(nil),    // 5: quarry.catalog.PreviousShard
+	(*Binding)(nil),          // 6: quarry.catalog.Binding
+	(*Info)(nil),             // 7: quarry.catalog.Info
+	(*Ending)(nil),           // 8: quarry.catalog.Ending
+	(*Part)(nil),             // 9: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 10: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 11: quarry.catalog.Edit
+	(*Move)(nil),             // 12: quarry.catalog.Move
+	(*Receipt)(nil),          // 13: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 14: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 15: quarry.catalog.Transaction
+	(*Relabel)(nil),          // 16: quarry.catalog.Relabel
+	(*Lease)(nil),            // 17: quarry.catalog.Lease
+	(*Hold)(nil),             // 18: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 19: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 20: quarry.catalog.BackRef
+	(*Copy)(nil),             // 21: quarry.catalog.Copy
+	(*Gap)(nil),              // 22: quarry.catalog.Gap
+	(*Slab)(nil),             // 23: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 24: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 25: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 26: quarry.catalog.CordonedStores
+	(*SetBack)(nil),          // 27: quarry.catalog.SetBack
+	(*entry.Arrivals)(nil),   // 28: quarry.entry.Arrivals
+	(entry.Tier)(0),          // 29: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 30: quarry.entry.Attributes
+	(*entry.Extent)(nil),     // 31: quarry.entry.Extent
+	(entry.Code)(0),          // 32: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 33: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
-	26, // 0: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
-	3,  // 1: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
-	4,  // 2: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	27, // 3: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	28, // 4: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	28, // 5: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	29, // 6: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	11, // 7: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	6,  // 8: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	3,  // 9: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	13, // 10: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	3,  // 11: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	15, // 12: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	28, // 13: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	27, // 14: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	30, // 15: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	18, // 16: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 17: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 18: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	20, // 19: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	20, // 20: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	21, // 21: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	30, // 22: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	20, // 23: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	31, // 24: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	28, // 0: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
+	27, // 1: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	3,  // 2: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
+	4,  // 3: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
+	5,  // 4: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
+	29, // 5: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	30, // 6: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	30, // 7: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	28, // 8: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	31, // 9: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	12, // 10: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	7,  // 11: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	4,  // 12: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	14, // 13: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	4,  // 14: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	16, // 15: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	30, // 16: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	29, // 17: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	28, // 18: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	32, // 19: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	19, // 20: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 21: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 22: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	21, // 23: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	21, // 24: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	22, // 25: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	32, // 26: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	21, // 27: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	33, // 28: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -2676,15 +2786,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,7 @@ var recordSchemas = sync.OnceValue(func() map[space]*protocol.Schema {
 		cordonedSpace:        protocol.SchemaOf(&CordonedStores{}),
 		ruleSetSpace:         protocol.SchemaOf(&entry.RuleSet{}),
 		endingSpace:          protocol.SchemaOf(&Ending{}),
+		tombstoneSpace:       protocol.SchemaOf(&entry.Arrivals{}),
 		editQueue:            protocol.SchemaOf(&Edit{}),
 		outboxQueue:          protocol.SchemaOf(&OutboxMessage{}),
 	}

@@ -1,14 +1,14 @@
 package catalog
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A gateway dates a request by counting on from the last time that it has heard of the shard. If the shard's
-// clocks have been set back since, that makes the request look later than writes which came after it. So the
-// shard remembers when they last were, and each request says which time its gateway had actually heard. If that
-// is no later, any write since then refuses the request. The refusal says how long ago that write began at
-// least. The gateway can tell by this which came first, and a second try passes that write and no later one.
-// A restart of the whole shard counts as a setback too. So the refusal also says what the clocks show, and a
-// gateway that finds them where it had expected them goes back to its own dates, which slow answers do not blur.
+// clocks have been set back since, that makes the request look later than writes which came after it. So such
+// a date never lets a request pass a write (late.go). It may refuse one, unless the gateway has heard no time since
+// the last setback. The shard remembers when that was. A restart of the whole shard counts as a setback too.
 //
 // The log's time cannot fall, and must let the clocks catch up. Until they have, it crawls, so
 // that writes still have an order and an age.
@@ -35,6 +35,8 @@ func (c *core) followClocks() {
 	case crawling && stamp < s.Now:
 		s.Now += max((stamp-last)/Slowdown, 1)
 		s.SetBack.Until, s.SetBack.Stamp = s.Now, max(stamp, last)
+	case stamp < s.Now:
+		s.Now++ // A write must not seem to have been made by a time that was heard before it.
 	}
 }
 
@@ -59,6 +61,7 @@ func (s *Summary) lostSince(heardAt int64) int64 {
 type awaited interface {
 	GetAwaitedAt() int64
 	GetHeardAt() int64
+	GetTiming() *Timing
 }
 
 // misdated reports whether the clocks have been set back since a command's gateway last heard the time.
@@ -66,10 +69,5 @@ func (c *core) misdated(command awaited) bool {
 	return command.GetHeardAt() != 0 && command.GetHeardAt() <= c.summary.SetBack.GetUntil()
 }
 
-// awaitedAt is the time of the latest write that a command may undo.
-func (c *core) awaitedAt(command awaited) int64 {
-	if c.misdated(command) {
-		return min(command.GetHeardAt(), command.GetAwaitedAt())
-	}
-	return command.GetAwaitedAt()
-}
+// awaitedAt is the time of the latest write by another process that a command may undo.
+func awaitedAt(command awaited) int64 { return cmp.Or(command.GetHeardAt(), command.GetAwaitedAt()) }

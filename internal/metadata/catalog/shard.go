@@ -32,6 +32,8 @@ type Shard struct {
 	state
 	receipts receiptLog
 	cached   cacheUser
+	// waiting has the names for which a barrier has turned away part of a batch in this log entry.
+	waiting []string
 }
 
 // NewShard resumes from a shard's stored state, which may be empty.
@@ -50,7 +52,7 @@ func (s *Shard) Cache() *RecordCache { return s.cached.cache }
 // Apply carries out one log entry. Its time is zero if the leader could not tell it.
 func (s *Shard) Apply(w kv.Writer, index uint64, now time.Time, batch *Batch) []*Result {
 	s.r, s.w, s.index, s.cached.index, s.spent = w, w, index, index, 0
-	s.entries.budget = namesBudget{}
+	s.entries.budget, s.waiting = namesBudget{}, nil
 	s.receipts.prefetch(batch)
 	if now.Unix() > s.summary.Now/int64(time.Second) {
 		s.summary.RepacksFrom = s.repacks.oldest(now.UnixNano())
@@ -140,7 +142,7 @@ func (s *Shard) apply(command *Command) *Result {
 		s.forgetTransaction(c.ForgetTransaction)
 	case *Command_Unbind:
 		s.names.unbind(c.Unbind.Name, c.Unbind.Generation)
-		s.addTombstone(c.Unbind.Name, c.Unbind.WriteBeganAt)
+		s.addTombstone(c.Unbind.Name, c.Unbind.Writes)
 	case *Command_RequireRoster:
 		s.summary.LeastRoster = max(s.summary.LeastRoster, c.RequireRoster)
 	case *Command_Swap:

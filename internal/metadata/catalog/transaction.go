@@ -63,7 +63,7 @@ func (t *Transaction) stalled(now int64) bool {
 }
 
 func (s *Shard) lock(c *Lock) *Result {
-	if refused := s.superseded(c, s.tombstone(c.Name, s.awaitedAt(c))); refused != nil {
+	if refused := s.contend(c, c.Name, 0, s.tombstone(c.Name, concernedSince(c))); refused != nil {
 		return refused
 	}
 	return s.names.lock(c)
@@ -83,11 +83,11 @@ func (t *nameTable) lock(c *Lock) *Result {
 }
 
 func (s *Shard) freeze(c *Freeze) *Result {
-	e, last := s.entries.live(c.Pointer.GetFile()), s.lastWrite(c.Name, c.Pointer, s.awaitedAt(c))
+	e, writes := s.entries.live(c.Pointer.GetFile()), s.writesOf(c.Name, c.Pointer, concernedSince(c))
 	if c.Adjusts {
-		last = max(last, e.GetAdjustmentBeganAt())
+		writes = writes.With(e.GetAdjustments())
 	}
-	if refused := s.superseded(c, last); refused != nil {
+	if refused := s.contend(c, c.Name, c.Pointer.GetFile(), writes); refused != nil {
 		return refused
 	}
 	if e == nil || e.Link(c.Pointer.GetGeneration()) == nil {
@@ -113,11 +113,12 @@ func (s *Shard) decide(c *Decide) *Result {
 	if t == nil {
 		return ended(Outcome_OUTCOME_ABORTED)
 	}
-	result := cmp.Or(s.receipts.replay(t.Key, t.Fingerprint), s.late(c.Deadline, c.HeardAt))
+	result := cmp.Or(s.receipts.replay(t.Key, t.Fingerprint), s.late(c.Deadline, countedFrom(c)))
 	if result == nil {
 		result = s.commit(t, c)
 	}
 	if t.Committed {
+		s.endBarriers(c.Timing)
 		s.transactions.save(t)
 	} else {
 		s.transactions.delete(t.Id)
@@ -137,13 +138,13 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	}
 	source, redirect := e.Link(t.Source.Generation), frozen(e, t.Id)
 	parts, hasParts := s.parts.chosen(e, c.Assembly)
-	switch superseded := s.superseded(c, e.WriteBeganAt); {
+	switch superseded := s.superseded(c, e.Writes); {
 	case source == nil:
 		return nil
 	case redirect != nil:
 		return redirect
 	case superseded != nil:
-		return superseded
+		return s.setBarrier(c, source.Name, e.Id, superseded)
 	case s.mayHaveExpired(e):
 		return ended(Outcome_OUTCOME_TIME_UNKNOWN)
 	case c.Assembly != nil && e.EditPending():
@@ -170,7 +171,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		link.NamedAt = original.NamedAt
 	}
 	s.entries.setLinks(e, append(e.Links, link))
-	e.WriteBeganAt = max(e.WriteBeganAt, s.dated(c.BeganAt, c.Age))
+	e.Writes = s.arrival(c.BeganAt, c.Age, c.Timing).With(e.Writes)
 	s.raiseVersion(e)
 	if c.Assembly != nil {
 		s.assemble(e, parts, c.Assembly, t.Destination)
@@ -205,7 +206,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 // names. So the upload goes, and the file gets its attributes and tier as it thaws. Nobody sees the file until then.
 func (s *Shard) commitRelabel(t *Transaction, upload *entry.Entry, link *entry.Link, c *Decide) *Result {
 	a := c.Assembly
-	t.Relabel = &Relabel{Version: a.Kept.Version, Attributes: a.Attributes, Tier: upload.Tier, BeganAt: s.dated(c.BeganAt, c.Age)}
+	t.Relabel = &Relabel{Version: a.Kept.Version, Attributes: a.Attributes, Tier: upload.Tier, Writes: s.arrival(c.BeganAt, c.Age, c.Timing)}
 	info := a.Kept.CloneVT()
 	info.Version, info.Tag, info.Tier = info.Version+1, a.Attributes.GetTag(), upload.Tier
 	info.NamedAt = a.Inherited.GetNamedAt()
@@ -221,7 +222,7 @@ func (s *Shard) relabel(e *entry.Entry, r *Relabel) {
 	if e.Version != r.Version { // A late copy of the Freeze has frozen it again.
 		return
 	}
-	e.Attributes, e.WriteBeganAt = r.Attributes, max(e.WriteBeganAt, s.dated(r.BeganAt, 0))
+	e.Attributes, e.Writes = r.Attributes, s.adopted(r.Writes).With(e.Writes)
 	s.alter(e, &Change{Verb: Verb_VERB_SET_ATTRIBUTES, Tier: r.Tier})
 }
 

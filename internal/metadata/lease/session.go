@@ -73,6 +73,7 @@ type shardLease struct {
 // NewSession returns a holder without leases, for the node with that id. Run gets and keeps them.
 func NewSession(rt task.Runtime, client *meta.Client, node uint64) *Session {
 	s := &Session{rt: rt, meta: client, holder: entry.NewHolder(node, rt.Random()), shards: make([]shardLease, client.Shards()+1)}
+	client.Identify(s.holder)
 	s.hurry, s.slabs = task.NewSignal(), map[uint64]openSlab{}
 	for i := range s.shards {
 		l := &s.shards[i]

@@ -53,6 +53,9 @@ type Client struct {
 	successorWaits *task.Jobs[uint64]
 	detours        detours
 
+	// process tells this process's Elapsed from that of all others. It is zero until Identify.
+	process atomic.Uint64
+
 	// vetting is nil unless VetMetaNodes was called.
 	vetting *vetting
 

@@ -110,6 +110,7 @@ type Response struct {
 	// To a ProposeAllRequest: one for each proposal.
 	Each []*Response `protobuf:"bytes,9,rep,name=each,proto3" json:"each,omitempty"`
 	// TOO_LATE or SUPERSEDED, if a command to the root group or an AcceptLossRequest was refused for that.
+	// BUSY, if the command is to wait for another.
 	Lateness catalog.Outcome `protobuf:"varint,70,opt,name=lateness,proto3,enum=quarry.catalog.Outcome" json:"lateness,omitempty"`
 	// Where a proposal stands in its group's log, unless it only renews leases.
 	Committed *timeline.Point `protobuf:"bytes,90,opt,name=committed,proto3" json:"committed,omitempty"`

@@ -10,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -23,7 +24,8 @@ import (
 //
 // Those times are the shards', which a gateway may not have heard, and which may have been set back. So the
 // record also has the log index of that request, and a command is refused unless it names that index or
-// a later one. Its gateway learns it from the refusal or an earlier answer, and may use it as catalog/setback.go lays out.
+// a later one. Its gateway learns it from the refusal or an earlier answer, and may use it as catalog/late.go lays out.
+// A command that newer ones keep superseding sets a barrier on its subject for a while, as in catalog/barriers.go.
 const (
 	receiptSpace = 'k'
 	subjectSpace = 's'
@@ -32,6 +34,8 @@ const (
 	forgottenKey = 'f'
 
 	rootReceiptLife = catalog.IdempotencyWindow + 2*time.Minute
+	// barrierPause is the time between the tries of a command that waits for a barrier.
+	barrierPause = 100 * time.Millisecond
 )
 
 // ErrKeyReused refuses a request, which has changed nothing.
@@ -79,7 +83,13 @@ func (c *Client) proposeInTime(ctx context.Context, command *roster.Command) (re
 		command.Age, command.AfterIndex, command.GraceFrom, command.GraceUntil = term.age(), uint64(p.mark), p.stamp, p.stamp+int64(p.grace)
 		response, again, err := c.proposeToRoot(ctx, command)
 		c.lastRootAnswer.Store(&rootAnswer{response.GetCommitted().GetIndex(), c.rt.Elapsed()})
-		if repeated = repeated || again; !IsLate(response.GetLateness()) {
+		if repeated = repeated || again; response.GetLateness() == catalog.Outcome_OUTCOME_BUSY {
+			if !task.Sleep(ctx, c.rt, barrierPause) {
+				return nil, repeated, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+			}
+			continue
+		}
+		if !IsLate(response.GetLateness()) {
 			return response, repeated, err
 		}
 		if err := term.Reconsider(ctx, &catalog.Result{Outcome: response.Lateness, Rival: response.Rival}); err != nil {
@@ -112,7 +122,13 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 	case command.AwaitedAt != 0 && command.AwaitedAt < last.beganAt:
 		response.Lateness = catalog.Outcome_OUTCOME_SUPERSEDED
 		return
+	case last.holdsOff(now, command):
+		response.Lateness = catalog.Outcome_OUTCOME_BUSY
+		return
 	case rival != nil:
+		if m.inGrace(command) { // It was in time, so a newer command has got ahead of it.
+			w.Set(subject, last.withBarrier(now, 2*(command.GraceUntil-command.GraceFrom)).encode())
+		}
 		response.Lateness, response.Rival = catalog.Outcome_OUTCOME_SUPERSEDED, rival
 		return
 	}
@@ -122,7 +138,7 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 	}
 	issued := now.Add(m.stamp.Doubt) // What is kept for a while counts from as late as it may be.
 	if command.Subject != "" {
-		next := subjectRecord{beganAt: max(last.beganAt, command.BeganAt), index: index}
+		next := subjectRecord{beganAt: max(last.beganAt, command.BeganAt), index: index, barrierFrom: last.barrierFrom, barrierUntil: last.barrierUntil}
 		if !now.IsZero() {
 			next.ownBeganAt = max(last.ownBeganAt, issued.UnixNano()-command.Age)
 		}
@@ -138,8 +154,8 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 func (m *rootMachine) rivalOf(r kv.Reader, index uint64, now time.Time, command *roster.Command, last subjectRecord) *catalog.Rival {
 	mark, stamp := last.index, m.stamp.UnixNanos
 	r.Get([]byte{forgottenKey}, func(value []byte) { mark = max(mark, binary.BigEndian.Uint64(value)) })
-	inGrace := command.GraceFrom != 0 && command.GraceFrom <= stamp && stamp <= command.GraceUntil
-	if command.Age == 0 || command.Kind == nil || command.AfterIndex >= mark || inGrace {
+	newer := command.GraceFrom+int64(simultaneous) < last.ownBeganAt && !now.IsZero() && last.ownBeganAt <= now.UnixNano()
+	if command.Age == 0 || command.Kind == nil || command.AfterIndex >= mark || m.inGrace(command) && !newer {
 		return nil
 	}
 	rival := &catalog.Rival{Mark: int64(mark), LatestMark: int64(index), Stamp: stamp}
@@ -151,23 +167,49 @@ func (m *rootMachine) rivalOf(r kv.Reader, index uint64, now time.Time, command 
 	return rival
 }
 
+func (m *rootMachine) inGrace(command *roster.Command) bool {
+	return command.GraceFrom != 0 && command.GraceFrom <= m.stamp.UnixNanos && m.stamp.UnixNanos <= command.GraceUntil
+}
+
 // subjectRecord is about the requests that have had a subject.
 type subjectRecord struct {
 	// The latest began at these times: by the shards' clocks, and by the root group's. Either is zero if it was not known.
 	beganAt, ownBeganAt int64
 	// index is where the last stands in the log.
 	index uint64
+	// Commands that began after barrierFrom wait until barrierUntil.
+	barrierFrom, barrierUntil int64
 }
 
-func (s subjectRecord) encode() []byte {
-	value := binary.BigEndian.AppendUint64(nil, uint64(s.beganAt))
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, uint64(s.ownBeganAt)), s.index)
+func (s subjectRecord) hasBarrier(now time.Time) bool {
+	return !now.IsZero() && s.barrierFrom <= now.UnixNano() && now.UnixNano() < s.barrierUntil
+}
+
+func (s subjectRecord) holdsOff(now time.Time, command *roster.Command) bool {
+	return command.Age != 0 && command.Kind != nil && s.hasBarrier(now) && now.UnixNano()-command.Age > s.barrierFrom
+}
+
+// withBarrier makes a barrier, or lengthens the present one.
+func (s subjectRecord) withBarrier(now time.Time, length int64) subjectRecord {
+	if !s.hasBarrier(now) {
+		s.barrierFrom, s.barrierUntil = now.UnixNano(), 0
+	}
+	s.barrierUntil = max(s.barrierUntil, now.UnixNano()+min(length, int64(2*longestGrace)))
+	return s
+}
+
+func (s subjectRecord) encode() (value []byte) {
+	for _, number := range []int64{s.beganAt, s.ownBeganAt, int64(s.index), s.barrierFrom, s.barrierUntil} {
+		value = binary.BigEndian.AppendUint64(value, uint64(number))
+	}
+	return value
 }
 
 func loadSubject(r kv.Reader, subject []byte) (s subjectRecord) {
 	r.Get(subject, func(value []byte) {
 		s.beganAt, s.ownBeganAt = int64(binary.BigEndian.Uint64(value)), int64(binary.BigEndian.Uint64(value[8:]))
 		s.index = binary.BigEndian.Uint64(value[16:])
+		s.barrierFrom, s.barrierUntil = int64(binary.BigEndian.Uint64(value[24:])), int64(binary.BigEndian.Uint64(value[32:]))
 	})
 	return s
 }

@@ -64,14 +64,22 @@ func (c *Client) NoteTime(shard uint32, unixNanos int64, sent time.Duration) {
 // at goes by the last reading before a moment. Elapsed may stand still while a virtual
 // machine is paused, and a later reading would then make all that came before look new.
 func (t *shardTime) at(moment time.Duration) (earliest, latest int64) {
+	if r := t.readingFor(moment); r.unixNanos != 0 {
+		return int64(moment) + r.least, int64(moment) + r.most
+	}
+	return 0, 0
+}
+
+// readingFor returns the reading that dates a moment. It is zero if there is none.
+func (t *shardTime) readingFor(moment time.Duration) reading {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for i, r := range slices.Backward(t.readings) {
 		if r.heardAt <= moment || i == 0 {
-			return int64(moment) + r.least, int64(moment) + r.most
+			return r
 		}
 	}
-	return 0, 0
+	return reading{}
 }
 
 // heardBy returns the last time that the shard was heard to have reached by a moment. If there is none, that is the least time.

@@ -13,16 +13,14 @@ import (
 )
 
 const (
-	// A request that is superseded although its sender waits is sent again. So that a busy file cannot hold it
-	// off for ever, the sender is presumed to stay for a grace, which grows with each try.
+	// A request that is superseded although its sender waits is sent again, with a grace that grows with each try. Its sender
+	// is presumed to stay for that long, but never beyond simultaneous. In the root group, the grace is also how long the try may take.
 	firstGrace, longestGrace = 5 * time.Millisecond, 2 * time.Second
 	mostSupersessions        = 16
 	// simultaneous keeps a request from being dropped for a rival that only seems later, as its own earlier step may.
 	simultaneous = 20 * time.Millisecond
 	// After a pause, a sender's hang-up may still be on its way behind the last of its bytes.
 	pausedAge, hangUpDelay = time.Second, 100 * time.Millisecond
-	// An answer that takes up to promptAnswer shows whether a shard's clocks have fallen behind by more than clockSlack.
-	promptAnswer, clockSlack = 2 * time.Second, 250 * time.Millisecond
 )
 
 // These refuse one attempt at a request. An earlier one, through any gateway, may have taken effect.
@@ -41,6 +39,9 @@ type Term struct {
 	length                time.Duration
 
 	supersessions int
+	// confirmed is when its sender was last found there. barrier is how long newer writes may have to wait for its next try.
+	confirmed, barrier time.Duration
+	grace              time.Duration
 	// passes has what the request has been found to be later than, in the groups that could not date it.
 	passes map[uint32]pass
 	// These are of the last call of Times. If it was blind, no group had told its time yet.
@@ -49,16 +50,20 @@ type Term struct {
 	blind bool
 }
 
-// pass lets a request by the writes up to a mark (see catalog.Rival), and by those of a grace after a stamp.
+// pass lets a request by the writes up to a mark (see catalog.Rival), and in the root group by those that had begun by a stamp, if it is back within a grace.
 type pass struct {
 	mark, stamp int64
 	grace       time.Duration
-	// dated is set if the shard's clocks had not been set back by the mark. Then the request's own dates decide.
-	dated bool
 }
 
 // Times are those of a Term, on one group's clock.
-type Times struct{ Deadline, BeganAt, AwaitedAt, HeardAt, Age int64 }
+type Times struct {
+	Deadline, BeganAt, AwaitedAt, HeardAt, Age int64
+	Timing                                     *catalog.Timing
+}
+
+// Identify gives the process a number that no other has had, so that a shard can tell the exact order of its requests.
+func (c *Client) Identify(process uint64) { c.process.CompareAndSwap(0, process) }
 
 // NewTerm begins the term of a context's request, which may be the repeat of another if it has an idempotency key.
 func (c *Client) NewTerm(ctx context.Context, idempotencyKey string) Term {
@@ -105,16 +110,23 @@ func (t *Term) Times(group uint32) Times {
 	if t.blind = start == 0; t.blind {
 		return Times{Deadline: 1} // The refusal brings the time.
 	}
-	// Each errs on its safe side: no request takes effect too late, and none supersedes one that came after it.
-	began, _ := t.client.timeAt(group, t.began)
+	earliestBegan, began := t.client.timeAt(group, t.began)
 	_, awaited := t.client.timeAt(group, t.awaited)
-	heard := t.client.groups[group].time.heardBy(t.awaited)
-	if p, ok := t.passes[group]; ok && group != roster.RootGroup {
-		if heard = max(heard, p.mark+int64(p.grace/catalog.Slowdown)); p.grace == 0 && !p.dated {
-			awaited = heard // Counting on from before the clocks were set back would pass later writes too.
-		}
+	clock := &t.client.groups[group].time
+	times := Times{Deadline: start + int64(t.length), BeganAt: began, AwaitedAt: awaited, HeardAt: clock.heardBy(t.awaited), Age: t.age()}
+	if group == roster.RootGroup { // Its dates only refuse. What a command may pass goes by log index.
+		times.BeganAt, times.AwaitedAt = earliestBegan, awaited+int64(t.grace)
+		return times
 	}
-	return Times{Deadline: start + int64(t.length), BeganAt: began, AwaitedAt: awaited, HeardAt: heard, Age: t.age()}
+	times.Timing = &catalog.Timing{
+		Process: t.client.process.Load(), Began: int64(t.began), Awaited: int64(t.awaited),
+		Barrier: int64(t.barrier), CountedFrom: clock.readingFor(t.start).unixNanos,
+	}
+	if p, ok := t.passes[group]; ok {
+		times.HeardAt = max(times.HeardAt, p.mark)
+		times.AwaitedAt = max(times.AwaitedAt, times.HeardAt)
+	}
+	return times
 }
 
 // age is how long ago the request began, at the last call of Times. It is never zero.
@@ -149,25 +161,39 @@ func (t *Term) Reconsider(ctx context.Context, refused *catalog.Result) error {
 	now := rt.Elapsed() // Read first, so that the sender was there at this moment or later.
 	switch age := time.Duration(rival.GetAge()) + simultaneous; {
 	case !t.sender.Left():
-		t.awaited = now + min(firstGrace<<(2*(t.supersessions-1)), longestGrace)
-		if rival != nil {
-			t.setPass(pass{mark: rival.LatestMark, stamp: rival.Stamp, grace: t.awaited - heardAt})
-		}
+		t.confirm(refused, heardAt, now)
 	case rival == nil || t.awaited < t.sent-age:
 		return ErrSuperseded
-	case t.clocksKeptUp(rival.Stamp, heardAt):
-		t.setPass(pass{mark: rival.LatestMark + 1, dated: true})
-	case t.awaited >= heardAt-age:
+	case t.awaited >= heardAt-age || t.arrivedAfter(ctx, refused.Time, age):
 		t.setPass(pass{mark: rival.Mark})
 	default: // The answer took too long to show which came first.
 	}
 	return nil
 }
 
-// clocksKeptUp reports whether a shard's clocks, by a refusal's stamp, have gone on as the request's dates assume.
-func (t *Term) clocksKeptUp(stamp int64, heardAt time.Duration) bool {
-	awaited, _ := t.client.timeAt(t.group, t.awaited)
-	return t.group != roster.RootGroup && heardAt-t.sent <= promptAnswer && stamp >= awaited+int64(t.sent-t.awaited-clockSlack)
+// confirm prepares the next try of a request whose sender was still there at a moment after its refusal was heard.
+func (t *Term) confirm(refused *catalog.Result, heardAt, moment time.Duration) {
+	if t.barrier == 0 {
+		t.confirmed = t.sent
+	}
+	t.grace, t.barrier = min(firstGrace<<(2*(t.supersessions-1)), longestGrace), max(t.barrier, 2*(moment-t.confirmed+hangUpDelay))
+	t.confirmed, t.awaited = moment, moment+min(t.grace, simultaneous)
+	switch {
+	case t.group != roster.RootGroup:
+		t.setPass(pass{mark: refused.Time})
+	case refused.Rival != nil:
+		t.setPass(pass{mark: refused.Rival.LatestMark, stamp: refused.Rival.Stamp, grace: moment + t.grace - heardAt})
+	}
+}
+
+// arrivedAfter reports whether the request came after a write that had an age at a time of its shard. A
+// refusal is as old as its commit took. So this asks for the shard's time again, in a way that needs none.
+func (t *Term) arrivedAfter(ctx context.Context, unixNanos int64, age time.Duration) bool {
+	if t.group == roster.RootGroup {
+		return false
+	}
+	answer, err := t.client.Ask(ctx, t.group, catalog.SummaryQuery())
+	return err == nil && t.awaited >= t.client.rt.Elapsed()-age-time.Duration(answer.Now-unixNanos)
 }
 
 // setPass leaves the old map alone, as terms are copied.

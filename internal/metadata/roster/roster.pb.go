@@ -1129,7 +1129,7 @@ type Command struct {
 	// Random, on a command that ends a meta node's certificate. It replaces the roster's.
 	SealSalt string `protobuf:"bytes,90,opt,name=seal_salt,json=sealSalt,proto3" json:"seal_salt,omitempty"`
 	// The order that needs no clock. How long ago the request began; zero is not checked. It comes after the
-	// commands up to a log index, and after any if its stamp lies within a grace.
+	// commands up to a log index, and after any that had begun by the start of a grace, if its stamp lies within that.
 	Age           int64  `protobuf:"varint,120,opt,name=age,proto3" json:"age,omitempty"`
 	AfterIndex    uint64 `protobuf:"varint,121,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	GraceFrom     int64  `protobuf:"varint,122,opt,name=grace_from,json=graceFrom,proto3" json:"grace_from,omitempty"`
