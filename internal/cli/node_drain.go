@@ -56,7 +56,8 @@ func awaitDrained(cmd *cobra.Command, c *client.Client, name string) error {
 		progress := fmt.Sprintf("draining %s: %s", name, holdings(node))
 		if node.CopiesLeft > 0 && node.CopiesLeft == node.CopiesKept {
 			progress += ". Each may be the last true one, so their files are being verified. " +
-				"If this number stops falling, some are damaged: start the store once more, or delete the files that cannot be read. A full cluster needs room first"
+				"If this number stops falling, some are damaged: start the store once more, or delete the files that cannot be read. A full cluster needs room first. " +
+				"Copies also stay while their successors are on stores that started on empty folders"
 		}
 		return progress, node.State != client.Draining
 	})

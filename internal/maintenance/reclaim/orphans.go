@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 )
@@ -207,7 +208,7 @@ func (s StoreSweeper) delete(ctx context.Context, records meta.SlabRecords, orph
 	return err
 }
 
-// lackingCopies tells which live slabs are not seen to have all their listed copies. A copy of
+// lackingCopies tells which live slabs are not seen to have all their listed copies, on folders that will stay. A copy of
 // such a slab that was replaced while this store was away may be the last, and repair will look for it.
 func (s StoreSweeper) lackingCopies(ctx context.Context, records meta.SlabRecords, ids []uint64) map[uint64]bool {
 	var live []*catalog.Slab
@@ -228,7 +229,8 @@ func (s StoreSweeper) lackingCopies(ctx context.Context, records meta.SlabRecord
 			wanted = record.Code.Needed() + 1
 		}
 		whole := slices.DeleteFunc(infos, func(info *store.CopyInfo) bool { return !info.GetPresent() || info.SizeBytes < record.Length })
-		lacking[record.Id] = len(whole) < wanted || records.Suspect[record.Id]
+		lacking[record.Id] = len(whole) < wanted || records.Suspect[record.Id] ||
+			placement.NeedsReplaced(s.Meta.Roster(), record.Code, record.Stores(), s.Name)
 	}
 	return lacking
 }

@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -67,7 +68,7 @@ func (r *Repairer) settle(ctx context.Context, slab *catalog.Slab, kept *catalog
 			r.recount()
 		}
 		r.salvage(ctx, slab)
-	} else if err == nil {
+	} else if err == nil && (!info.GetPresent() || !placement.NeedsReplaced(r.Meta.Roster(), slab.Code, slab.Stores(), kept.Store)) {
 		_, _ = r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReleaseCopy{ReleaseCopy: named}})
 	}
 }

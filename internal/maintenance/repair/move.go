@@ -146,15 +146,15 @@ func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
 func (p *movePlan) target(slab *catalog.Slab, held *catalog.Copy, willing func(string) bool, mostBeside int) string {
 	return p.badTargets.choose(slab.Length, func(hopeful func(string) bool) string {
 		return p.picker.PickWilling(slab.Code, keptBeside(slab, held), func(store string) bool {
-			return store != held.Store && willing(store) && p.inRackOf(store, slab, held) <= mostBeside && hopeful(store) && !p.exposes(slab, held, store)
+			return store != held.Store && willing(store) && p.inRackOf(store, slab, held) <= mostBeside && hopeful(store) && !exposes(p.roster, slab, held, store)
 		})
 	})
 }
 
 // exposes reports whether a move would leave a slab to folders that may be wrong ones.
-func (p *movePlan) exposes(slab *catalog.Slab, held *catalog.Copy, to string) bool {
-	return p.roster.Node(to).GetEmptied() && !p.roster.Node(held.Store).GetEmptied() &&
-		placement.RestsOnEmptied(p.roster, slab.Code, append(keptBeside(slab, held), to))
+func exposes(nodes *roster.Roster, slab *catalog.Slab, held *catalog.Copy, to string) bool {
+	return nodes.Node(to).GetEmptied() && !nodes.Node(held.Store).GetEmptied() &&
+		placement.RestsOnEmptied(nodes, slab.Code, append(keptBeside(slab, held), to))
 }
 
 // inRackOf counts the copies, but for one, that stand in a store's rack.

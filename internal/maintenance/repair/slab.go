@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,7 +106,9 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 		}
 		return nil, err
 	}
-	swap := &catalog.ReplaceCopy{Slab: slab.Id, Old: old.Id, New: slab.Pending.Id, Unconfirmed: !confirmed}
+	// A copy on a folder that may be a wrong one is no more to be relied on than one that may be forged.
+	doubtful := !confirmed || exposes(r.Meta.Roster(), slab, old, target)
+	swap := &catalog.ReplaceCopy{Slab: slab.Id, Old: old.Id, New: slab.Pending.Id, Unconfirmed: doubtful}
 	slab, err = r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReplaceCopy{ReplaceCopy: swap}})
 	if slab != nil && !slab.Keeps(old.Id) && r.inStanding(old.Store) {
 		ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
@@ -115,14 +118,20 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 	return slab, err
 }
 
-// target prefers the old copy's own store, which keeps the copy set as it was.
+// target prefers the old copy's own store, which keeps the copy set as it was, and then one that does not expose the slab.
 func (r *Repairer) target(slab *catalog.Slab, old *catalog.Copy) string {
 	return r.badTargets.choose(slab.Length, func(hopeful func(string) bool) string {
 		willing := func(store string) bool { return r.inStanding(store) && hopeful(store) }
 		if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).TakesCopies() && willing(old.Store) {
 			return old.Store
 		}
-		return r.picker.PickWilling(slab.Code, keptBeside(slab, old), willing)
+		nodes, beside := r.Meta.Roster(), keptBeside(slab, old)
+		to := r.picker.PickWilling(slab.Code, beside, willing)
+		if exposes(nodes, slab, old, to) {
+			safe := func(store string) bool { return willing(store) && !exposes(nodes, slab, old, store) }
+			return cmp.Or(r.picker.PickWilling(slab.Code, beside, safe), to)
+		}
+		return to
 	})
 }
 

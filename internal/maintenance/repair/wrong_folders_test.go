@@ -91,6 +91,14 @@ func (m mounts) repack(store string) {
 	}
 }
 
+// repackOntoLastRealDisk returns once the slabs that the files came from are deleted.
+func (m mounts) repackOntoLastRealDisk() {
+	m.unmountUpTo(7)
+	m.Sleep(time.Minute)
+	m.repack("store-8")
+	m.Sleep(time.Minute)
+}
+
 func TestNoOldFileComesToRestOnWrongFolders(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes under the race detector")
@@ -115,6 +123,20 @@ func TestNoOldFileComesToRestOnWrongFolders(t *testing.T) {
 			m.Sleep(time.Minute)
 			m.repack("store-8")
 			m.Must(m.Operator().Drain(context.Background(), "store-8"))
+		},
+		"the last real disk is away until it is given up": func(m mounts) {
+			m.repackOntoLastRealDisk()
+			m.CutPower("store-8")
+			m.Sleep(2 * time.Minute)
+			m.Start("store-8")
+		},
+		"the last real disk is drained, and restarts": func(m mounts) {
+			m.repackOntoLastRealDisk()
+			m.Must(m.Operator().Drain(context.Background(), "store-8"))
+			m.CutPower("store-8")
+			m.Sleep(2 * time.Minute)
+			m.Check(m.Operator().Remove(context.Background(), "store-8") != nil, "the last real disk was removed")
+			m.Start("store-8")
 		},
 		"one disk is mounted before the others": func(m mounts) {
 			m.unmountUpTo(8)

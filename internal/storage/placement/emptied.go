@@ -23,6 +23,12 @@ func RestsOnEmptied(current *roster.Roster, code entry.Code, stores []string) bo
 	return emptied > code.FailuresTolerated() && len(Emptied(current)) < current.Count(config.Store)
 }
 
+// NeedsReplaced reports whether a slab on these stores must not give up a copy that it has replaced on another.
+func NeedsReplaced(current *roster.Roster, code entry.Code, stores []string, replacedOn string) bool {
+	node := current.Node(replacedOn)
+	return node != nil && !node.Emptied && RestsOnEmptied(current, code, stores)
+}
+
 // Anchor swaps emptied stores of a new slab for others, so that it does not rest on them. It
 // returns nil if there are too few others. The repack must then wait, as it could not be undone.
 func (p *Picker) Anchor(code entry.Code, stores []string) []string {

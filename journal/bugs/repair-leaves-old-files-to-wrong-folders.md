@@ -1,0 +1,15 @@
+# Repair left old files to wrong folders
+
+**Found by** a tester of the operator's tools, on real processes.
+
+**How it showed.** Three stores of four started on empty folders. Old files were repacked into slabs with one copy on the fourth, [as intended](unmounted-store-disks-lose-old-data.md).
+That store was then down for 75 s, or for 8 s while it was being drained. On its return it deleted all its copies, and with the real disks back all 20 old files were gone.
+
+**Cause.** Repacks and moves knew of emptied stores, but repair did not. It made the third copy on the last of them, and nothing kept the one that it replaced.
+
+**Fix.** Repair prefers a store that leaves the slab readable without the emptied ones. If there is none, the record [keeps](unconfirmed-repair-spreads-a-forgery.md) the replaced copy.
+While a slab rests on emptied stores, no copy of it on another store is released, waived or swept (`placement.NeedsReplaced`).
+
+**Tests.** Two more cases of `TestNoOldFileComesToRestOnWrongFolders`, in which the last real disk is away, or is drained and restarts.
+
+**Cost.** Such a copy takes its room, and holds up the drain of its store, even a dead one's, until the marks end: after an hour, or on the operator's word.
