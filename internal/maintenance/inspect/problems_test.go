@@ -46,7 +46,10 @@ func TestEachTroubleIsNamedOnce(t *testing.T) {
 		"a leader changed": {handOver, nil},
 		"a restart as the leader changes": {func(o observation) {
 			o.reports[0].Groups[1].Leads, o.reports[0].Groups[1].Follows, o.reports[1].Groups[1].Unconfirmed = false, true, true
-		}, []string{"meta-2 is behind in 1 groups"}},
+		}, []string{"changing their leaders (1 of 2)", "meta-2 is behind in 1 groups"}},
+		"the leader had stepped down when it reported": {func(o observation) {
+			o.reports[0].Groups[1].Leads, o.reports[1].Groups[1].Follows = false, true
+		}, []string{"changing their leaders (1 of 2)"}},
 		"the former leader had found a loss": {func(o observation) {
 			handOver(o)
 			o.reports[0].Groups[1].UnreadableSlabs = 4

@@ -15,12 +15,13 @@ const overloadedAfter = 1
 
 // shardProblems tells the groups that have stopped from those that are merely slow.
 func (o observation) shardProblems() (problems []Problem) {
-	var stopped, slow []uint32
+	var stopped, slow, unseen []uint32
 	leaders, objections := Leaders(o.reports), Objections(o.roster, o.reports)
 	for group := range uint32(len(o.roster.Groups)) {
 		switch leader := leaders[group]; {
 		case objections[group] != nil: // That is a problem of its own.
-		case leader == nil && !o.leftOut(group) && o.follows(group): // Its leader is out of reach, which is named too.
+		case leader == nil && !o.leftOut(group) && o.follows(group):
+			unseen = append(unseen, group)
 		case leader == nil || leader.Waiting != "":
 			stopped = append(stopped, group)
 		case leader.BacklogSeconds >= overloadedAfter || o.sheds(group) || o.leftOut(group):
@@ -32,6 +33,13 @@ func (o observation) shardProblems() (problems []Problem) {
 	}
 	if len(slow) > 0 {
 		problems = append(problems, o.slowGroups(slow, leaders))
+	}
+	// Only a leader knows whether its group is whole. One that is out of reach is named as a node.
+	if len(unseen) > 0 && !slices.Contains(o.reports, nil) {
+		problems = append(problems, Problem{
+			fmt.Sprintf("Metadata groups were changing their leaders (%d of %d), so their state is not known.", len(unseen), len(o.roster.Groups)),
+			"An election takes a few seconds at most.", justWait,
+		})
 	}
 	return problems
 }
