@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"fernhill.example/quarry/client"
@@ -22,12 +23,18 @@ const (
 )
 
 // Describe returns the cluster.json of a cluster whose keys were never rotated. It has no key of a node.
-func Describe(authority *config.Authority) client.Cluster {
+func Describe(authority *config.Authority) client.Cluster { return describeWithout(authority, nil) }
+
+// describeWithout is Describe for an authority that may not know yet that some gateways were removed.
+func describeWithout(authority *config.Authority, removed []string) client.Cluster {
 	cluster := client.Cluster{Format: client.ClusterFormat}
 	for name, token := range keyring.FoundingTokens(authority.Secrets) {
 		setToken(&cluster, name, token)
 	}
 	for _, member := range authority.Present() {
+		if slices.Contains(removed, member.Name) {
+			continue
+		}
 		cluster.Nodes = append(cluster.Nodes, client.Node{Name: member.Name, Role: string(member.Role), HTTP: member.URL()})
 		if member.Role == config.Gateway {
 			cluster.Gateways = append(cluster.Gateways, member.URL())
@@ -37,14 +44,15 @@ func Describe(authority *config.Authority) client.Cluster {
 			cluster.CA = authority.CA
 		}
 	}
-	cluster.RemovedGateways = removedGateways(authority)
+	cluster.RemovedGateways = removedGateways(authority, removed)
 	return cluster
 }
 
-// removedGateways leaves out one that is void, as the cluster may give its name to another.
-func removedGateways(authority *config.Authority) (names []string) {
+// removedGateways adds the authority's to those that are known. It leaves out one that is void, as the cluster may give its name to another.
+func removedGateways(authority *config.Authority, known []string) []string {
+	names := slices.Clone(known)
 	for _, member := range authority.Members {
-		if member.Role == config.Gateway && member.Removed && !member.Void {
+		if member.Role == config.Gateway && member.Removed && !member.Void && !slices.Contains(names, member.Name) {
 			names = append(names, member.Name)
 		}
 	}

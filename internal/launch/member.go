@@ -76,11 +76,13 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 func (f *Folder) catchUp(ctx context.Context) {
 	gateways := slices.Concat(f.description.Gateways, Describe(f.Authority).Gateways)
 	var answers []config.Records
-	answers, f.Unchecked = askRecords(ctx, f.Authority, slices.Compact(slices.Sorted(slices.Values(gateways))))
+	answers, f.Unchecked = askRecords(ctx, f.Authority, slices.Compact(slices.Sorted(slices.Values(gateways))), f.description.RemovedGateways)
 	for _, records := range answers {
 		f.Learned = append(f.Learned, f.Learn(records.Nodes)...)
 	}
-	if f.Unchecked == nil && !slices.ContainsFunc(answers, func(r config.Records) bool { return r.Current }) {
+	if anyCurrent(answers) {
+		f.description.RemovedGateways = nil // The authority has them all now.
+	} else if f.Unchecked == nil {
 		f.Unchecked = errors.New("the root group does not answer")
 	}
 	renewTokens(&f.description, filepath.Join(f.dir, ClusterFile), answers)
@@ -139,7 +141,7 @@ func (f *Folder) process(member config.Member) *process {
 }
 
 func (f *Folder) describe(ctx context.Context) (err error) {
-	next := Describe(f.Authority)
+	next := describeWithout(f.Authority, f.description.RemovedGateways)
 	copyTokens(&next, f.description)
 	for i := range next.Nodes {
 		node := &next.Nodes[i]

@@ -17,7 +17,11 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 )
 
-const askTimeout = 5 * time.Second
+const (
+	askTimeout = 5 * time.Second
+	// othersTimeout is how long the other gateways have after one's current answer, which may be a thief's.
+	othersTimeout = time.Second
+)
 
 // authorityTransport puts a gateway's own token in the place of the authority's. An address
 // that is no gateway's, such as a proxy's, may lead to any of them, and so gets the authority's.
@@ -26,8 +30,8 @@ type authorityTransport struct {
 	authority *config.Authority
 }
 
-func newAuthorityTransport(authority *config.Authority, ca string) (http.RoundTripper, error) {
-	tlsConfig, err := client.Cluster{CA: ca, RemovedGateways: removedGateways(authority)}.TLSConfig()
+func newAuthorityTransport(authority *config.Authority, ca string, removed []string) (http.RoundTripper, error) {
+	tlsConfig, err := client.Cluster{CA: ca, RemovedGateways: removedGateways(authority, removed)}.TLSConfig()
 	return authorityTransport{&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, authority}, err
 }
 
@@ -42,29 +46,31 @@ func (t authorityTransport) RoundTrip(request *http.Request) (*http.Response, er
 	return t.next.RoundTrip(request)
 }
 
-// askRecords asks all gateways at once, in the authority's name. It returns as soon as
-// one has current records, and otherwise those of every gateway that answers.
-func askRecords(ctx context.Context, authority *config.Authority, gateways []string) (answers []config.Records, err error) {
-	transport, err := newAuthorityTransport(authority, authority.CA)
+// askRecords asks all gateways at once, in the authority's name. It returns the records of
+// those that answer, unless they are removed by the word of the authority, of the caller, or of any answer.
+func askRecords(ctx context.Context, authority *config.Authority, gateways, removed []string) (answers []config.Records, err error) {
+	transport, err := newAuthorityTransport(authority, authority.CA, removed)
 	if err != nil {
 		return nil, err
 	}
-	asker := &http.Client{Transport: transport}
+	asker := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	all, errs := make([]config.Records, len(gateways)), make([]error, len(gateways))
+	all, errs := make([]answer, len(gateways)), make([]error, len(gateways))
 	var asking sync.WaitGroup
 	for i, gateway := range gateways {
 		asking.Go(func() {
 			if all[i], errs[i] = askGateway(ctx, asker, gateway, authority.AuthorityToken); all[i].Current {
-				cancel()
+				time.AfterFunc(othersTimeout, cancel)
 			}
 		})
 	}
 	asking.Wait()
-	for i, records := range all {
-		if errs[i] == nil {
-			answers = append(answers, records)
+	for i, one := range all {
+		if slices.ContainsFunc(all, func(other answer) bool { return other.removes(one.certified) }) {
+			errs[i] = fmt.Errorf("%s has the certificate of %s, which is said to be removed", gateways[i], one.certified)
+		} else if errs[i] == nil {
+			answers = append(answers, one.Records)
 		}
 	}
 	if len(answers) == 0 {
@@ -73,7 +79,17 @@ func askRecords(ctx context.Context, authority *config.Authority, gateways []str
 	return answers, nil
 }
 
-func askGateway(ctx context.Context, asker *http.Client, gateway, token string) (records config.Records, err error) {
+// answer is a gateway's records, and the name in its certificate if it has shown one.
+type answer struct {
+	config.Records
+	certified string
+}
+
+func (a answer) removes(name string) bool {
+	return name != "" && slices.ContainsFunc(a.Nodes, func(n config.NodeRecord) bool { return n.Name == name && n.Removed })
+}
+
+func askGateway(ctx context.Context, asker *http.Client, gateway, token string) (records answer, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway+"/v1/records", http.NoBody)
 	if err != nil {
 		return records, err
@@ -84,14 +100,23 @@ func askGateway(ctx context.Context, asker *http.Client, gateway, token string) 
 		return records, err
 	}
 	defer response.Body.Close()
+	if response.TLS != nil {
+		records.certified = response.TLS.PeerCertificates[0].Subject.CommonName
+	}
 	switch response.StatusCode {
 	case http.StatusOK:
-		return records, json.NewDecoder(response.Body).Decode(&records)
+		err = json.NewDecoder(response.Body).Decode(&records.Records)
+		return records, err
 	case http.StatusUnauthorized:
 		return records, fmt.Errorf("%s belongs to another cluster than this %s", gateway, config.AuthorityFile)
 	default:
 		return records, errors.New(gateway + " answered " + response.Status)
 	}
+}
+
+// anyCurrent reports whether some answer has every removal, so that an authority which has learnt from it lacks none.
+func anyCurrent(answers []config.Records) bool {
+	return slices.ContainsFunc(answers, func(r config.Records) bool { return r.Current })
 }
 
 // renewTokens replaces the keys of a cluster.json that were rotated without it. It goes

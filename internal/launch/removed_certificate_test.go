@@ -49,7 +49,7 @@ func trusts(t *testing.T, trust *tls.Config, dir, gateway string) bool {
 
 func TestClientsRefuseARemovedGatewaysCertificate(t *testing.T) {
 	dir, authority := afterRemovalOfGateway2(t)
-	transport, err := newAuthorityTransport(authority, authority.CA)
+	transport, err := newAuthorityTransport(authority, authority.CA, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -57,7 +57,7 @@ func (r *Rotation) load() (err error) {
 			return err
 		}
 		r.token = authority.AuthorityToken
-		r.options.Transport, err = newAuthorityTransport(authority, r.cluster.CA)
+		r.options.Transport, err = newAuthorityTransport(authority, r.cluster.CA, r.cluster.RemovedGateways)
 		return err
 	}
 	return nil

@@ -93,12 +93,13 @@ func (c *Cluster) describe(ctx context.Context) error {
 	defer lock.Close()
 	if !c.Founded {
 		// If either fails, the keys are those of the other, or of the founding.
-		if last, err := client.LoadCluster(c.Path); err == nil {
+		last, err := client.LoadCluster(c.Path)
+		if err == nil {
 			copyTokens(&c.Description, last)
 		}
-		answers, _ := askRecords(ctx, c.authority, c.Description.Gateways)
+		answers, _ := askRecords(ctx, c.authority, c.Description.Gateways, last.RemovedGateways)
 		renewTokens(&c.Description, c.Path, answers)
-		if err := c.forgetRemoved(dir, answers); err != nil {
+		if err := c.forgetRemoved(dir, answers, last.RemovedGateways); err != nil {
 			return err
 		}
 	}
@@ -106,7 +107,7 @@ func (c *Cluster) describe(ctx context.Context) error {
 }
 
 // forgetRemoved takes the nodes out of the authority and the description that were removed without either learning of it.
-func (c *Cluster) forgetRemoved(dir string, answers []config.Records) error {
+func (c *Cluster) forgetRemoved(dir string, answers []config.Records, removed []string) error {
 	authority, err := config.LoadAuthority(dir) // Another command may have changed it since the start.
 	if err != nil {
 		return err
@@ -118,7 +119,7 @@ func (c *Cluster) forgetRemoved(dir string, answers []config.Records) error {
 			}
 		}
 	}
-	present := Describe(authority)
+	present := describeWithout(authority, removed)
 	c.Description.Gateways, c.Description.S3.Endpoint, c.Description.RemovedGateways = present.Gateways, present.S3.Endpoint, present.RemovedGateways
 	c.Description.Nodes = slices.DeleteFunc(c.Description.Nodes, func(n client.Node) bool {
 		return !slices.ContainsFunc(present.Nodes, func(p client.Node) bool { return p.Name == n.Name })
