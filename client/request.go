@@ -146,6 +146,9 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 	// A stream that has begun to leave cannot be sent again.
 	connected := d.connections.Load() > 0
 	repeatable := r.body.size != unknownSize || !connected
+	if errors.Is(err, io.EOF) { // It must not reach a caller that reads, who would take it for the file's end.
+		err = fmt.Errorf("the connection was closed without an answer: %w", io.ErrUnexpectedEOF)
+	}
 	if err != nil {
 		watch.end()
 		if parent.Err() != nil || isLocalFailure(err) {

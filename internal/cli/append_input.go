@@ -30,8 +30,9 @@ type stoppableInput struct {
 	finishedAt atomic.Pointer[time.Time]
 	aborted    atomic.Bool
 
-	// noticedAt is when Read first saw finishedAt, and lastBytes what it has read since.
-	noticedAt time.Time
+	// listened is how long Read has watched the input since finish, and lastBytes what it has read.
+	// Time in which it could not read, as when the cluster was slow, takes nothing from the producer's.
+	listened  time.Duration
 	lastBytes int
 	midLine   bool
 }
@@ -62,11 +63,15 @@ func (in *stoppableInput) abort() { in.aborted.Store(true) }
 
 func (in *stoppableInput) Read(buffer []byte) (int, error) {
 	for {
+		finishing, began := in.finishedAt.Load() != nil, time.Now()
 		allowed := in.allowance(len(buffer))
 		if allowed == 0 {
 			return 0, io.EOF
 		}
 		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(in.file.Fd()), Events: unix.POLLIN}}, int(pollPause.Milliseconds()))
+		if finishing {
+			in.listened += min(time.Since(began), pollPause)
+		}
 		if errors.Is(err, unix.EINTR) || err == nil && ready == 0 {
 			continue
 		}
@@ -74,7 +79,7 @@ func (in *stoppableInput) Read(buffer []byte) (int, error) {
 		if n > 0 {
 			in.midLine = buffer[n-1] != '\n'
 		}
-		if !in.noticedAt.IsZero() {
+		if finishing {
 			in.lastBytes += n
 		}
 		in.exhausted = errors.Is(err, io.EOF)
@@ -89,13 +94,10 @@ func (in *stoppableInput) allowance(asked int) int {
 	} else if in.finishedAt.Load() == nil {
 		return asked
 	}
-	if in.noticedAt.IsZero() {
-		in.noticedAt = time.Now()
-	}
-	switch since := time.Since(in.noticedAt); {
-	case since < lastWords && in.lastBytes < maxLastBytes && !in.local:
+	switch {
+	case in.listened < lastWords && in.lastBytes < maxLastBytes && !in.local:
 		return asked
-	case since < 2*lastWords && in.midLine:
+	case in.listened < 2*lastWords && in.midLine:
 		return 1 // The next line stays whole, for the next reader of the pipe.
 	default:
 		return 0

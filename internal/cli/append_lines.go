@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"time"
@@ -30,15 +31,17 @@ func relayLines(source io.Reader, send func([]byte) error) error {
 		case <-late:
 		case read := <-reads:
 			pending = append(pending, read.data...)
+			for len(pending) > maxPortionBytes {
+				cut = cmp.Or(bytes.LastIndexByte(pending[:maxPortionBytes], '\n')+1, maxPortionBytes)
+				if err := send(pending[:cut]); err != nil {
+					return err
+				}
+				pending, late = pending[cut:], nil
+			}
 			if read.err != nil {
 				return relayRest(pending, read.err, send)
 			}
-			if len(reads) > 0 && len(pending) < maxPortionBytes {
-				continue
-			}
-			if cut = bytes.LastIndexByte(pending, '\n') + 1; cut == 0 && len(pending) >= maxPortionBytes {
-				cut = len(pending)
-			}
+			cut = bytes.LastIndexByte(pending, '\n') + 1
 		}
 		if cut > 0 {
 			if err := send(pending[:cut]); err != nil {
@@ -67,15 +70,24 @@ type read struct {
 	err  error
 }
 
-// readAhead reads up to one portion ahead, until an error or until stop is closed.
+// readAhead reads up to one portion ahead, however short the reads are, until an error or until stop is closed.
 func readAhead(source io.Reader, stop <-chan struct{}) <-chan read {
-	reads := make(chan read, maxPortionBytes/readBytes)
+	reads := make(chan read, 1)
 	go func() {
 		buffer := make([]byte, readBytes)
-		for {
+		for offered := 0; ; {
 			n, err := source.Read(buffer)
+			var portion read
+			if offered+n <= maxPortionBytes {
+				select {
+				case portion = <-reads: // Nobody has taken it yet, so it can still grow.
+				default:
+				}
+			}
+			portion = read{append(portion.data, buffer[:n]...), err}
 			select {
-			case reads <- read{bytes.Clone(buffer[:n]), err}:
+			case reads <- portion:
+				offered = len(portion.data)
 			case <-stop:
 				return
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -49,5 +50,40 @@ func TestPortionsAreBoundedAndLoseNothing(t *testing.T) {
 	})
 	if !errors.Is(err, broken) || sent.String() != content {
 		t.Errorf("sent %d of %d bytes, and ended with %v", sent.Len(), len(content), err)
+	}
+}
+
+func TestShortLinesAreReadWhileASendIsUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, producer := io.Pipe()
+		go func() {
+			began := time.Now()
+			for range 1000 {
+				_, _ = io.WriteString(producer, "line\n")
+			}
+			if waited := time.Since(began); waited > 0 {
+				t.Errorf("the producer was held up for %v", waited)
+			}
+			_ = producer.Close()
+		}()
+		_ = relayLines(source, func([]byte) error { time.Sleep(time.Second); return nil })
+	})
+}
+
+func TestASlowClusterDoesNotShortenAProducersLastWords(t *testing.T) {
+	pipe, producer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pipe.Close()
+	defer producer.Close()
+	in := &stoppableInput{file: pipe}
+	in.finish()
+	_, _ = producer.WriteString("one\n")
+	_, _ = in.Read(make([]byte, readBytes))
+	_, _ = producer.WriteString("two\n")
+	time.Sleep(2 * lastWords) // All that was read ahead waits for the cluster.
+	if rest, err := io.ReadAll(in); string(rest) != "two\n" || err != nil {
+		t.Errorf("read %q and %v", rest, err)
 	}
 }
