@@ -12,4 +12,6 @@ While a slab rests on emptied stores, no copy of it on another store is released
 
 **Tests.** Two more cases of `TestNoOldFileComesToRestOnWrongFolders`, in which the last real disk is away, or is drained and restarts.
 
+The first version made `TestAReplacedCopyThatTurnsUpSavesItsSlab` fail: emptied stores were refilled in place, and the replaced copy stayed for the hour. So that preference comes before the one for a copy's own store.
+
 **Cost.** Such a copy takes its room, and holds up the drain of its store, even a dead one's, until the marks end: after an hour, or on the operator's word.

@@ -13,6 +13,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -118,18 +119,18 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 	return slab, err
 }
 
-// target prefers the old copy's own store, which keeps the copy set as it was, and then one that does not expose the slab.
+// target prefers the old copy's own store, which keeps the copy set as it was. But if that
+// or any other would leave the slab to folders that may be wrong ones, it looks for a better one.
 func (r *Repairer) target(slab *catalog.Slab, old *catalog.Copy) string {
 	return r.badTargets.choose(slab.Length, func(hopeful func(string) bool) string {
 		willing := func(store string) bool { return r.inStanding(store) && hopeful(store) }
-		if r.picker.Responsive(old.Store) && r.Meta.Roster().Node(old.Store).TakesCopies() && willing(old.Store) {
-			return old.Store
+		nodes, beside, to := r.Meta.Roster(), keptBeside(slab, old), old.Store
+		if !r.picker.Responsive(to) || !nodes.Node(to).TakesCopies() || !willing(to) {
+			to = r.picker.PickWilling(slab.Code, beside, willing)
 		}
-		nodes, beside := r.Meta.Roster(), keptBeside(slab, old)
-		to := r.picker.PickWilling(slab.Code, beside, willing)
-		if exposes(nodes, slab, old, to) {
-			safe := func(store string) bool { return willing(store) && !exposes(nodes, slab, old, store) }
-			return cmp.Or(r.picker.PickWilling(slab.Code, beside, safe), to)
+		if nodes.Node(to).GetEmptied() && placement.RestsOnEmptied(nodes, slab.Code, append(beside, to)) {
+			trusted := func(store string) bool { return willing(store) && !nodes.Node(store).GetEmptied() }
+			return cmp.Or(r.picker.PickWilling(slab.Code, beside, trusted), to)
 		}
 		return to
 	})
