@@ -47,6 +47,10 @@ type Gateway struct {
 func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	n, session, data := newWriter(w)
 	n.Meta.GiveAcknowledged(n.Mux)
+	n.reporters = append(n.reporters, func(report *inspect.Report) {
+		space, err := scratch.Space()
+		report.ScratchFull = err == nil && space.FreeBytes < chunks.MaxLength
+	})
 	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
 	keys := keyring.New(w.Runtime, n.Meta, w.Config.Secrets)
 	keys.Gateway = w.Config.Name

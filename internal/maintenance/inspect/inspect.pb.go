@@ -78,8 +78,10 @@ type Report struct {
 	Mismatches []*Mismatch `protobuf:"bytes,30,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
 	// A store runs on an empty folder that may be a wrong one, and waits for the operator's word.
 	UnconfirmedFolder bool `protobuf:"varint,70,opt,name=unconfirmed_folder,json=unconfirmedFolder,proto3" json:"unconfirmed_folder,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A gateway's folder has no room for a temporary file.
+	ScratchFull   bool `protobuf:"varint,71,opt,name=scratch_full,json=scratchFull,proto3" json:"scratch_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -192,6 +194,13 @@ func (x *Report) GetMismatches() []*Mismatch {
 func (x *Report) GetUnconfirmedFolder() bool {
 	if x != nil {
 		return x.UnconfirmedFolder
+	}
+	return false
+}
+
+func (x *Report) GetScratchFull() bool {
+	if x != nil {
+		return x.ScratchFull
 	}
 	return false
 }
@@ -633,7 +642,7 @@ var File_internal_maintenance_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"*internal/maintenance/inspect/inspect.proto\x12\x0equarry.inspect\x1a%internal/base/timeline/timeline.proto\"\x0f\n" +
-	"\rReportRequest\"\xe7\x03\n" +
+	"\rReportRequest\"\x8a\x04\n" +
 	"\x06Report\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -651,7 +660,8 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"mismatches\x18\x1e \x03(\v2\x18.quarry.inspect.MismatchR\n" +
 	"mismatches\x12-\n" +
-	"\x12unconfirmed_folder\x18F \x01(\bR\x11unconfirmedFolder\"8\n" +
+	"\x12unconfirmed_folder\x18F \x01(\bR\x11unconfirmedFolder\x12!\n" +
+	"\fscratch_full\x18G \x01(\bR\vscratchFull\"8\n" +
 	"\bMismatch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\"|\n" +

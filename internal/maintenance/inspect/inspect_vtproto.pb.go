@@ -52,6 +52,7 @@ func (m *Report) CloneVT() *Report {
 	r.Appends = m.Appends.CloneVT()
 	r.Foreign = m.Foreign
 	r.UnconfirmedFolder = m.UnconfirmedFolder
+	r.ScratchFull = m.ScratchFull
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -306,6 +307,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		}
 	}
 	if this.UnconfirmedFolder != that.UnconfirmedFolder {
+		return false
+	}
+	if this.ScratchFull != that.ScratchFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -587,6 +591,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScratchFull {
+		i--
+		if m.ScratchFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.UnconfirmedFolder {
 		i--
@@ -1229,6 +1245,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.UnconfirmedFolder {
 		n += 3
 	}
+	if m.ScratchFull {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1859,6 +1878,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnconfirmedFolder = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScratchFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ScratchFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3510,6 +3549,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnconfirmedFolder = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScratchFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ScratchFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

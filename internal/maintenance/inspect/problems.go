@@ -66,6 +66,9 @@ func (o observation) problems() []Problem {
 		case node.Disk == roster.Disk_DISK_FULL:
 			problems = append(problems, Problem{node.Name + " is full.",
 				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", "Delete files, or add stores."})
+		case report.ScratchFull:
+			problems = append(problems, Problem{node.Name + " has no room for its temporary files.",
+				"Through it, long uploads that are slow get 429, and reads of very long layouts fail.", "Make room on the file system of its folder."})
 		case slices.ContainsFunc(report.Groups, (*GroupReport).GetStalled):
 			problems = append(problems, Problem{node.Name + " has been waiting for its disk for seconds.",
 				"Other replicas lead its groups, if they can. Groups that need it for a quorum go at its speed.",

@@ -59,6 +59,8 @@ var diskTrouble = map[roster.Disk]string{
 func diskOf(node *roster.Node, report *Report) roster.Disk {
 	if report.GetForeign() {
 		return roster.Disk_DISK_FOREIGN
+	} else if report.GetScratchFull() {
+		return roster.Disk_DISK_FULL
 	}
 	return node.Disk
 }
