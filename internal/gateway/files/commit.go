@@ -43,7 +43,7 @@ func (w *write) command(shard uint32, writer uint64) *catalog.Command {
 		Offset: r.Offset, Writer: writer, Chunks: w.body.chunks(shard), Expiry: r.Expiry, Tier: r.Tier, Destination: r.Destination,
 		Attempt: w.attempt, Confined: r.sender.Scoped(), Attributes: w.attributes, MayBeMissing: r.MayBeMissing, Fields: r.Fields, Decoded: r.Decoded,
 		OtherFingerprints: w.otherFingerprints, Deadline: times.Deadline, BeganAt: times.BeganAt, AwaitedAt: times.AwaitedAt,
-		HeardAt: times.HeardAt, Age: times.Age, Timing: times.Timing, Patience: int64(w.patience),
+		HeardAt: times.HeardAt, Age: times.Age, Timing: times.Timing, Patience: int64(w.patience), CheckedFor: w.body.checkedFor,
 	}}}
 }
 
@@ -137,6 +137,12 @@ func (c *committer) commit(ctx context.Context, w *write) (*catalog.Info, error)
 		}
 		if meta.IsLate(result.Outcome) {
 			if err := w.term.Reconsider(ctx, result); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if result.Outcome == catalog.Outcome_OUTCOME_CHECK_COPIES {
+			if err := c.checkAgain(ctx, w, result.DemandedCheck); err != nil {
 				return nil, err
 			}
 			continue

@@ -36,6 +36,20 @@ func (in *chunker) restoreCopies(ctx context.Context, w *streamWriter, b *body) 
 	}
 }
 
+// checkAgain meets a shard's demand to look at a long body's copies once more. Like the body, that is not the commit's time.
+func (c *committer) checkAgain(ctx context.Context, w *write, demand uint64) error {
+	began := c.rt.Elapsed()
+	if w.body.checkedFor != 0 && began > w.route.deadline {
+		return fmt.Errorf("%w: the body's stores keep changing", chunks.ErrUnavailable)
+	}
+	for i := range w.body.written {
+		w.body.written[i].Doubt()
+	}
+	err := w.body.restore(ctx)
+	w.body.checkedFor, w.route.deadline = demand, w.route.deadline+c.rt.Elapsed()-began
+	return err
+}
+
 func (in *chunker) rewrite(ctx context.Context, w *streamWriter, old *chunks.Written) error {
 	permit, err := in.draining.Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {

@@ -92,10 +92,14 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 			checked = r.rt.Elapsed()
 		}
 	}
+	b.restore = func(ctx context.Context) error {
+		defer slabWriters[0].Close()
+		return in.restoreCopies(ctx, &slabWriters[0], b)
+	}
 	defer func() {
 		err = cmp.Or(err, collectAll())
 		if b.hash = hash.Sum64(); err == nil {
-			err = in.restoreCopies(ctx, &slabWriters[0], b)
+			err = b.restore(ctx)
 		}
 	}()
 

@@ -31,19 +31,28 @@ func (s checkedSlab) repairable() bool {
 
 // examine compares records with the stores, and leaves out the slabs that nobody
 // needs. With an error it also leaves out open ones that a shard did not answer for.
-func (r *Repairer) examine(ctx context.Context, slabs []*catalog.Slab) (checked []checkedSlab, err error) {
+// Chunks whose commit is yet to come may lie in any open slab, needed or not, so it also returns its doubts about those.
+func (r *Repairer) examine(ctx context.Context, slabs []*catalog.Slab) (checked []checkedSlab, open doubts, err error) {
 	// An open slab has no length yet. What the shards have committed stands in for it.
 	holdings, err := r.Holdings(ctx, slices.DeleteFunc(slices.Clone(slabs), (*catalog.Slab).Final))
 	copies := r.Copies(ctx, slabs)
 	deleted := r.deletedMeanwhile(ctx, slabs, copies)
 	for i, slab := range slabs {
 		length := max(slab.Length, holdings[slab.Id].End)
-		if length > 0 && !deleted[slab.Id] && (slab.Final() || holdings[slab.Id].LiveBytes > 0) {
+		needed := length > 0 && (slab.Final() || holdings[slab.Id].LiveBytes > 0)
+		if needed && !deleted[slab.Id] {
 			checked = append(checked, r.diagnose(ctx, slab, length, copies[i]))
+		}
+		switch {
+		case slab.State != catalog.SlabState_SLAB_STATE_OPEN || deleted[slab.Id]:
+		case r.mayHaveLostChunks(slab, copies[i]):
+			open.slabs = append(open.slabs, slab)
+		case !needed && slices.Contains(copies[i], nil):
+			open.unanswered++
 		}
 	}
 	r.markRescuable(ctx, checked)
-	return checked, err
+	return checked, open, err
 }
 
 // deletedMeanwhile tells which slabs lack copies because they were condemned after their

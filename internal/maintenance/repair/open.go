@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // fenceTimeout keeps a silent shard from holding up the scan.
@@ -16,24 +17,77 @@ const fenceTimeout = 2 * time.Second
 // scan can repair them. Their writer may be dead, and its leases lapse only under leaders that last. Their length
 // must come from the shards, as usual: the copies are just what is in doubt.
 func (s *scan) fenceDamaged(ctx context.Context, checked []checkedSlab) {
-	var shared []*catalog.Slab
-	fences := make([]meta.ShardCommands, s.Meta.Shards())
+	var damaged []*catalog.Slab
 	for _, p := range checked {
-		if p.slab.State != catalog.SlabState_SLAB_STATE_OPEN || len(p.bad) == 0 {
-			continue
-		}
-		if p.slab.Kind != catalog.SlabKind_SLAB_KIND_PACK {
-			shared = append(shared, p.slab)
-		}
-		fence := &catalog.Fence{Slab: p.slab.Id, Writer: p.slab.Writer, Serial: p.slab.Serial, Forced: true}
-		for _, shard := range p.slab.ReferringShards(len(fences)) {
-			to := &fences[shard-1]
-			to.Shard, to.Commands = shard, append(to.Commands, &catalog.Command{Kind: &catalog.Command_Fence{Fence: fence}})
+		if p.slab.State == catalog.SlabState_SLAB_STATE_OPEN && len(p.bad) > 0 {
+			damaged = append(damaged, p.slab)
 		}
 	}
-	s.Stop(ctx, shared) // A gateway that is alive then moves on, and does not have one write after another refused.
+	s.stopWriters(ctx, damaged)
+	s.tellShards(ctx, damaged, forcedFence) // The next scan tries again.
+}
+
+// doubts are about open slabs, whose writers may yet commit what they have written.
+type doubts struct {
+	// slabs may have lost some of that.
+	slabs []*catalog.Slab
+	// unanswered counts the others that no file needs yet, and that a store has not answered for.
+	unanswered int64
+}
+
+// mayHaveLostChunks reports whether a copy of an open slab may lack something that its store has acknowledged. Only
+// the writer knows how much that is. So any restart counts, as the store may have come back on an old disk.
+func (r *Repairer) mayHaveLostChunks(slab *catalog.Slab, infos []*store.CopyInfo) bool {
+	for i, info := range infos {
+		name := slab.Copies[i].Store
+		restarted := i < len(slab.Incarnations) && slab.Incarnations[i] != r.Meta.Roster().Node(name).GetIncarnation()
+		firstBytesAwaited := info.GetUnbegun() && !restarted
+		if info == nil && r.lost(name) || info != nil && !info.Uninterrupted && !firstBytesAwaited {
+			return true
+		}
+	}
+	return false
+}
+
+// refuseLateCommits keeps the writers of doubted slabs, however long they pause, from committing on the strength of what
+// the stores once told them. It reports whether all shards have agreed: until then no further disk may be replaced.
+// A fence has a short write or a repack start over. A long body has no other copy, so its writer must check it instead.
+func (s *scan) refuseLateCommits(ctx context.Context, doubted []*catalog.Slab) bool {
+	isUpload := func(slab *catalog.Slab) bool { return slab.Kind == catalog.SlabKind_SLAB_KIND_UPLOAD }
+	s.stopWriters(ctx, slices.DeleteFunc(slices.Clone(doubted), isUpload))
+	version := s.Meta.Roster().Version
+	return s.tellShards(ctx, doubted, func(slab *catalog.Slab) *catalog.Command {
+		if !isUpload(slab) {
+			return forcedFence(slab)
+		}
+		demand := &catalog.DemandCheck{Writer: slab.Writer, Serial: slab.Serial, RosterVersion: version}
+		return &catalog.Command{Kind: &catalog.Command_DemandCheck{DemandCheck: demand}}
+	})
+}
+
+func forcedFence(slab *catalog.Slab) *catalog.Command {
+	return &catalog.Command{Kind: &catalog.Command_Fence{Fence: &catalog.Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial, Forced: true}}}
+}
+
+// stopWriters has a gateway that is alive move on, so that it does not have one write after another refused.
+func (s *scan) stopWriters(ctx context.Context, slabs []*catalog.Slab) {
+	s.Stop(ctx, slices.DeleteFunc(slices.Clone(slabs), func(slab *catalog.Slab) bool { return slab.Kind == catalog.SlabKind_SLAB_KIND_PACK }))
+}
+
+// tellShards commits a command about each slab in every shard that may name it, and reports whether all were carried out.
+func (s *scan) tellShards(ctx context.Context, slabs []*catalog.Slab, about func(*catalog.Slab) *catalog.Command) bool {
+	all := make([]meta.ShardCommands, s.Meta.Shards())
+	for _, slab := range slabs {
+		for _, shard := range slab.ReferringShards(len(all)) {
+			to := &all[shard-1]
+			to.Shard, to.Commands = shard, append(to.Commands, about(slab))
+		}
+	}
 	ctx, cancel := s.Runtime.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
-	// The next scan tries again.
-	s.Meta.CommitAll(ctx, slices.DeleteFunc(fences, func(to meta.ShardCommands) bool { return to.Commands == nil }))
+	replies := s.Meta.CommitAll(ctx, slices.DeleteFunc(all, func(to meta.ShardCommands) bool { return to.Commands == nil }))
+	refused := func(result *catalog.Result) bool { return result.Outcome != catalog.Outcome_OUTCOME_DONE }
+	return !slices.ContainsFunc(replies, func(reply meta.Reply[*catalog.Result]) bool {
+		return reply.Err != nil || slices.ContainsFunc(reply.Each, refused)
+	})
 }

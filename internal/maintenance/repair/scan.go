@@ -75,7 +75,17 @@ func (s *scan) visit(ctx context.Context, slabs []*catalog.Slab) {
 	if s.shardSilent {
 		slabs = slices.DeleteFunc(slabs, func(slab *catalog.Slab) bool { return !slab.Final() })
 	}
-	checked, err := s.examine(ctx, slabs)
+	checked, open, err := s.examine(ctx, slabs)
+	s.underReplicated += open.unanswered
+	if len(open.slabs) > 0 && !s.refuseLateCommits(ctx, open.slabs) {
+		s.underReplicated++
+	} else if len(open.slabs) > 0 && err == nil {
+		// A commit may have come between the look and the fence.
+		checked = slices.DeleteFunc(checked, func(p checkedSlab) bool { return slices.Contains(open.slabs, p.slab) })
+		var again []checkedSlab
+		again, _, err = s.examine(ctx, open.slabs)
+		checked = append(checked, again...)
+	}
 	if err != nil {
 		s.shardSilent = true
 		s.underReplicated++ // Nobody can tell that they are whole, but the others need not wait for a shard that is down.

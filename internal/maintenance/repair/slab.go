@@ -32,7 +32,7 @@ func (r *Repairer) repairAll(ctx context.Context, ids []uint64, outdated func() 
 			slabs = append(slabs, records.Found[id])
 		}
 	}
-	checked, _ := r.examine(ctx, slabs) // Only open slabs make it fail.
+	checked, _, _ := r.examine(ctx, slabs) // Only open slabs make it fail.
 	checked = slices.DeleteFunc(checked, func(p checkedSlab) bool { return !p.repairable() })
 	var repaired atomic.Int64
 	task.Each(r.Runtime, len(checked), r.atOnce(), func(i int) {

@@ -50,6 +50,9 @@ func (s *Shard) change(c *Change) *Result {
 		if refusal == Outcome_OUTCOME_CONDITION_FAILED {
 			refused.Info = c.describe(e, link)
 		}
+		if refusal == Outcome_OUTCOME_CHECK_COPIES {
+			refused.DemandedCheck = s.leases.get(c.Writer).DemandedCheck
+		}
 		return refused
 	}
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
@@ -185,6 +188,8 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		return Outcome_OUTCOME_FENCED
 	case s.leases.suspends(c.Writer, c.Chunks):
 		return Outcome_OUTCOME_NO_LEASE
+	case s.leases.awaitsCheck(c):
+		return Outcome_OUTCOME_CHECK_COPIES
 	}
 	return Outcome_OUTCOME_DONE
 }

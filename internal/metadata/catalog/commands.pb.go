@@ -132,7 +132,9 @@ const (
 	// The name's bucket may be being deleted: look at the roster again.
 	Outcome_OUTCOME_STALE_ROSTER Outcome = 18
 	// The shard's rules are older than the sender's: hand those over.
-	Outcome_OUTCOME_STALE_RULES    Outcome = 26
+	Outcome_OUTCOME_STALE_RULES Outcome = 26
+	// A long body may have lost copies since its writer looked at them.
+	Outcome_OUTCOME_CHECK_COPIES   Outcome = 160
 	Outcome_OUTCOME_INPUTS_CHANGED Outcome = 19
 	// Another repack swapped the range first. No user changed it.
 	Outcome_OUTCOME_OVERTAKEN   Outcome = 20
@@ -157,38 +159,39 @@ const (
 // Enum value maps for Outcome.
 var (
 	Outcome_name = map[int32]string{
-		0:  "OUTCOME_DONE",
-		1:  "OUTCOME_NOT_FOUND",
-		2:  "OUTCOME_CONDITION_FAILED",
-		3:  "OUTCOME_EXISTS",
-		4:  "OUTCOME_KEY_REUSED",
-		5:  "OUTCOME_EXPIRY_IN_PAST",
-		6:  "OUTCOME_TOO_LARGE",
-		7:  "OUTCOME_TOO_MANY_LINKS",
-		8:  "OUTCOME_MALFORMED",
-		9:  "OUTCOME_NO_SUCH_PART",
-		40: "OUTCOME_ENCODED_FILE",
-		10: "OUTCOME_ELSEWHERE",
-		11: "OUTCOME_RETIRED",
-		12: "OUTCOME_CHECK_PREVIOUS_SHARDS",
-		13: "OUTCOME_BLOCKED",
-		14: "OUTCOME_ABORTED",
-		15: "OUTCOME_FENCED",
-		16: "OUTCOME_STILL_OPEN",
-		17: "OUTCOME_NO_LEASE",
-		18: "OUTCOME_STALE_ROSTER",
-		26: "OUTCOME_STALE_RULES",
-		19: "OUTCOME_INPUTS_CHANGED",
-		20: "OUTCOME_OVERTAKEN",
-		21: "OUTCOME_SHORT_LIVED",
-		22: "OUTCOME_PAUSED",
-		23: "OUTCOME_TIME_UNCOMMITTED",
-		25: "OUTCOME_TIME_UNKNOWN",
-		24: "OUTCOME_OTHER_BUCKET",
-		30: "OUTCOME_BUSY",
-		31: "OUTCOME_EDIT_PENDING",
-		70: "OUTCOME_TOO_LATE",
-		71: "OUTCOME_SUPERSEDED",
+		0:   "OUTCOME_DONE",
+		1:   "OUTCOME_NOT_FOUND",
+		2:   "OUTCOME_CONDITION_FAILED",
+		3:   "OUTCOME_EXISTS",
+		4:   "OUTCOME_KEY_REUSED",
+		5:   "OUTCOME_EXPIRY_IN_PAST",
+		6:   "OUTCOME_TOO_LARGE",
+		7:   "OUTCOME_TOO_MANY_LINKS",
+		8:   "OUTCOME_MALFORMED",
+		9:   "OUTCOME_NO_SUCH_PART",
+		40:  "OUTCOME_ENCODED_FILE",
+		10:  "OUTCOME_ELSEWHERE",
+		11:  "OUTCOME_RETIRED",
+		12:  "OUTCOME_CHECK_PREVIOUS_SHARDS",
+		13:  "OUTCOME_BLOCKED",
+		14:  "OUTCOME_ABORTED",
+		15:  "OUTCOME_FENCED",
+		16:  "OUTCOME_STILL_OPEN",
+		17:  "OUTCOME_NO_LEASE",
+		18:  "OUTCOME_STALE_ROSTER",
+		26:  "OUTCOME_STALE_RULES",
+		160: "OUTCOME_CHECK_COPIES",
+		19:  "OUTCOME_INPUTS_CHANGED",
+		20:  "OUTCOME_OVERTAKEN",
+		21:  "OUTCOME_SHORT_LIVED",
+		22:  "OUTCOME_PAUSED",
+		23:  "OUTCOME_TIME_UNCOMMITTED",
+		25:  "OUTCOME_TIME_UNKNOWN",
+		24:  "OUTCOME_OTHER_BUCKET",
+		30:  "OUTCOME_BUSY",
+		31:  "OUTCOME_EDIT_PENDING",
+		70:  "OUTCOME_TOO_LATE",
+		71:  "OUTCOME_SUPERSEDED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_DONE":                  0,
@@ -212,6 +215,7 @@ var (
 		"OUTCOME_NO_LEASE":              17,
 		"OUTCOME_STALE_ROSTER":          18,
 		"OUTCOME_STALE_RULES":           26,
+		"OUTCOME_CHECK_COPIES":          160,
 		"OUTCOME_INPUTS_CHANGED":        19,
 		"OUTCOME_OVERTAKEN":             20,
 		"OUTCOME_SHORT_LIVED":           21,
@@ -326,6 +330,7 @@ type Command struct {
 	//	*Command_Renew
 	//	*Command_ExpireLease
 	//	*Command_Fence
+	//	*Command_DemandCheck
 	//	*Command_ReleaseHold
 	//	*Command_CreateSlab
 	//	*Command_LeaveSlab
@@ -584,6 +589,15 @@ func (x *Command) GetFence() *Fence {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Fence); ok {
 			return x.Fence
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDemandCheck() *DemandCheck {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DemandCheck); ok {
+			return x.DemandCheck
 		}
 	}
 	return nil
@@ -895,6 +909,10 @@ type Command_Fence struct {
 	Fence *Fence `protobuf:"bytes,20,opt,name=fence,proto3,oneof"`
 }
 
+type Command_DemandCheck struct {
+	DemandCheck *DemandCheck `protobuf:"bytes,160,opt,name=demand_check,json=demandCheck,proto3,oneof"`
+}
+
 type Command_ReleaseHold struct {
 	ReleaseHold uint64 `protobuf:"varint,21,opt,name=release_hold,json=releaseHold,proto3,oneof"`
 }
@@ -1036,6 +1054,8 @@ func (*Command_Renew) isCommand_Kind() {}
 func (*Command_ExpireLease) isCommand_Kind() {}
 
 func (*Command_Fence) isCommand_Kind() {}
+
+func (*Command_DemandCheck) isCommand_Kind() {}
 
 func (*Command_ReleaseHold) isCommand_Kind() {}
 
@@ -1231,9 +1251,11 @@ type Change struct {
 	BeganAt   int64 `protobuf:"fixed64,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	AwaitedAt int64 `protobuf:"fixed64,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
 	// A time that the shard had reached by awaited_at, whatever has become of its clocks, and how long ago the request began (setback.go).
-	HeardAt       int64   `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
-	Age           int64   `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
-	Timing        *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
+	HeardAt int64   `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Age     int64   `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
+	Timing  *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
+	// The latest demand for a check that the writer had heard of before it last found all copies of a long body.
+	CheckedFor    uint64 `protobuf:"varint,160,opt,name=checked_for,json=checkedFor,proto3" json:"checked_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,6 +1463,13 @@ func (x *Change) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
+}
+
+func (x *Change) GetCheckedFor() uint64 {
+	if x != nil {
+		return x.CheckedFor
+	}
+	return 0
 }
 
 // Timing is what a gateway knows of a request's times without asking the shard's clock.
@@ -3084,6 +3113,68 @@ func (x *Fence) GetForced() bool {
 	return false
 }
 
+// DemandCheck says that an open upload slab may have lost a copy. Its writer must look at the stores again before it commits.
+type DemandCheck struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Writer uint64                 `protobuf:"varint,1,opt,name=writer,proto3" json:"writer,omitempty"`
+	Serial uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The version of the roster under which that was found. It names the demand, so that repeating one undoes no check.
+	RosterVersion uint64 `protobuf:"varint,3,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DemandCheck) Reset() {
+	*x = DemandCheck{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DemandCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DemandCheck) ProtoMessage() {}
+
+func (x *DemandCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DemandCheck.ProtoReflect.Descriptor instead.
+func (*DemandCheck) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DemandCheck) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
+func (x *DemandCheck) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *DemandCheck) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
 // LeaveSlab is a writer's word that a slab will get no more chunks.
 type LeaveSlab struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3099,7 +3190,7 @@ type LeaveSlab struct {
 
 func (x *LeaveSlab) Reset() {
 	*x = LeaveSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3202,7 @@ func (x *LeaveSlab) String() string {
 func (*LeaveSlab) ProtoMessage() {}
 
 func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3215,7 @@ func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
 func (*LeaveSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaveSlab) GetSlab() uint64 {
@@ -3170,7 +3261,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3273,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3286,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -3242,7 +3333,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3345,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3358,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -3287,7 +3378,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3390,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3403,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -3341,7 +3432,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3444,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3457,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -3403,7 +3494,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3506,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3519,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -3470,7 +3561,7 @@ type KeptCopy struct {
 
 func (x *KeptCopy) Reset() {
 	*x = KeptCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3573,7 @@ func (x *KeptCopy) String() string {
 func (*KeptCopy) ProtoMessage() {}
 
 func (x *KeptCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3586,7 @@ func (x *KeptCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
 func (*KeptCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeptCopy) GetSlab() uint64 {
@@ -3523,7 +3614,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3626,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3639,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -3574,7 +3665,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3677,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3690,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 // RecheckRules has a file checked against the rules, once they have reached this revision.
@@ -3613,7 +3704,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3716,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3729,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -3667,7 +3758,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3770,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3783,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -3728,7 +3819,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +3831,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +3844,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -3812,14 +3903,16 @@ type Result struct {
 	// With a Change's RETIRED, for the next Target.
 	Writes *entry.Arrivals `protobuf:"bytes,73,opt,name=writes,proto3" json:"writes,omitempty"`
 	// With SUPERSEDED, if the request may not be older after all.
-	Rival         *Rival `protobuf:"bytes,120,opt,name=rival,proto3" json:"rival,omitempty"`
+	Rival *Rival `protobuf:"bytes,120,opt,name=rival,proto3" json:"rival,omitempty"`
+	// With CHECK_COPIES, for the next Change's checked_for.
+	DemandedCheck uint64 `protobuf:"varint,160,opt,name=demanded_check,json=demandedCheck,proto3" json:"demanded_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3924,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3937,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -3987,6 +4080,13 @@ func (x *Result) GetRival() *Rival {
 	return nil
 }
 
+func (x *Result) GetDemandedCheck() uint64 {
+	if x != nil {
+		return x.DemandedCheck
+	}
+	return 0
+}
+
 // Rival is the last write before a request that its group could not date.
 type Rival struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4004,7 +4104,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4116,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4129,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Rival) GetAge() int64 {
@@ -4066,7 +4166,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xbc\x12\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xff\x12\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
@@ -4091,7 +4191,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rswitch_repack\x18G \x01(\v2\x1c.quarry.catalog.SwitchRepackH\x00R\fswitchRepack\x12-\n" +
 	"\x05renew\x18\x12 \x01(\v2\x15.quarry.catalog.RenewH\x00R\x05renew\x12@\n" +
 	"\fexpire_lease\x18\x13 \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12-\n" +
-	"\x05fence\x18\x14 \x01(\v2\x15.quarry.catalog.FenceH\x00R\x05fence\x12#\n" +
+	"\x05fence\x18\x14 \x01(\v2\x15.quarry.catalog.FenceH\x00R\x05fence\x12A\n" +
+	"\fdemand_check\x18\xa0\x01 \x01(\v2\x1b.quarry.catalog.DemandCheckH\x00R\vdemandCheck\x12#\n" +
 	"\frelease_hold\x18\x15 \x01(\x04H\x00R\vreleaseHold\x127\n" +
 	"\vcreate_slab\x18\x16 \x01(\v2\x14.quarry.catalog.SlabH\x00R\n" +
 	"createSlab\x12:\n" +
@@ -4132,7 +4233,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\x87\a\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xa9\a\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -4164,7 +4265,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"awaited_at\x18H \x01(\x10R\tawaitedAt\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12\x10\n" +
 	"\x03age\x18y \x01(\x03R\x03age\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x8f\x01\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12 \n" +
+	"\vchecked_for\x18\xa0\x01 \x01(\x04R\n" +
+	"checkedFor\"\x8f\x01\n" +
 	"\x06Timing\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
@@ -4309,7 +4412,11 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
-	"\x06forced\x18P \x01(\bR\x06forced\"}\n" +
+	"\x06forced\x18P \x01(\bR\x06forced\"d\n" +
+	"\vDemandCheck\x12\x16\n" +
+	"\x06writer\x18\x01 \x01(\x04R\x06writer\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12%\n" +
+	"\x0eroster_version\x18\x03 \x01(\x04R\rrosterVersion\"}\n" +
 	"\tLeaveSlab\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
@@ -4354,7 +4461,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xb8\x06\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xe0\x06\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -4380,7 +4487,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x04time\x18F \x01(\x03R\x04time\x121\n" +
 	"\areceipt\x18G \x01(\v2\x17.quarry.catalog.ReceiptR\areceipt\x12.\n" +
 	"\x06writes\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x12+\n" +
-	"\x05rival\x18x \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"d\n" +
+	"\x05rival\x18x \x01(\v2\x15.quarry.catalog.RivalR\x05rival\x12&\n" +
+	"\x0edemanded_check\x18\xa0\x01 \x01(\x04R\rdemandedCheck\"d\n" +
 	"\x05Rival\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x03R\x04mark\x12\x1f\n" +
@@ -4399,7 +4507,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
-	"*\x90\x06\n" +
+	"*\xab\x06\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -4422,7 +4530,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x12OUTCOME_STILL_OPEN\x10\x10\x12\x14\n" +
 	"\x10OUTCOME_NO_LEASE\x10\x11\x12\x18\n" +
 	"\x14OUTCOME_STALE_ROSTER\x10\x12\x12\x17\n" +
-	"\x13OUTCOME_STALE_RULES\x10\x1a\x12\x1a\n" +
+	"\x13OUTCOME_STALE_RULES\x10\x1a\x12\x19\n" +
+	"\x14OUTCOME_CHECK_COPIES\x10\xa0\x01\x12\x1a\n" +
 	"\x16OUTCOME_INPUTS_CHANGED\x10\x13\x12\x15\n" +
 	"\x11OUTCOME_OVERTAKEN\x10\x14\x12\x17\n" +
 	"\x13OUTCOME_SHORT_LIVED\x10\x15\x12\x12\n" +
@@ -4448,7 +4557,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                // 0: quarry.catalog.Verb
 	(Outcome)(0),             // 1: quarry.catalog.Outcome
@@ -4476,39 +4585,40 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Renew)(nil),            // 23: quarry.catalog.Renew
 	(*ExpireLease)(nil),      // 24: quarry.catalog.ExpireLease
 	(*Fence)(nil),            // 25: quarry.catalog.Fence
-	(*LeaveSlab)(nil),        // 26: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),        // 27: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),       // 28: quarry.catalog.MarkSealed
-	(*Released)(nil),         // 29: quarry.catalog.Released
-	(*ReserveCopy)(nil),      // 30: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),      // 31: quarry.catalog.ReplaceCopy
-	(*KeptCopy)(nil),         // 32: quarry.catalog.KeptCopy
-	(*AbandonCopy)(nil),      // 33: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),            // 34: quarry.catalog.Sweep
-	(*RecheckRules)(nil),     // 35: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),    // 36: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),          // 37: quarry.catalog.Blocker
-	(*Result)(nil),           // 38: quarry.catalog.Result
-	(*Rival)(nil),            // 39: quarry.catalog.Rival
-	(entry.Code)(0),          // 40: quarry.entry.Code
-	(*Slab)(nil),             // 41: quarry.catalog.Slab
-	(*CordonedStores)(nil),   // 42: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),    // 43: quarry.entry.RuleSet
-	(*Pointer)(nil),          // 44: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),   // 45: quarry.entry.Arrivals
-	(*Conditions)(nil),       // 46: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 47: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 48: quarry.entry.Expiry
-	(entry.Tier)(0),          // 49: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 50: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 51: quarry.entry.Field
-	(*Info)(nil),             // 52: quarry.catalog.Info
-	(*Relabel)(nil),          // 53: quarry.catalog.Relabel
-	(*Lease)(nil),            // 54: quarry.catalog.Lease
-	(*Binding)(nil),          // 55: quarry.catalog.Binding
-	(*Transaction)(nil),      // 56: quarry.catalog.Transaction
-	(*Hold)(nil),             // 57: quarry.catalog.Hold
-	(*Receipt)(nil),          // 58: quarry.catalog.Receipt
+	(*DemandCheck)(nil),      // 26: quarry.catalog.DemandCheck
+	(*LeaveSlab)(nil),        // 27: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),        // 28: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),       // 29: quarry.catalog.MarkSealed
+	(*Released)(nil),         // 30: quarry.catalog.Released
+	(*ReserveCopy)(nil),      // 31: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),      // 32: quarry.catalog.ReplaceCopy
+	(*KeptCopy)(nil),         // 33: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),      // 34: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),            // 35: quarry.catalog.Sweep
+	(*RecheckRules)(nil),     // 36: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),    // 37: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),          // 38: quarry.catalog.Blocker
+	(*Result)(nil),           // 39: quarry.catalog.Result
+	(*Rival)(nil),            // 40: quarry.catalog.Rival
+	(entry.Code)(0),          // 41: quarry.entry.Code
+	(*Slab)(nil),             // 42: quarry.catalog.Slab
+	(*CordonedStores)(nil),   // 43: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),    // 44: quarry.entry.RuleSet
+	(*Pointer)(nil),          // 45: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),   // 46: quarry.entry.Arrivals
+	(*Conditions)(nil),       // 47: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 48: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 49: quarry.entry.Expiry
+	(entry.Tier)(0),          // 50: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 51: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 52: quarry.entry.Field
+	(*Info)(nil),             // 53: quarry.catalog.Info
+	(*Relabel)(nil),          // 54: quarry.catalog.Relabel
+	(*Lease)(nil),            // 55: quarry.catalog.Lease
+	(*Binding)(nil),          // 56: quarry.catalog.Binding
+	(*Transaction)(nil),      // 57: quarry.catalog.Transaction
+	(*Hold)(nil),             // 58: quarry.catalog.Hold
+	(*Receipt)(nil),          // 59: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -4525,75 +4635,76 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	20, // 11: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
 	21, // 12: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
 	22, // 13: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	40, // 14: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	41, // 14: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
 	10, // 15: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
 	23, // 16: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
 	24, // 17: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
 	25, // 18: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	41, // 19: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	26, // 20: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	27, // 21: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	28, // 22: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	29, // 23: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	30, // 24: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	31, // 25: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	33, // 26: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	32, // 27: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	32, // 28: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	32, // 29: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	42, // 30: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	34, // 31: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	43, // 32: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	35, // 33: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	44, // 34: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	45, // 35: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	0,  // 36: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 37: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	46, // 38: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	47, // 39: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	48, // 40: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	49, // 41: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	50, // 42: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	51, // 43: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	6,  // 44: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	6,  // 45: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	6,  // 46: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	44, // 47: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	6,  // 48: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	44, // 49: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	14, // 50: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	6,  // 51: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	16, // 52: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	50, // 53: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	15, // 54: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	52, // 55: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	48, // 56: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	44, // 57: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	53, // 58: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	45, // 59: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	47, // 60: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	40, // 61: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	54, // 62: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	41, // 63: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 64: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	44, // 65: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 66: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	52, // 67: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	44, // 68: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	37, // 69: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	55, // 70: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	56, // 71: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	41, // 72: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	57, // 73: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	15, // 74: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	58, // 75: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	45, // 76: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	39, // 77: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	26, // 19: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	42, // 20: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	27, // 21: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	28, // 22: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	29, // 23: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	30, // 24: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	31, // 25: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	32, // 26: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	34, // 27: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	33, // 28: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	33, // 29: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	33, // 30: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	43, // 31: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	35, // 32: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	44, // 33: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	36, // 34: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	45, // 35: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	46, // 36: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	0,  // 37: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 38: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	47, // 39: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	48, // 40: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	49, // 41: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	50, // 42: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	51, // 43: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	52, // 44: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	6,  // 45: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	6,  // 46: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	6,  // 47: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	45, // 48: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	6,  // 49: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	45, // 50: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	14, // 51: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	6,  // 52: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	16, // 53: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	51, // 54: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	15, // 55: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	53, // 56: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	49, // 57: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	45, // 58: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	54, // 59: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	46, // 60: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	48, // 61: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	41, // 62: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	55, // 63: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	42, // 64: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 65: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	45, // 66: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 67: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	53, // 68: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	45, // 69: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	38, // 70: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	56, // 71: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	57, // 72: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	42, // 73: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	58, // 74: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	15, // 75: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	59, // 76: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	46, // 77: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	40, // 78: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -4625,6 +4736,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_Renew)(nil),
 		(*Command_ExpireLease)(nil),
 		(*Command_Fence)(nil),
+		(*Command_DemandCheck)(nil),
 		(*Command_ReleaseHold)(nil),
 		(*Command_CreateSlab)(nil),
 		(*Command_LeaveSlab)(nil),
@@ -4650,14 +4762,14 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_ContinueEdit)(nil),
 	}
 	file_internal_metadata_catalog_commands_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_metadata_catalog_commands_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

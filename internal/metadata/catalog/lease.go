@@ -60,6 +60,7 @@ func (t *leaseTable) renew(c *Renew) *Result {
 	if lease.RenewedAt, lease.Suspension = t.index, old.GetSuspension(); c.Lifts == lease.Suspension {
 		lease.Suspension = 0
 	}
+	lease.DemandedCheck, lease.CheckBelow = old.GetDemandedCheck(), old.GetCheckBelow()
 	slices.Sort(lease.OpenSerials)
 	slices.Sort(lease.Pins)
 	t.records.put(lease.Holder, lease)
@@ -87,6 +88,25 @@ func (t *leaseTable) suspendAll() {
 // suspends reports whether chunks must wait for their writer's next renewals.
 func (t *leaseTable) suspends(writer uint64, chunks []*NewChunk) bool {
 	return len(chunks) > 0 && t.get(writer).GetSuspension() != 0
+}
+
+// demandCheck stands in for the fence of an upload slab, whose writer has no other copy of the bytes.
+// No renewal ends the demand, as a commit that was sent before it may arrive after that renewal.
+func (t *leaseTable) demandCheck(c *DemandCheck) {
+	if t.isOpen(c.Writer, c.Serial) {
+		lease := t.get(c.Writer).CloneVT()
+		lease.DemandedCheck, lease.CheckBelow = max(lease.DemandedCheck, c.RosterVersion), max(lease.CheckBelow, c.Serial+1)
+		t.records.put(c.Writer, lease)
+	}
+}
+
+// awaitsCheck reports whether a change has chunks of a long body that may have lost copies since its writer saw them.
+func (t *leaseTable) awaitsCheck(c *Change) bool {
+	concerned := func(chunk *NewChunk) bool {
+		lease := t.get(c.Writer)
+		return c.CheckedFor < lease.GetDemandedCheck() && chunk.Serial < lease.CheckBelow
+	}
+	return slices.ContainsFunc(c.Chunks, func(chunk *NewChunk) bool { return !chunk.Chunk.Staged && concerned(chunk) })
 }
 
 // endAll ends every lease.

@@ -1534,7 +1534,10 @@ type Lease struct {
 	// The log index of the last renewal.
 	RenewedAt uint64 `protobuf:"varint,7,opt,name=renewed_at,json=renewedAt,proto3" json:"renewed_at,omitempty"`
 	// If not zero, the holder may commit no chunk until a renewal lifts this suspension.
-	Suspension    uint64 `protobuf:"varint,30,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	Suspension uint64 `protobuf:"varint,30,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// The latest DemandCheck, by its roster version. It concerns the holder's upload slabs with serials below check_below.
+	DemandedCheck uint64 `protobuf:"varint,160,opt,name=demanded_check,json=demandedCheck,proto3" json:"demanded_check,omitempty"`
+	CheckBelow    uint64 `protobuf:"varint,161,opt,name=check_below,json=checkBelow,proto3" json:"check_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1621,6 +1624,20 @@ func (x *Lease) GetRenewedAt() uint64 {
 func (x *Lease) GetSuspension() uint64 {
 	if x != nil {
 		return x.Suspension
+	}
+	return 0
+}
+
+func (x *Lease) GetDemandedCheck() uint64 {
+	if x != nil {
+		return x.DemandedCheck
+	}
+	return 0
+}
+
+func (x *Lease) GetCheckBelow() uint64 {
+	if x != nil {
+		return x.CheckBelow
 	}
 	return 0
 }
@@ -2048,7 +2065,9 @@ type Slab struct {
 	// The release of a kept copy raises it beyond all copies that exist.
 	LastUnconfirmed uint32 `protobuf:"varint,100,opt,name=last_unconfirmed,json=lastUnconfirmed,proto3" json:"last_unconfirmed,omitempty"`
 	// Older copies than that, which have been replaced. They stay until they are found to agree with the listed ones.
-	Kept          []*Copy `protobuf:"bytes,101,rep,name=kept,proto3" json:"kept,omitempty"`
+	Kept []*Copy `protobuf:"bytes,101,rep,name=kept,proto3" json:"kept,omitempty"`
+	// While it is open: the incarnation of each copy's store, as its writer knew them before the first byte.
+	Incarnations  []uint64 `protobuf:"fixed64,160,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2205,6 +2224,13 @@ func (x *Slab) GetLastUnconfirmed() uint32 {
 func (x *Slab) GetKept() []*Copy {
 	if x != nil {
 		return x.Kept
+	}
+	return nil
+}
+
+func (x *Slab) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
 	}
 	return nil
 }
@@ -2595,7 +2621,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"attributes\x18\x02 \x01(\v2\x18.quarry.entry.AttributesR\n" +
 	"attributes\x12&\n" +
 	"\x04tier\x18\x03 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12.\n" +
-	"\x06writes\x18\x05 \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xf0\x01\n" +
+	"\x06writes\x18\x05 \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xba\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -2608,7 +2634,10 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"renewed_at\x18\a \x01(\x04R\trenewedAt\x12\x1e\n" +
 	"\n" +
 	"suspension\x18\x1e \x01(\x04R\n" +
-	"suspension\"\xd0\x03\n" +
+	"suspension\x12&\n" +
+	"\x0edemanded_check\x18\xa0\x01 \x01(\x04R\rdemandedCheck\x12 \n" +
+	"\vcheck_below\x18\xa1\x01 \x01(\x04R\n" +
+	"checkBelow\"\xd0\x03\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
@@ -2645,7 +2674,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"5\n" +
 	"\x03Gap\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"\xa5\x05\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\xca\x05\n" +
 	"\x04Slab\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.quarry.catalog.SlabKindR\x04kind\x12/\n" +
@@ -2665,7 +2694,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x0ewritten_length\x18\x1f \x01(\x03H\x00R\rwrittenLength\x88\x01\x01\x12'\n" +
 	"\x0funfenced_shards\x18  \x03(\rR\x0eunfencedShards\x12)\n" +
 	"\x10last_unconfirmed\x18d \x01(\rR\x0flastUnconfirmed\x12(\n" +
-	"\x04kept\x18e \x03(\v2\x14.quarry.catalog.CopyR\x04keptB\x11\n" +
+	"\x04kept\x18e \x03(\v2\x14.quarry.catalog.CopyR\x04kept\x12#\n" +
+	"\fincarnations\x18\xa0\x01 \x03(\x06R\fincarnationsB\x11\n" +
 	"\x0f_written_length\"D\n" +
 	"\x0fInventoryDigest\x12\x12\n" +
 	"\x04sums\x18\x01 \x03(\x06R\x04sums\x12\x1d\n" +

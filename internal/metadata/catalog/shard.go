@@ -166,6 +166,8 @@ func (s *Shard) apply(command *Command) *Result {
 		s.leases.expire(c.ExpireLease)
 	case *Command_Fence:
 		return s.fence(c.Fence)
+	case *Command_DemandCheck:
+		s.leases.demandCheck(c.DemandCheck)
 	case *Command_ReleaseHold:
 		s.releaseHold(c.ReleaseHold)
 	case *Command_CreateSlab:

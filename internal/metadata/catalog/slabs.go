@@ -107,7 +107,7 @@ func (t *slabTable) create(c *Slab) *Result {
 }
 
 func firstRecord(id, writer uint64, c *Slab) *Slab {
-	slab := &Slab{Id: id, Kind: c.Kind, Code: c.Code, Writer: writer, Serial: c.Serial, ExcludedShards: c.ExcludedShards}
+	slab := &Slab{Id: id, Kind: c.Kind, Code: c.Code, Writer: writer, Serial: c.Serial, ExcludedShards: c.ExcludedShards, Incarnations: c.Incarnations}
 	for i, place := range c.Copies {
 		slab.Copies = append(slab.Copies, &Copy{Store: place.GetStore(), Id: slab.Code.CopyID(i, slab.NextCopy)})
 		slab.NextCopy++
@@ -156,7 +156,7 @@ func (t *slabTable) close(c *CloseSlab) *Result {
 			slab.Length = max(slab.Length, slab.GetWrittenLength())
 		}
 	}
-	slab.WrittenLength = nil
+	slab.WrittenLength, slab.Incarnations = nil, nil
 	t.save(slab)
 	return &Result{Slab: slab}
 }

@@ -68,7 +68,7 @@ func TestAStoreAsksNothingThatNamesAFile(t *testing.T) {
 }
 
 func TestAGatewayTakesNoStepTowardsTheDeletionOfASlab(t *testing.T) {
-	steps := []string{"expire_lease", "fence", "release_hold", "released", "close_slab", "mark_sealed", "forget_slab", "replace_copy", "abandon_copy"}
+	steps := []string{"expire_lease", "fence", "demand_check", "release_hold", "released", "close_slab", "mark_sealed", "forget_slab", "replace_copy", "abandon_copy"}
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		tried := 0
 		eachKindBut(&catalog.Command{}, "", func(kind string, command *catalog.Command) {

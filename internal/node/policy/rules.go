@@ -96,6 +96,7 @@ var shardCommands = kindsOf(&catalog.Command{}, map[string]rule{
 	// Everything that leads to the deletion or the moving of a copy, and all housekeeping.
 	"expire_lease":          by(metas),
 	"fence":                 by(metas),
+	"demand_check":          by(metas),
 	"release_hold":          by(metas),
 	"released":              by(metas),
 	"close_slab":            by(metas),

@@ -19,7 +19,7 @@ const (
 )
 
 // Lacking returns the positions of the chunks that are not seen to have all their copies any
-// more. Their slabs stay open until they are released, and nobody else watches an open slab.
+// more. Their slabs stay open until they are released, and an open slab is not repaired.
 // Each earlier check of the same chunks earns the stores more time, as a slow one has lost nothing.
 func (c *Client) Lacking(ctx context.Context, written []Written, earlierChecks int) (positions []int) {
 	last := map[uint64]Written{} // A store takes a chunk only if it has all before it.
@@ -56,6 +56,9 @@ func (c *Client) Lacking(ctx context.Context, written []Written, earlierChecks i
 	}
 	return positions
 }
+
+// Doubt has the next Lacking ask for a chunk's copies, however lately it was written.
+func (w *Written) Doubt() { w.at -= freshFor }
 
 // sizes returns how long some copies on one store are. That is zero without an answer, or a disk that works.
 func (c *Client) sizes(ctx context.Context, name string, ids []*store.CopyID, earlierChecks int) []int64 {

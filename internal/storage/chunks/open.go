@@ -109,6 +109,7 @@ func (w *SlabWriter) openIn(ctx context.Context, home uint32, stores []string) (
 	wanted := &catalog.Slab{Kind: w.kind, Code: w.code, Writer: c.session.Holder(), Serial: c.session.OpenSerial(), ExcludedShards: w.excludedShards()}
 	for _, name := range stores {
 		wanted.Copies = append(wanted.Copies, &catalog.Copy{Store: name})
+		wanted.Incarnations = append(wanted.Incarnations, c.meta.Roster().Node(name).GetIncarnation())
 	}
 	result, err := c.meta.Do(ctx, home, &catalog.Command{Kind: &catalog.Command_CreateSlab{CreateSlab: wanted}})
 	if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CONDITION_FAILED {

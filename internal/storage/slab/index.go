@@ -82,6 +82,12 @@ func (i *index) appendable(id ID, offset int64) (accepted, fresh bool) {
 	return offset == 0 && !i.copies.Has(indexedCopy{id: id}) && !i.closed.Contains(id), true
 }
 
+func (i *index) unbegun(id ID) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return !i.copies.Has(indexedCopy{id: id}) && !i.closed.Contains(id)
+}
+
 func (i *index) grow(id ID, end int64) {
 	i.mu.Lock()
 	defer i.mu.Unlock()

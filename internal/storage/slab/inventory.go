@@ -20,6 +20,8 @@ type Info struct {
 	// Uninterrupted says that a growing copy has all that it ever acknowledged: its file has not been cut, and the
 	// store has not restarted since the first append, so the disk cannot have been swapped for an old one.
 	Uninterrupted bool
+	// Unbegun says that the store has known no such copy since it started, and would take its first append.
+	Unbegun bool
 	disk.Info
 }
 
@@ -28,14 +30,15 @@ func (e *Engine) Stat(id ID) (Info, error) {
 	if err := e.inService(); err != nil {
 		return Info{}, err
 	}
+	unbegun := e.index.unbegun(id)
 	info, err := e.dir.Stat(id.FileName())
 	if err != nil && !disk.IsShortage(err) {
-		return Info{ID: id}, nil
+		return Info{ID: id, Unbegun: unbegun}, nil
 	}
 	held, _ := e.index.find(id)
 	info.SizeBytes = held.framesEnd(info.SizeBytes)
 	uninterrupted := held.length == entry.Growing && info.SizeBytes == held.storedBytes
-	return Info{ID: id, Present: err == nil, Growing: held.unsealed(), Uninterrupted: uninterrupted, Info: info}, err
+	return Info{ID: id, Present: err == nil, Growing: held.unsealed(), Uninterrupted: uninterrupted, Unbegun: unbegun, Info: info}, err
 }
 
 // List describes up to limit copies in order of id, from the first or, given

@@ -159,6 +159,7 @@ func inventoryHandler[Request any](limit *flow.Limit, work func(Request) ([]slab
 			response.Copies[i] = &CopyInfo{
 				Id:      &CopyID{Slab: info.ID.Slab, Copy: info.ID.Copy},
 				Present: info.Present, SizeBytes: info.SizeBytes, ModifiedUnix: info.ModifiedUnix, Growing: info.Growing, Uninterrupted: info.Uninterrupted,
+				Unbegun: info.Unbegun,
 			}
 		}
 		return response, err

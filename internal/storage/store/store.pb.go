@@ -909,6 +909,8 @@ type CopyInfo struct {
 	Growing bool `protobuf:"varint,5,opt,name=growing,proto3" json:"growing,omitempty"`
 	// It is growing, and the store has not restarted since its first append.
 	Uninterrupted bool `protobuf:"varint,80,opt,name=uninterrupted,proto3" json:"uninterrupted,omitempty"`
+	// The store has known no such copy since it started, and would take its first append.
+	Unbegun       bool `protobuf:"varint,160,opt,name=unbegun,proto3" json:"unbegun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +983,13 @@ func (x *CopyInfo) GetGrowing() bool {
 func (x *CopyInfo) GetUninterrupted() bool {
 	if x != nil {
 		return x.Uninterrupted
+	}
+	return false
+}
+
+func (x *CopyInfo) GetUnbegun() bool {
+	if x != nil {
+		return x.Unbegun
 	}
 	return false
 }
@@ -1587,7 +1596,7 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\btimeline\x18\x0f \x01(\x06R\btimeline\"N\n" +
 	"\bCopyList\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.quarry.store.CopyIDR\x03ids\x12\x1a\n" +
-	"\btimeline\x18\x0f \x01(\x06R\btimeline\"\xce\x01\n" +
+	"\btimeline\x18\x0f \x01(\x06R\btimeline\"\xe9\x01\n" +
 	"\bCopyInfo\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\apresent\x18\x02 \x01(\bR\apresent\x12\x1d\n" +
@@ -1595,7 +1604,8 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12#\n" +
 	"\rmodified_unix\x18\x04 \x01(\x03R\fmodifiedUnix\x12\x18\n" +
 	"\agrowing\x18\x05 \x01(\bR\agrowing\x12$\n" +
-	"\runinterrupted\x18P \x01(\bR\runinterrupted\"o\n" +
+	"\runinterrupted\x18P \x01(\bR\runinterrupted\x12\x19\n" +
+	"\aunbegun\x18\xa0\x01 \x01(\bR\aunbegun\"o\n" +
 	"\fCopyInfoList\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12.\n" +
 	"\x06copies\x18\x02 \x03(\v2\x16.quarry.store.CopyInfoR\x06copies\"O\n" +

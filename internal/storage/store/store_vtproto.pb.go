@@ -279,6 +279,7 @@ func (m *CopyInfo) CloneVT() *CopyInfo {
 	r.ModifiedUnix = m.ModifiedUnix
 	r.Growing = m.Growing
 	r.Uninterrupted = m.Uninterrupted
+	r.Unbegun = m.Unbegun
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -860,6 +861,9 @@ func (this *CopyInfo) EqualVT(that *CopyInfo) bool {
 		return false
 	}
 	if this.Uninterrupted != that.Uninterrupted {
+		return false
+	}
+	if this.Unbegun != that.Unbegun {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1830,6 +1834,18 @@ func (m *CopyInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unbegun {
+		i--
+		if m.Unbegun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Uninterrupted {
 		i--
 		if m.Uninterrupted {
@@ -2651,6 +2667,9 @@ func (m *CopyInfo) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Uninterrupted {
+		n += 3
+	}
+	if m.Unbegun {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4521,6 +4540,26 @@ func (m *CopyInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Uninterrupted = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unbegun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unbegun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7291,6 +7330,26 @@ func (m *CopyInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Uninterrupted = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unbegun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unbegun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
