@@ -23,3 +23,32 @@ func TestACopiedPartMayNameTheChecksumOfItsUpload(t *testing.T) {
 	wantIn(t, b.sendByHand("PUT", part, "", source, "X-Amz-Checksum-Algorithm: CRC32"), "NotImplemented")
 	wantIn(t, b.sendByHand("PUT", part, "", source, "X-Amz-Checksum-Algorithm: BOGUS"), "<Error>")
 }
+
+func TestBothHeadersThatNameAnAlgorithmAreHeeded(t *testing.T) {
+	b := newBucket(t)
+	b.put("from", []byte("source"))
+	source := "X-Amz-Copy-Source: " + *b.name + "/from"
+	for _, header := range []string{"X-Amz-Sdk-Checksum-Algorithm: ", "X-Amz-Checksum-Algorithm: "} {
+		wantIn(t, b.sendByHand("PUT", "to", "", source, header+"SHA256"), "</ChecksumSHA256>")
+		wantIn(t, b.sendByHand("PUT", "from", "", source, header+"SHA1"), "</ChecksumSHA1>")
+		wantIn(t, b.sendByHand("PUT", "to", "", source, header+"BOGUS"), "NotImplemented")
+		wantIn(t, b.sendByHand("POST", "to?uploads", "", header+"BOGUS"), "NotImplemented")
+		wantIn(t, b.sendByHand("PUT", "to?renameObject", "", "X-Amz-Rename-Source: from", header+"SHA256"), "NotImplemented")
+
+		upload := "to?uploadId=" + *b.begin("to", "SHA256", "")
+		wantIn(t, b.sendByHand("PUT", upload+"&partNumber=1", "", source, header+"CRC32"), "NotImplemented")
+		wantIn(t, b.sendByHand("PUT", upload+"&partNumber=1", "", source, header+"SHA256"), "</ChecksumSHA256>")
+		parts := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + *must(b.head("from"))(t).ETag + "</ETag></Part></CompleteMultipartUpload>"
+		wantIn(t, b.sendByHand("POST", upload, parts, header+"CRC32"), "InvalidRequest")
+		wantIn(t, b.sendByHand("POST", upload, parts, header+"SHA256"), "</ChecksumSHA256>")
+	}
+	wantIn(t, b.sendByHand("PUT", "to", "", source, "X-Amz-Sdk-Checksum-Algorithm: SHA1", "X-Amz-Checksum-Algorithm: SHA256"), "InvalidRequest")
+}
+
+func TestTheChecksumOfAnEmptyBodyIsRefusedWithTheSettingThatAvoidsIt(t *testing.T) {
+	b := newBucket(t)
+	const ofNothing = "X-Amz-Checksum-Crc32: AAAAAA=="
+	b.sendByHand("PUT", "a", "", ofNothing)
+	wantIn(t, b.sendByHand("PUT", "a", "hello", ofNothing), "requestChecksumCalculation")
+	b.want("a", nil)
+}

@@ -15,6 +15,8 @@ import (
 // Request is a user's change to a file.
 type Request struct {
 	Verb catalog.Verb
+	// VerbOfURL, if set, is another verb with the same URL. The two then share their idempotency keys.
+	VerbOfURL catalog.Verb
 	// Name and Destination are "bucket/key".
 	Name, Destination string
 	// IdempotencyKey may be empty.

@@ -1,9 +1,12 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -49,7 +52,7 @@ func (s *Service) hashKey(request *Request) []byte {
 	if request.IdempotencyKey == "" {
 		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.rt.Random()), s.rt.Random())
 	}
-	verb, tier := request.Verb, entry.Tier_TIER_HOT
+	verb, tier := cmp.Or(request.VerbOfURL, request.Verb), entry.Tier_TIER_HOT
 	switch verb {
 	case catalog.Verb_VERB_SET_TIER:
 		tier = request.Tier // For the other verbs it comes from a header.
@@ -83,18 +86,42 @@ func (s *Service) FirstChoice(ctx context.Context, name, question, idempotencyKe
 	if idempotencyKey == "" {
 		return choice, nil
 	}
-	// No append has a destination, so no write has this key.
-	key := s.hashKey(&Request{Name: name, Destination: question, IdempotencyKey: idempotencyKey, sender: keyring.From(ctx)})
-	remember := &catalog.Command{Kind: &catalog.Command_Remember{Remember: &catalog.Remember{Key: key, Note: choice}}}
+	remember := &catalog.Remember{Key: s.choiceKey(ctx, name, question, idempotencyKey), Note: choice}
+	result, err := s.doAtName(ctx, name, &catalog.Command{Kind: &catalog.Command_Remember{Remember: remember}})
+	return result.GetInfo().GetTag(), err
+}
+
+// choiceKey is the key of no write, because no append has a destination.
+func (s *Service) choiceKey(ctx context.Context, name, question, idempotencyKey string) []byte {
+	return s.hashKey(&Request{Name: name, Destination: question, IdempotencyKey: idempotencyKey, sender: keyring.From(ctx)})
+}
+
+// doAtName commits a command in a name's shard.
+func (s *Service) doAtName(ctx context.Context, name string, command *catalog.Command) (*catalog.Result, error) {
 	shard := entry.ShardOfName(name, s.meta.Shards())
-	permit, err := s.committer.changes[shard].Acquire(ctx, flowKeyOf(ctx), 1+lengthWeight(len(choice)))
+	permit, err := s.committer.changes[shard].Acquire(ctx, flowKeyOf(ctx), 1+lengthWeight(command.SizeVT()))
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer permit.Release()
-	result, err := s.meta.Do(ctx, shard, remember)
+	result, err := s.meta.Do(ctx, shard, command)
 	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
 		err = refusal(result)
 	}
-	return result.GetInfo().GetTag(), err
+	return result, err
+}
+
+// BindKey ties an idempotency key to the names that a request gives outside its URL, and fails with ErrKeyReused
+// if it came with others before. A receipt cannot tell that, because each lies in the shard of its own name.
+func (s *Service) BindKey(ctx context.Context, name, question, idempotencyKey string, names ...string) error {
+	sum := sha256.New()
+	for _, named := range names {
+		_, _ = fmt.Fprintf(sum, "%d %s", len(named), named) // A hash takes all.
+	}
+	digest := hex.EncodeToString(sum.Sum(nil)[:catalog.KeyBytes])
+	first, err := s.FirstChoice(ctx, name, question, idempotencyKey, digest)
+	if err == nil && first != digest {
+		return ErrKeyReused
+	}
+	return err
 }

@@ -17,7 +17,7 @@ func (x *exchange) append() error {
 		return err
 	}
 	request := x.request(catalog.Verb_VERB_APPEND)
-	request.Conditions = x.conditions("")
+	request.VerbOfURL, request.Conditions = catalog.Verb_VERB_PUT, x.conditions("")
 	request.Conditions.Size = &offset
 	attributes, err := x.attributesOfAppend(request, offset)
 	if err != nil {

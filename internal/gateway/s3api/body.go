@@ -44,19 +44,18 @@ func newBody(from io.Reader, length int64, a algorithm) *body {
 // openBody returns the request's body. If an algorithm is given, the client may use no other.
 func (x *exchange) openBody(required algorithm) (*body, error) {
 	inHeader, declared, err := x.takeChecksum()
-	named, namedErr := x.namedAlgorithm("X-Amz-Sdk-Checksum-Algorithm")
-	alsoNamed, alsoErr := x.namedAlgorithm("X-Amz-Checksum-Algorithm")
+	named, namedErr := x.namedAlgorithm()
 	trailer := strings.ToLower(x.header("X-Amz-Trailer"))
 	inTrailer := algorithmOfHeader(trailer)
-	a := cmp.Or(inHeader, inTrailer, named, alsoNamed, required)
-	switch err := cmp.Or(err, namedErr, alsoErr); {
+	a := cmp.Or(inHeader, inTrailer, named, required)
+	switch err := cmp.Or(err, namedErr); {
 	case err != nil:
 		return nil, err
 	case x.r.Method == http.MethodPut && cmp.Or(x.header(typeField), fullObject) != fullObject:
 		return nil, invalidRequest("only an upload in parts can have a checksum that is not %s", fullObject)
 	case trailer != "" && inTrailer == "":
 		return nil, notImplemented("the trailer %s", trailer)
-	case inHeader != "" && inTrailer != "" || cmp.Or(named, a) != a || cmp.Or(alsoNamed, a) != a || cmp.Or(required, a) != a:
+	case inHeader != "" && inTrailer != "" || cmp.Or(named, a) != a || cmp.Or(required, a) != a:
 		return nil, invalidRequest("a request has one checksum, and a part that of its upload")
 	}
 	b := newBody(sentBody{x.r.Body}, x.r.ContentLength, a)
@@ -146,6 +145,9 @@ func (b *body) verify() error {
 		return badRequest("XAmzContentSHA256Mismatch", "the body does not have the SHA-256 that was declared")
 	case b.declared.md5 != nil && !bytes.Equal(b.md5.Sum(nil), b.declared.md5):
 		return badRequest("BadDigest", "the body does not have that Content-MD5")
+	case declared == base64Sum(algorithms[b.algorithm].new()) && declared != base64Sum(b.checksum):
+		return badRequest("BadDigest", "the request gives the %s of an empty body. The AWS SDK for JavaScript puts that "+
+			"into a presigned URL, unless its client has requestChecksumCalculation: 'WHEN_REQUIRED'", b.algorithm)
 	case declared != "" && declared != base64Sum(b.checksum):
 		return badRequest("BadDigest", "the body does not have that %s", b.algorithm)
 	}

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
@@ -64,9 +65,16 @@ func algorithmOfHeader(header string) algorithm {
 	return ""
 }
 
-// namedAlgorithm returns the algorithm that a header names, or "" if it is absent.
-func (x *exchange) namedAlgorithm(header string) (algorithm, error) {
-	a := algorithm(strings.ToUpper(x.header(header)))
+// sdkAlgorithmHeader means the same as x-amz-checksum-algorithm, in any request.
+const sdkAlgorithmHeader = "x-amz-sdk-checksum-algorithm"
+
+// namedAlgorithm returns the algorithm that the request names, or "".
+func (x *exchange) namedAlgorithm() (algorithm, error) {
+	bySDK := algorithm(strings.ToUpper(x.header(sdkAlgorithmHeader)))
+	a := cmp.Or(algorithm(strings.ToUpper(x.header(algorithmField))), bySDK)
+	if bySDK != "" && bySDK != a {
+		return "", invalidRequest("a request has at most one checksum")
+	}
 	if a != "" && !a.known() {
 		return "", notImplemented("the checksum %s", a)
 	}

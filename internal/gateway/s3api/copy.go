@@ -78,7 +78,7 @@ type copyResult struct {
 
 func (x *exchange) copy() error {
 	fields, tier, err := x.requestedAttributes()
-	named, namedErr := x.namedAlgorithm("X-Amz-Checksum-Algorithm")
+	named, namedErr := x.namedAlgorithm()
 	directive := cmp.Or(x.header("X-Amz-Metadata-Directive"), "COPY")
 	if err := cmp.Or(err, namedErr); err != nil {
 		return err
@@ -121,7 +121,9 @@ func (x *exchange) copyPart() error {
 		return err
 	}
 	// Some clients pass the headers of a large copy on to each of its parts.
-	if named := x.header(algorithmField); named != "" && !strings.EqualFold(named, string(a)) {
+	if named, err := x.namedAlgorithm(); err != nil {
+		return err
+	} else if named != "" && named != a {
 		return notImplemented("the checksum %s in a part of an upload that was not begun with it", named)
 	}
 	from, err := x.openSource(part)

@@ -48,7 +48,6 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ti
 	if a != "" || x.hasConditions() { // Then it depends on the content that was found.
 		request.Conditions.Match = []string{from.info.ETag()}
 	}
-	summed := from.info.Attributes
 	if request.Attributes = attributes; a != "" {
 		if from.length > longestCopy {
 			defer context.AfterFunc(httpserver.Connection(x.r), func() { _ = from.Close() })() // That cannot fail.
@@ -58,8 +57,7 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ti
 			if _, err := io.Copy(io.Discard, b); err != nil {
 				return nil, err
 			}
-			summed = b.attributes(nil)
-			return &entry.Attributes{Fields: cmp.Or(attributes, from.info.Attributes).GetFields(), Sums: summed.Sums}, nil
+			return &entry.Attributes{Fields: cmp.Or(attributes, from.info.Attributes).GetFields(), Sums: b.attributes(nil).Sums}, nil
 		}
 	}
 	info, err := x.Files.Change(x.ctx, request)
@@ -68,11 +66,8 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ti
 	} else if err != nil {
 		return err
 	}
-	result := copyResult{ETag: info.ETag(), LastModified: timestamp(info.ChangedAt())}
-	if _, sum := checksumOf(summed); info.ETag() == from.info.ETag() {
-		result.Checksums, result.ChecksumType = checksumElements(summed), checksumType(sum)
-	}
-	return x.answerDocument("CopyObjectResult", result)
+	_, sum := checksumOf(info.Attributes)
+	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ChangedAt()), checksumElements(info.Attributes), checksumType(sum)})
 }
 
 func (x *exchange) hasConditions() bool {

@@ -68,6 +68,14 @@ func (x *exchange) deleteMany() error {
 	if err := httpserver.Reserve(x.r, int64(min(len(request.Object), parallelDeletions)*deletionBytes+len(request.Object)*outcomeBytes)); err != nil {
 		return err
 	}
+	keys := make([]string, len(request.Object))
+	for i, object := range request.Object {
+		keys[i] = object.Key
+	}
+	// The id picks the shard, so that a stopped one does not hold up all of a bucket's batches.
+	if err := x.Files.BindKey(x.ctx, x.bucket+"/"+x.idempotencyKey(), "the keys of a batch", x.idempotencyKey(), keys...); err != nil {
+		return err
+	}
 	errs := make([]error, len(request.Object))
 	var deletions errgroup.Group
 	deletions.SetLimit(parallelDeletions)

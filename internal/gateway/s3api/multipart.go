@@ -40,7 +40,7 @@ func (p plan) attributes() *entry.Attributes {
 }
 
 func (x *exchange) planChecksum() (p plan, err error) {
-	if p.algorithm, err = x.namedAlgorithm(algorithmField); err != nil || p.algorithm == "" && !x.has(typeField) {
+	if p.algorithm, err = x.namedAlgorithm(); err != nil || p.algorithm == "" && !x.has(typeField) {
 		return p, err
 	}
 	usual := composite

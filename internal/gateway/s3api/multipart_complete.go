@@ -39,6 +39,13 @@ func (x *exchange) readCompletion() (c completion, chosen []*catalog.ChosenPart,
 	if bare, _, _ := strings.Cut(c.checksum, "-"); c.algorithm != "" && c.algorithm.check(bare) != nil {
 		return c, nil, c.algorithm.check(bare)
 	}
+	named, err := x.namedAlgorithm()
+	if err != nil {
+		return c, nil, err
+	}
+	if c.algorithm = cmp.Or(c.algorithm, named); named != "" && named != c.algorithm {
+		return c, nil, invalidRequest("a request has at most one checksum")
+	}
 	if err := x.readDocument(&c); err != nil {
 		return c, nil, err
 	}
@@ -165,7 +172,7 @@ func (x *exchange) sumWhole(attributes *entry.Attributes, p plan, c completion, 
 	default:
 		return nil
 	}
-	if bare, _, _ := strings.Cut(sum, "-"); c.algorithm != "" && c.checksum != sum && c.checksum != bare {
+	if bare, _, _ := strings.Cut(sum, "-"); c.checksum != "" && c.checksum != sum && c.checksum != bare {
 		return badRequest("BadDigest", "the parts do not have that %s", p.algorithm)
 	}
 	attributes.Sums = []*entry.Field{{Name: string(p.algorithm), Value: sum}}

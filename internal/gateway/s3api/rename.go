@@ -27,7 +27,7 @@ func (x *exchange) rename() error {
 	}
 	request.Name, request.Destination = source, x.name()
 	request.Conditions, request.DestinationConditions = x.conditions("x-amz-rename-source-"), x.conditions("")
-	_, err = x.Files.Change(x.ctx, request)
+	_, err = x.Files.RenameTo(x.ctx, request)
 	if errors.Is(err, files.ErrNotFound) && strings.HasPrefix(source, x.bucket+"/"+x.bucket+"/") {
 		return fmt.Errorf("%w: a source is a key of this bucket, or /bucket/key with a first slash", err)
 	}

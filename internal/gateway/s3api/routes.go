@@ -136,6 +136,9 @@ func (x *exchange) understand(r route) error {
 }
 
 func (r route) honours(header string) bool {
+	if header == sdkAlgorithmHeader {
+		header = algorithmField
+	}
 	for known := range strings.FieldsSeq(r.headers) {
 		if header == known || strings.HasSuffix(known, "-") && strings.HasPrefix(header, known) {
 			return true
@@ -151,7 +154,7 @@ func (r route) honours(header string) bool {
 func hasMeaning(header string) bool {
 	switch header {
 	case "x-amz-date", "x-amz-content-sha256", "x-amz-decoded-content-length", "x-amz-trailer",
-		"x-amz-sdk-checksum-algorithm", "x-amz-user-agent", "x-amz-api-version", "x-amz-te":
+		"x-amz-user-agent", "x-amz-api-version", "x-amz-te":
 		return false
 	}
 	return header == "range" || header == "content-range" ||

@@ -74,6 +74,9 @@ func (s *Shard) change(c *Change) *Result {
 	s.entries.put(e.Id, e)
 	info := c.describe(e, link)
 	info.Offset = offset
+	if sums := e.Attributes.GetSums(); sums != nil && c.Verb == Verb_VERB_SET_ATTRIBUTES { // A repeat must show them too.
+		info.Attributes = &entry.Attributes{Sums: sums}
+	}
 	if c.Verb == Verb_VERB_DELETE {
 		s.retire(e, link)
 	}

@@ -1,0 +1,17 @@
+# An S3 id that came again with another source or other keys was carried out
+
+**Found by** a tester of every promise, on real processes.
+
+**How it showed.** A rename under a used client token, with another source, got 200 and replaced the first one's result. A batch delete under a used
+invocation id deleted other keys. So did a put under the id of an append replace the object. `IdempotencyParameterMismatch` is promised.
+
+**Cause.** A receipt's key covers the verb and the names, which the HTTP API has in its URL. S3 has these in headers or in the body, so the request found no receipt.
+
+**Fix.** A rename and a batch first commit a digest of their names under the id (`Service.BindKey`), which also decides between two that race. A refused rename
+frees its token with another commit (`Service.RenameTo`). An S3 append has the key of a put.
+
+**Tests.** `TestAClientTokenRenamesNoSecondSource`, `TestAnIDDeletesNoSecondBatch`, `TestTheIDOfAnAppendPutsNothing`.
+
+**Cost.** One more commit for each batch with an id, and two for each rename, with more after refusals. An attempt that is still under way when its twin is refused
+can take effect beside a later rename of another source under that token.
+A batch needs the shard that its id falls to, so while one shard of N is stopped, one batch in N gets 503 as a whole.
