@@ -4,7 +4,10 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
@@ -13,15 +16,29 @@ const (
 	drainTurn       = 5 * time.Second
 )
 
-// tendedReader does something before each read.
+// tendedReader does something before each read, and after each drainCheckPause for which that blocks.
 type tendedReader struct {
 	io.Reader
+	rt   task.Runtime
 	tend func()
 }
 
 func (r *tendedReader) Read(into []byte) (int, error) {
 	r.tend()
-	return r.Reader.Read(into)
+	var claimed atomic.Bool // By the timer or by the end of the read, whichever comes first.
+	arrived, tended := make(chan struct{}), make(chan struct{})
+	stop := r.rt.AfterFunc(drainCheckPause, func() {
+		defer close(tended)
+		for waiting := !claimed.Swap(true); waiting; waiting = !r.rt.Wait(context.Background(), arrived, drainCheckPause) {
+			r.tend()
+		}
+	})
+	count, err := r.Reader.Read(into)
+	if stop(); claimed.Swap(true) {
+		close(arrived)
+		r.rt.Wait(context.Background(), tended, task.Forever)
+	}
+	return count, err
 }
 
 // leaveDrainedStores writes those chunks of an unfinished body again that lie on draining stores. A client

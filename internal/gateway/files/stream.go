@@ -66,7 +66,7 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 	if request.Length >= 0 && request.Length <= 2*chunkLength {
 		chunkLength, slabWriters = min(chunkLength, request.Length), slabWriters[:1]
 	}
-	source := &tendedReader{Reader: from}
+	source := &tendedReader{Reader: from, rt: r.rt}
 	in, err := r.newChunker(ctx, source, chunkLength)
 	if err != nil {
 		return err

@@ -64,12 +64,18 @@ func (x *exchange) append() error {
 	return x.create(request)
 }
 
+// longestBufferedPut is what a client surely has at hand. A longer body may come from a source that pauses.
+const longestBufferedPut = 1 << 20
+
 func (x *exchange) put() error {
 	if _, partial := x.header("Content-Range"); partial {
 		return invalid("PUT replaces a whole file; PATCH ?offset=N overwrites a range")
 	}
 	if err := httpserver.AwaitTurn(x.r); err != nil {
 		return err
+	}
+	if x.r.ContentLength < 0 || x.r.ContentLength > longestBufferedPut {
+		httpserver.AllowPauses(x.r)
 	}
 	err := x.create(x.withBody(catalog.Verb_VERB_PUT))
 	if err != nil && httpserver.Overtaken(x.r) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 )
 
 // mostDiscardedBytes bounds what is read and dropped of an unread body before its answer is sent. If more
@@ -26,6 +27,16 @@ type body struct {
 	discarded bool
 	// skippable is set if the connection is kept however much is left.
 	skippable bool
+	// pause is set by AllowPauses.
+	pause time.Duration
+}
+
+// AllowPauses lets an admitted request's client stand still in its body for as long as the source of a stream may,
+// while its machine is alive. That does not go for what the handler leaves unread, as no limit counts the request then.
+func AllowPauses(r *http.Request) {
+	if s := sessionOf(r); s != nil && s.conn.request.Held() > 0 {
+		s.body.pause = streamPause
+	}
 }
 
 // KeepPipeline has whatever a handler leaves of a write's body read and dropped, however long it is. The
@@ -51,7 +62,7 @@ func (b *body) Read(buffer []byte) (int, error) {
 	if b.discarded {
 		return 0, errBodyLeft
 	}
-	count, err := (*leftover)(b).Read(buffer)
+	count, err := b.read(buffer, b.pause)
 	if b.ended() {
 		if err := b.session.arrival.endBody(); err != nil {
 			b.err = err
@@ -64,14 +75,17 @@ func (b *body) Read(buffer []byte) (int, error) {
 // leftover is a body as the session reads it, which goes on when the handler may not.
 type leftover body
 
-func (b *leftover) Read(buffer []byte) (count int, _ error) {
+func (b *leftover) Read(buffer []byte) (int, error) { return (*body)(b).read(buffer, 0) }
+
+// read waits for a writerStall, and for a pause beyond that.
+func (b *body) read(buffer []byte, pause time.Duration) (count int, _ error) {
 	if b.err != nil {
 		return 0, b.err
 	}
 	if b.uninvited {
 		b.session.answer.WriteHeader(http.StatusContinue)
 	}
-	b.session.conn.allowForRead(b.session.conn.writerStall)
+	b.session.conn.allowForRead(b.session.conn.writerStall + pause)
 	count, b.err = b.from.Read(buffer)
 	b.unread -= int64(count)
 	return count, b.err

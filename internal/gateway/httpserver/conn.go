@@ -25,6 +25,10 @@ const (
 	readerStall = 5 * time.Minute
 	// writerStall is how long it may send no byte of a body.
 	writerStall = 2 * time.Minute
+	// streamPause is added to that by AllowPauses.
+	streamPause = 24 * time.Hour
+	// keepalivePause lies between TCP's probes of a quiet client. One that answers none for a writerStall is dead.
+	keepalivePause = 15 * time.Second
 	// check is how often a blocked read or write looks at the time, and at its caller's rights.
 	check = 5 * time.Second
 	// forever outlasts any connection.
@@ -33,7 +37,9 @@ const (
 
 // Listen returns a listener whose connections are under admission control, and time out when they stall.
 func (a *Admission) Listen(address string) (net.Listener, error) {
-	var config net.ListenConfig
+	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{
+		Enable: true, Idle: keepalivePause, Interval: keepalivePause, Count: int(writerStall/keepalivePause) - 1,
+	}}
 	if a.AwaitRequests {
 		config.Control = tcp.DeferAccept
 	}
