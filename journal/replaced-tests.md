@@ -756,3 +756,7 @@ it still fails if a shard does not make the record again, and the repacker runs 
 
 It now also passes over `WITNESS.generation` and its draft, which a store [keeps for good](bugs/wrong-folders-hours-apart.md). An independent review accepts it as just as strict: the two names are exact,
 the files hold 16 bytes and nothing of a slab, and any other file that is left, a draft of another name included, still fails the run.
+
+## `TestADrainThatWouldBreakRedundancyIsRefused`
+
+Its case "its successor stands beside it" drained a node of c from the racks a, a, a, b, c and c, which is [the bug](bugs/drain-gives-one-rack-the-majority.md). That drain must now be refused, and the case has the racks a, a, b, b, c and c.

@@ -36,8 +36,22 @@ func (r *Roster) CheckDrain(name string) error {
 	case Racks(left) < min(Racks(before), needed, config.MinStores):
 		return fmt.Errorf("%w: %s is the last %s node of rack %s, and the %d racks left could not each be lost without harm: add one there first",
 			ErrRefused, name, role, node.Rack, Racks(left))
+	case role == config.Meta && outliveARack(before, needed) && !outliveARack(left, needed):
+		return fmt.Errorf("%w: without %s, one rack would have most of the %d replicas: first add a meta node in rack %s or in a new one",
+			ErrRefused, name, needed, node.Rack)
 	}
 	return nil
+}
+
+// outliveARack reports whether so many replicas fit on some nodes with no majority in one rack.
+func outliveARack(nodes []*Node, replicas int) bool {
+	inRack, seats := map[string]int{}, 0
+	for _, n := range nodes {
+		if inRack[n.Rack]++; inRack[n.Rack] <= replicas/2 {
+			seats++
+		}
+	}
+	return seats >= replicas
 }
 
 // CheckReplicas says why the groups cannot have so many replicas.

@@ -48,7 +48,9 @@ func TestADrainThatWouldBreakRedundancyIsRefused(t *testing.T) {
 		{"there never were racks", founded(3, "abc", "aaaa"), "store-1", nil},
 		{"two meta nodes are left", four, "meta-1", roster.ErrRefused},
 		{"five replicas would have two racks", founded(5, "aaabbc", "abc"), "meta-6", roster.ErrRefused},
-		{"its successor stands beside it", founded(5, "aaabcc", "abc"), "meta-5", nil},
+		{"its successor stands beside it", founded(5, "aabbcc", "abc"), "meta-5", nil},
+		{"one rack would have three of five", founded(5, "aaabcc", "abc"), "meta-5", roster.ErrRefused},
+		{"one rack has three of five in any case", founded(5, "aaaabc", "abc"), "meta-1", nil},
 		{"it is the only gateway", four, "gateway-1", roster.ErrRefused},
 		{"it is unknown", four, "store-9", roster.ErrNoSuchNode},
 	} {
