@@ -42,3 +42,20 @@ func TestEncodedFileIsReadAsItIsStored(t *testing.T) {
 		t.Errorf("the log is described as %+v", info)
 	}
 }
+
+func TestAShipperThatMayOnlyAppendShipsEncodedData(t *testing.T) {
+	cluster := sharedCluster(t)
+	admin := connect(t, cluster, client.Options{})
+	bucket, limited := freshBucket(t, admin), cluster
+	limited.Token = must(admin.CreateKey(t.Context(), "shipper", client.Scope{Right: client.RightAppend, Buckets: []string{bucket}})).Token
+	c := connect(t, limited, client.Options{})
+	var zipped bytes.Buffer
+	zipper := gzip.NewWriter(&zipped)
+	must(zipper.Write([]byte("line\n")))
+	must(0, zipper.Close())
+	line := client.Append{File: c.File(bucket, "log"), Data: zipped.Bytes(), Options: []client.WriteOption{client.WithContentEncoding("gzip")}}
+	if err := c.Shipper().AppendAll(t.Context(), []client.Append{line})[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	wantContent(t, admin.File(bucket, "log"), "line\n")
+}

@@ -132,3 +132,15 @@ func TestAppendsAndAFollowerOutliveEachGateway(t *testing.T) {
 		t.Errorf("after a truncation: %v", err)
 	}
 }
+
+func TestReaderResumesInALogThatGrows(t *testing.T) {
+	ctx, c := t.Context(), connect(t, sharedCluster(t), client.Options{Transport: cutAfter(10_000)})
+	file, content := c.File(freshBucket(t, c), "a"), testcluster.Content("resume", 55_000)
+	must(file.Put(ctx, bytes.NewReader(content)))
+	reader := must(file.Open(ctx))
+	defer reader.Close()
+	must(file.Append(ctx, []byte("more")))
+	if got, err := io.ReadAll(reader); err != nil || !bytes.Equal(got, content) {
+		t.Errorf("read %d bytes, then %v", len(got), err)
+	}
+}

@@ -13,7 +13,7 @@ import (
 //
 // The stream that Open began keeps that version whatever happens to the file.
 // Seeking away from it, ReadAt, and resuming after a broken connection each take
-// a new request, which fails with [ErrChanged] if the content is no longer the same.
+// a new request, which fails with [ErrChanged] if the content has changed other than by appends.
 //
 // ReadAt may be called concurrently with anything; the other methods may not.
 type Reader struct {
@@ -108,15 +108,14 @@ func (r *Reader) reopen(end int64) error {
 	r.dropStream()
 	request := r.file.request(http.MethodGet, "")
 	request.header.Set("Range", fmt.Sprintf("bytes=%d-%d", r.position, end-1))
-	request.header.Set("If-Match", r.info.ETag)
 	info, stream, err := r.file.get(r.ctx, request)
-	if errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrRangeNotSatisfiable) || errors.Is(err, ErrNotFound) {
+	if errors.Is(err, ErrRangeNotSatisfiable) || errors.Is(err, ErrNotFound) {
 		return ErrChanged
 	} else if err != nil {
 		return err
 	}
 	r.stream, r.streamPosition = stream, r.position
-	if !info.sameContent(r.info) {
+	if !info.Extends(r.info) && !info.sameContent(r.info) {
 		r.dropStream()
 		return ErrChanged
 	}

@@ -66,6 +66,7 @@ func (p *shipment) describe(ctx context.Context) (info Info, readable bool, err 
 	}
 	probe := p.File.change(http.MethodPost, "append", p.Options)
 	probe.header.Del(idempotencyHeader) // Whether it was made does not matter.
+	probe.header.Del(encodingHeader)    // An empty body is valid in no encoding.
 	info, err = p.File.describe(ctx, probe)
 	return info, false, err
 }
