@@ -32,6 +32,8 @@ func (s scriptedSender) Ages() (first, last time.Duration) {
 	return s.rt.Elapsed() - s.sentAt, s.rt.Elapsed() - s.sentAt
 }
 
+func (s scriptedSender) HeadAge() time.Duration { return s.rt.Elapsed() - s.sentAt }
+
 func (s scriptedSender) Left() bool { return s.left }
 
 // Freeze pauses the gateway, and with it the script, for a time.

@@ -32,6 +32,8 @@ func (c *client) Ages() (first, last time.Duration) {
 	return c.world.Elapsed() - c.firstByte, c.world.Elapsed() - c.lastByte
 }
 
+func (c *client) HeadAge() time.Duration { return c.world.Elapsed() - c.firstByte }
+
 func (c *client) Left() bool { return c.left }
 
 type readerFunc func([]byte) (int, error)

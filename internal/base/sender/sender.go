@@ -11,6 +11,8 @@ type Sender interface {
 	// Ages returns how long ago the request began to arrive, at the most, and how long ago the
 	// last of its bytes so far was sent. Both include the time that they lay unread.
 	Ages() (first, last time.Duration)
+	// HeadAge returns how long ago the request's first bytes were sent, at the least.
+	HeadAge() time.Duration
 	// Left reports whether the client has closed the connection, or its own half of it.
 	Left() bool
 }
@@ -34,4 +36,5 @@ func From(ctx context.Context) Sender {
 type caller struct{}
 
 func (caller) Ages() (first, last time.Duration) { return 0, 0 }
+func (caller) HeadAge() time.Duration            { return 0 }
 func (caller) Left() bool                        { return false }

@@ -37,6 +37,7 @@ func TestAnAbandonedRequestUndoesNothingAfterTheClocksWereSetBack(t *testing.T) 
 // departed is a sender that left as soon as it had sent its request.
 type departed struct{ age func() time.Duration }
 
+func (d departed) HeadAge() time.Duration            { return d.age() }
 func (d departed) Ages() (first, last time.Duration) { return d.age(), d.age() }
 func (departed) Left() bool                          { return true }
 

@@ -43,6 +43,8 @@ type departedSender struct {
 
 func (s departedSender) Left() bool { return true }
 
+func (s departedSender) HeadAge() time.Duration { return s.rt.Elapsed() - s.sentAt }
+
 func (s departedSender) Ages() (first, last time.Duration) {
 	return s.rt.Elapsed() - s.sentAt, s.rt.Elapsed() - s.sentAt
 }

@@ -34,6 +34,8 @@ type age struct {
 	// began is when the request began to arrive, at the earliest. floor is the
 	// latest such time on the connection, so that no request seems older than one before it.
 	began, floor time.Time
+	// headSent is when its first bytes were sent.
+	headSent time.Time
 	// heldUp is how long the gateway has kept the request's later bytes from being sent, by not reading.
 	heldUp time.Duration
 	// lapsing is the part of heldUp that is forgotten when count next reaches heldBytes.
@@ -67,6 +69,7 @@ func (a *age) begin() {
 		a.began = earlier(a.began, a.latest.After)
 	}
 	a.floor = later(a.floor, a.began)
+	a.headSent = a.sent()
 }
 
 // keepOrder dates a one-off upload by its connection, so that it supersedes none that must wait for it (order.go).
@@ -79,12 +82,23 @@ func (a *age) keepOrder() {
 func (a *age) Ages() (first, last time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	return time.Since(a.began), time.Since(a.sent())
+}
+
+func (a *age) HeadAge() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(a.headSent)
+}
+
+// sent dates the bytes of the last read.
+func (a *age) sent() time.Time {
 	sent := a.latest.At.Add(-a.heldUp)
 	if a.hidden() {
 		// They are taken to be older than what its client has sent elsewhere since.
 		sent = earlier(sent, later(sent.Add(-longWait), a.latest.After))
 	}
-	return time.Since(a.began), time.Since(later(sent, a.floor))
+	return later(sent, a.floor)
 }
 
 func (a *age) Left() bool { return a.socket.PeerLeft() }

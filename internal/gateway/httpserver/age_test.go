@@ -58,3 +58,13 @@ func TestOnlyTheLatestWaitsDateTheEndOfALongBody(t *testing.T) {
 		t.Errorf("its last byte is %v old, and stale is %v", last, a.stale())
 	}
 }
+
+func TestARequestsHeadKeepsItsDate(t *testing.T) {
+	now, a := time.Now(), &age{}
+	a.note(tcp.Arrival{At: now.Add(-time.Minute)})
+	a.begin()
+	a.note(tcp.Arrival{At: now})
+	if head := a.HeadAge(); head < time.Minute || head > time.Minute+time.Since(now) {
+		t.Errorf("its head is %v old", head)
+	}
+}

@@ -37,6 +37,9 @@ type Term struct {
 	// These are moments of Elapsed. The term runs for length, from start.
 	began, awaited, start time.Duration
 	length                time.Duration
+	// A client's machine goes on sending a body after its program has given up. So until the sender is found
+	// there, it is known to have waited only at head. Tombstones do not go back for ever, and ended stands in then.
+	head, ended time.Duration
 
 	supersessions int
 	// confirmed is when its sender was last found there. barrier is how long newer writes may have to wait for its next try.
@@ -70,7 +73,7 @@ func (c *Client) NewTerm(ctx context.Context, idempotencyKey string) Term {
 	t := Term{client: c, sender: sender.From(ctx)}
 	now := c.rt.Elapsed() // Read first, so that a pause in between makes the request older, and not younger.
 	first, last := t.sender.Ages()
-	t.began, t.awaited = now-first, now-last
+	t.began, t.awaited, t.head, t.ended = now-first, now-last, now-t.sender.HeadAge(), now-last
 	if t.start, t.length = t.awaited, catalog.FullTerm; idempotencyKey != "" {
 		t.start, t.length = t.began, catalog.KeyedTerm
 	}
@@ -87,7 +90,7 @@ func (t *Term) Renew(moment time.Duration) { t.start, t.length = moment, catalog
 func (t *Term) BodyEnded() {
 	now := t.client.rt.Elapsed()
 	_, last := t.sender.Ages()
-	t.awaited = now - last
+	t.awaited, t.ended = now-last, now-last
 }
 
 // Over reports whether the term has ended, as far as this process can tell.
@@ -106,6 +109,7 @@ func (t *Term) GivenUp() bool {
 // Times returns those for a command that is about to be sent.
 func (t *Term) Times(group uint32) Times {
 	t.group, t.sent = group, t.client.rt.Elapsed()
+	t.awaited = min(t.ended, max(t.head, t.sent-catalog.FullTerm))
 	start, _ := t.client.timeAt(group, t.start)
 	if t.blind = start == 0; t.blind {
 		return Times{Deadline: 1} // The refusal brings the time.
@@ -178,6 +182,7 @@ func (t *Term) confirm(refused *catalog.Result, heardAt, moment time.Duration) {
 	}
 	t.grace, t.barrier = min(firstGrace<<(2*(t.supersessions-1)), longestGrace), max(t.barrier, 2*(moment-t.confirmed+hangUpDelay))
 	t.confirmed, t.awaited = moment, moment+min(t.grace, simultaneous)
+	t.head, t.ended = t.awaited, t.awaited
 	switch {
 	case t.group != roster.RootGroup:
 		t.setPass(pass{mark: refused.Time})

@@ -1,0 +1,14 @@
+# An upload that a network cut had interrupted undid a later write
+
+**Found by** a tester of the clients, on real processes.
+
+**How it showed.** The network was cut for 15 s in the middle of a put. rclone gave up, repeated it, and then stored a newer version. Ten seconds later the object had the old content again.
+
+**Cause.** A client's machine goes on sending for a socket that is closed. The gateway took the last byte's arrival as proof that the sender had waited until then, and so never looked whether he had left.
+
+**Fix.** Only a request's first bytes prove that (`Term.head`). A write that began after those supersedes it, unless the sender is then found to be there. That covers slow links too, and every kind of body.
+
+**Tests.** `TestABodyThatEndsAfterItsSenderHasLeftUndoesNothing` and `TestARequestsHeadKeepsItsDate`.
+
+**Cost.** An upload that another write to its name overtakes needs a second commit, and is dropped if its sender does not wait for the answer.
+A shard remembers freed names for only twelve minutes. So a write counts only if it began within the last ten, which is far longer than Linux goes on sending for a closed socket that gets no answer.
