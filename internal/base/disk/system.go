@@ -31,7 +31,7 @@ type openDir struct {
 func (d openDir) Sync() error {
 	// The path comes first, as it may have come to lead to another directory.
 	directory, err := os.Open(string(d.systemDir))
-	if IsShortage(err) {
+	if IsShortage(err) || errors.Is(err, syscall.ENOENT) { // Its file system may be unmounted for a while.
 		return d.spare.Sync()
 	} else if err != nil {
 		return err

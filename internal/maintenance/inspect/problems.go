@@ -50,7 +50,8 @@ func (o observation) problems() []Problem {
 			problems = append(problems, down(node))
 		case node.Disk == roster.Disk_DISK_FAILED:
 			problems = append(problems, Problem{node.Name + "'s disk failed a write and is out of service.",
-				"Its slabs are being copied to other stores.", "Replace the disk, and start the store on an empty directory."})
+				"Its slabs are being copied to other stores.",
+				"Read the kernel's log, and check the disk. If it is sound, restart the store. If not, replace it, and start the store on an empty directory."})
 		case diskOf(node, report) == roster.Disk_DISK_FOREIGN:
 			problems = append(problems, Problem{node.Name + "'s folder belongs to newer metadata than the cluster runs on, or to another founding's.",
 				"It serves nothing, and leaves its folder untouched. The metadata groups stop while it answers.",

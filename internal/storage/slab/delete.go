@@ -3,6 +3,8 @@ package slab
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 )
 
 // Delete durably removes copies, whether or not they are there. While the file
@@ -11,6 +13,9 @@ import (
 func (e *Engine) Delete(ctx context.Context, ids []ID) error {
 	if err := e.inService(); err != nil {
 		return err
+	}
+	if _, err := e.dir.Space(); errors.Is(err, fs.ErrNotExist) {
+		return err // The copies only seem to be gone, and will be back with their file system.
 	}
 	var failure error
 	for _, id := range ids {
