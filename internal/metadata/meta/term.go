@@ -19,6 +19,8 @@ const (
 	mostSupersessions        = 16
 	// simultaneous keeps a request from being dropped for a rival that only seems later, as its own earlier step may.
 	simultaneous = 20 * time.Millisecond
+	// A sender's ages are read again, a few times, if that has taken longer than exactWithin.
+	exactWithin, mostReadings = time.Millisecond, 8
 	// After a pause, a sender's hang-up may still be on its way behind the last of its bytes.
 	pausedAge, hangUpDelay = time.Second, 100 * time.Millisecond
 )
@@ -71,9 +73,8 @@ func (c *Client) Identify(process uint64) { c.process.CompareAndSwap(0, process)
 // NewTerm begins the term of a context's request, which may be the repeat of another if it has an idempotency key.
 func (c *Client) NewTerm(ctx context.Context, idempotencyKey string) Term {
 	t := Term{client: c, sender: sender.From(ctx)}
-	now := c.rt.Elapsed() // Read first, so that a pause in between makes the request older, and not younger.
-	first, last := t.sender.Ages()
-	t.began, t.awaited, t.head, t.ended = now-first, now-last, now-t.sender.HeadAge(), now-last
+	t.began, t.head, t.ended = t.moments()
+	t.awaited = t.ended
 	if t.start, t.length = t.awaited, catalog.FullTerm; idempotencyKey != "" {
 		t.start, t.length = t.began, catalog.KeyedTerm
 	}
@@ -88,9 +89,23 @@ func (t *Term) Renew(moment time.Duration) { t.start, t.length = moment, catalog
 
 // BodyEnded notes that the sender has sent the rest of its request.
 func (t *Term) BodyEnded() {
-	now := t.client.rt.Elapsed()
-	_, last := t.sender.Ages()
-	t.awaited, t.ended = now-last, now-last
+	_, _, t.ended = t.moments()
+	t.awaited = t.ended
+}
+
+// moments turns the sender's ages into moments of Elapsed. Requests that were read together have the same, and a shard
+// compares one's head with the other's beginning. So each errs away from the other, by less than exactWithin.
+func (t *Term) moments() (began, head, ended time.Duration) {
+	for try := 1; ; try++ {
+		before := t.client.rt.Elapsed()
+		first, last := t.sender.Ages()
+		headAge := t.sender.HeadAge()
+		// If the process keeps standing still in between, the request is rather taken for older than for younger.
+		if took := t.client.rt.Elapsed() - before; took <= exactWithin || try == mostReadings {
+			after := before + min(took, exactWithin)
+			return before - first, after - headAge, after - last
+		}
+	}
 }
 
 // Over reports whether the term has ended, as far as this process can tell.
