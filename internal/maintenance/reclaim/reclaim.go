@@ -165,7 +165,7 @@ func (s *shardGC) pass(ctx context.Context, work *workList) (again bool) {
 }
 
 func (s *shardGC) localWork(term uint64, pendingGC *catalog.PendingGC) (commands []*catalog.Command) {
-	if awaited := pendingGC.AwaitedCode; awaited.Striped() && awaited <= placement.ColdCode(s.Meta.Roster()) {
+	if awaited := pendingGC.AwaitedCode; awaited.Striped() && awaited <= placement.RepackCode(s.Meta.Roster()) {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_OfferCode{OfferCode: awaited}})
 	}
 	for _, lapsed := range s.timers.advance(term, s.Runtime.Elapsed(), pendingGC.Leases) {

@@ -139,7 +139,7 @@ func (r *Repacker) coldCode(effort Effort) entry.Code {
 	case FreeingAsCopies:
 		return entry.Code_CODE_COPIES
 	default:
-		return placement.ColdCode(r.meta.Roster())
+		return placement.RepackCode(r.meta.Roster())
 	}
 }
 

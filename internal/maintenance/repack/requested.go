@@ -50,7 +50,7 @@ func (r *Repacker) fileFrom(ctx context.Context, info *catalog.Info, done *progr
 		j, err := r.window(ctx, shard, &catalog.FileQuery{Target: byID(info.File), From: done.from, To: info.Size}, planned)
 		done.touched = done.touched || j != nil && j.swapped()
 		// If a store has gone meanwhile, the next plan has a narrower code.
-		if err != nil && (j == nil || setbacks == mostSetbacks || j.code <= placement.ColdCode(r.meta.Roster())) {
+		if err != nil && (j == nil || setbacks == mostSetbacks || j.code <= placement.RepackCode(r.meta.Roster())) {
 			return err
 		}
 		switch failed, refused := slices.IndexFunc(j.swaps, (*swap).failed), slices.IndexFunc(j.swaps, (*swap).refused); {

@@ -198,3 +198,21 @@ func TestAFolderCountsInFullOnceItsStoreHasRunOnItForAnHour(t *testing.T) {
 		c.Check(slices.Equal(marked(10*time.Second), []string{"store-1"}), "a restart has changed the marks")
 	})
 }
+
+func TestColdFilesAreRepackedAsCopiesWhileNoStripeCanDoWithoutEmptiedStores(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 6, Shards: 1}, func(c *rig.Cluster) {
+		m, name := mounts{c, map[string]rig.Folder{}, map[string]bool{}}, "default/cold"
+		m.unmountUpTo(3)
+		c.Sleep(10 * time.Second)
+		for range 3 {
+			c.Must(c.Append(name, noise(500_000)))
+		}
+		_, err := c.Files.Change(context.Background(), &files.Request{Verb: catalog.Verb_VERB_SET_TIER, Name: name, Tier: entry.Tier_TIER_COLD})
+		c.Must(err)
+		c.Must(c.Repacker.File(context.Background(), c.Stat(name)))
+		c.Check(len(c.Stores(name)) == placement.Copies, "it lies on %v", c.Stores(name))
+
+		m.mountUpTo(3)
+		c.Until("a stripe", 5*time.Minute, func() bool { return len(c.Stores(name)) == entry.Code_CODE_4_2.Width() })
+	})
+}

@@ -23,6 +23,18 @@ func RestsOnEmptied(current *roster.Roster, code entry.Code, stores []string) bo
 	return emptied > code.FailuresTolerated() && len(Emptied(current)) < current.Count(config.Store)
 }
 
+// RepackCode is ColdCode for a repack: the widest for which Anchor can find enough other stores.
+func RepackCode(current *roster.Roster) entry.Code {
+	code, emptied := ColdCode(current), Emptied(current)
+	for ; code.Striped() && RestsOnEmptied(current, code, emptied); code-- {
+		stores := current.WithRole(config.Store)
+		if places(stores, perRack(code, stores), func(n *roster.Node) bool { return TakesSlabs(n) && !n.Emptied }) >= code.Needed() {
+			break
+		}
+	}
+	return code
+}
+
 // NeedsReplaced reports whether a slab on these stores must not give up a copy that it has replaced on another.
 func NeedsReplaced(current *roster.Roster, code entry.Code, stores []string, replacedOn string) bool {
 	node := current.Node(replacedOn)
