@@ -12,6 +12,8 @@ frees its token with another commit (`Service.RenameTo`). An S3 append has the k
 
 **Tests.** `TestAClientTokenRenamesNoSecondSource`, `TestAnIDDeletesNoSecondBatch`, `TestTheIDOfAnAppendPutsNothing`.
 
-**Cost.** One more commit for each batch with an id, and two for each rename, with more after refusals. An attempt that is still under way when its twin is refused
-can take effect beside a later rename of another source under that token.
-A batch needs the shard that its id falls to, so while one shard of N is stopped, one batch in N gets 503 as a whole.
+**Cost.** One more commit for each batch with an id, and two for each rename, with more after refusals.
+
+**What remains.** In the first version, a stopped shard refused whole batches of other shards' files, which is worse than this bug. Now another shard stands in (`TestAStoppedShardHoldsUpNoBatch`).
+So an id is not recognized if its shard has stopped or returned between its two uses: `TestAnIDIsRecognizedAfterItsShardHasStopped` is marked. Only telling most shards of each batch would close that.
+By reading, an attempt at a rename that is still under way when its twin is refused can also take effect beside a later rename of another source under that token. Either way the client gets what it asked for.

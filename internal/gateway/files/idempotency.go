@@ -125,3 +125,14 @@ func (s *Service) BindKey(ctx context.Context, name, question, idempotencyKey st
 	}
 	return err
 }
+
+// BindBatch is BindKey for a request that has no name of its own. Its key picks a shard, and the next
+// one stands in for a shard that is down, which must hold up only its own files.
+func (s *Service) BindBatch(ctx context.Context, bucket, idempotencyKey string, names ...string) error {
+	const mostPicks = 64
+	name := bucket + "/" + idempotencyKey
+	for pick := 0; pick < mostPicks && s.meta.IsDown(entry.ShardOfName(name, s.meta.Shards())); pick++ {
+		name += "'"
+	}
+	return s.BindKey(ctx, name, "the keys of a batch", idempotencyKey, names...)
+}

@@ -72,8 +72,7 @@ func (x *exchange) deleteMany() error {
 	for i, object := range request.Object {
 		keys[i] = object.Key
 	}
-	// The id picks the shard, so that a stopped one does not hold up all of a bucket's batches.
-	if err := x.Files.BindKey(x.ctx, x.bucket+"/"+x.idempotencyKey(), "the keys of a batch", x.idempotencyKey(), keys...); err != nil {
+	if err := x.Files.BindBatch(x.ctx, x.bucket, x.idempotencyKey(), keys...); err != nil {
 		return err
 	}
 	errs := make([]error, len(request.Object))

@@ -1,0 +1,43 @@
+package files_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/rig"
+)
+
+func stopShard2(c *rig.Cluster) {
+	c.CutPower("meta-3")
+	c.Until("a shard to be down", time.Minute, func() bool { return c.Meta.IsDown(2) })
+}
+
+// bindBatches uses enough ids for some to fall to each shard.
+func bindBatches(c *rig.Cluster, name string, want error) {
+	for id := range 16 {
+		err := c.Files.BindBatch(context.Background(), "default", fmt.Sprint("id-", id), name)
+		c.Check(errors.Is(err, want), "id %d got %v, want %v", id, err, want)
+	}
+}
+
+func TestAStoppedShardHoldsUpNoBatch(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 3, Shards: 2}, func(c *rig.Cluster) {
+		stopShard2(c)
+		bindBatches(c, "one", nil)
+		bindBatches(c, "another", files.ErrKeyReused)
+	})
+}
+
+func TestAnIDIsRecognizedAfterItsShardHasStopped(t *testing.T) {
+	knownbug.Open(t, "reused-client-token-renames-again")
+	rig.Play(t, rig.Shape{Metas: 3, Shards: 2}, func(c *rig.Cluster) {
+		bindBatches(c, "one", nil)
+		stopShard2(c)
+		bindBatches(c, "another", files.ErrKeyReused)
+	})
+}
