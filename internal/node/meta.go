@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/maintenance/inspect"
@@ -39,6 +41,9 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	repairer := repair.New(n.checker(), server, w.Logger)
 	n.jobs = append(n.jobs, server.Run)
 	n.always(repairer.Run)
+	if w.Config.RevivedAt != 0 {
+		n.always(func(ctx context.Context) { n.Meta.AnnounceRevival(ctx, w.Config) })
+	}
 	n.always(members.Balancer{Operator: n.Operator(), Logger: w.Logger, Leading: server.Leading}.Run)
 	n.collectors = metaMetrics{n, server, repairer}.all()
 	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Local: server}.Run)

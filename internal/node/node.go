@@ -64,8 +64,8 @@ type Node struct {
 
 func newNode(w World) *Node {
 	n := &Node{World: w, Mux: rpc.Mux{}, guard: policy.NewGuard(w.Runtime, w.Config, w.Logger), incarnation: w.Runtime.Random() | 1}
-	n.Network = n.guard.Watch(w.Network)
-	n.Meta = meta.NewClient(w.Runtime, n.Network, w.Config.Cluster)
+	n.Meta = meta.NewClient(w.Runtime, n.guard.Watch(w.Network), w.Config.Cluster)
+	n.Network = n.Meta.RedirectedNetwork()
 	n.guard.Members = n.Meta
 	n.disk = func() roster.Disk { return roster.Disk_DISK_FINE }
 	n.slabLimit = func() int64 { return 0 }

@@ -22,7 +22,7 @@ A store that was removed since stays listed, as down and draining, though no nod
 **Cost.** One more call and one more command in the protocol. `quarry recover` takes up to two seconds longer if a node is silent. Every node writes its identity once after a revocation. The operator removes such a store once more.
 Each roster that a store is sent grows by 24 bytes for each key (48 KB at most), and has the removed nodes twice. Three fields in the protocol, and data format 8.
 
-**What remains.** A change is undone if no node that knows of it answers, which no fix can help: to wait for every node would let a lost one block the recovery. Only nodes that the meta nodes know of are asked.
+**What remains.** A change is undone if no node that knows of it answers, which no fix can help: to wait for every node would let a lost one block the recovery. Nodes that joined since the backup [are now asked too](recover-asks-only-the-backups-nodes.md).
 Whole machines from before a meta node's removal or revival, which the runbook does not allow to be started, cannot open the later seals. For those it takes a gateway, or for a removal two stores, as before.
 If old metadata has run unnoticed and the right folders are then recovered, the keys that it lacked are dropped too.
 

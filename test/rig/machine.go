@@ -30,9 +30,9 @@ func (c *Cluster) Start(name string) {
 	m, disk, founding := c.machines[name], c.Disks[name], c.Processes[name] == nil
 	identity, process := m.identity, c.world.NewProcess(name)
 	c.Processes[name] = process
-	c.network.Certify(name, identity.Certified())
+	c.network.Certify(identity.Address, identity.Certified())
 	process.Go(func() {
-		network := overheard{c.network.From(process, name), c, name}
+		network := overheard{c.network.From(process, identity.Address), c, name}
 		w, dir := node.World{Config: identity, Runtime: process, Network: network, Logger: slog.New(slog.DiscardHandler), RosterCacheDir: m.memory.Mount(process)}, disk.Mount(process)
 		var n *node.Node
 		var err error
@@ -54,7 +54,7 @@ func (c *Cluster) Start(name string) {
 		}
 		c.Must(err)
 		m.node = n
-		c.network.Serve(process, name, trustingTheScript(n))
+		c.network.Serve(process, identity.Address, trustingTheScript(n))
 		c.Must(n.Run(context.Background()))
 	})
 }
@@ -84,8 +84,13 @@ func (c *Cluster) As(identity rpc.Identity) rpc.Network {
 // Impersonate ends a node, and has other handlers answer at some addresses with its certificate.
 func (c *Cluster) Impersonate(name string, mux rpc.Mux, addresses ...string) {
 	c.CutPower(name)
+	c.ServeAs(c.Identity(name), mux, addresses...)
+}
+
+// ServeAs has handlers answer at some addresses with a certificate.
+func (c *Cluster) ServeAs(identity rpc.Identity, mux rpc.Mux, addresses ...string) {
 	for _, address := range addresses {
-		c.network.Certify(address, c.Identity(name))
+		c.network.Certify(address, identity)
 		c.network.Serve(c.world.NewProcess(address), address, mux)
 	}
 }

@@ -3,7 +3,9 @@ package meta
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
@@ -17,6 +19,9 @@ import (
 
 // maxLostRosters bounds the command. Nearly all nodes give the same answer.
 const maxLostRosters = 16
+
+// maxNamedNodes bounds the calls that a gateway can cause.
+const maxNamedNodes = 4096
 
 var accessRoute = rpc.Route{Name: "node.access"}
 
@@ -32,20 +37,66 @@ type accessReport struct {
 	access *roster.Roster
 }
 
-func (r accessReport) fromGateway() bool { return r.role == config.Gateway }
+func (r accessReport) fromGateway() bool  { return r.role == config.Gateway }
+func (r accessReport) fromMetaNode() bool { return r.role == config.Meta }
+
+// unlisted are the nodes whose heartbeats name an address that the roster lacks, as it does if they have joined since a backup.
+type unlisted struct {
+	mu     sync.Mutex
+	byName map[string]string
+}
+
+func (u *unlisted) hear(account *roster.Node, current *roster.Roster) {
+	if account == nil {
+		return
+	}
+	listed := current.Node(account.Name).GetAddress() == account.Address
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.byName == nil {
+		u.byName = map[string]string{}
+	}
+	if delete(u.byName, account.Name); !listed {
+		u.byName[account.Name] = account.Target()
+	}
+}
+
+func (u *unlisted) targets() []string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.Sorted(maps.Values(u.byName))
+}
+
+// whoMayKnow returns the roster's nodes, and the others that this node or the operator's gateway has heard of. A meta node
+// must be in the roster: it is believed in everything, and one that has joined since may also have been removed since.
+func (s *Server) whoMayKnow(known *roster.Roster, named []string) (targets []rpc.Target) {
+	var listed []string
+	for _, n := range known.Nodes {
+		listed = append(listed, n.Target())
+	}
+	taken := map[string]bool{known.NodeByID(s.id).Target(): true}
+	for i, text := range slices.Concat(listed, s.unlisted.targets(), named[:min(len(named), maxNamedNodes)]) {
+		target, err := rpc.ParseTarget(text)
+		if err == nil && !taken[text] && !known.Ends(text) && (i < len(listed) || target.Role != string(config.Meta)) {
+			taken[text], targets = true, append(targets, target)
+		}
+	}
+	return targets
+}
 
 // keepOutCommand returns the root group's first command in a recovery, or nil if this node has no replica of it.
-func (s *Server) keepOutCommand(ctx context.Context) []byte {
+func (s *Server) keepOutCommand(ctx context.Context, named []string) []byte {
 	if !slices.ContainsFunc(s.host.Status(), func(g raftgroup.GroupStatus) bool { return g.Group == roster.RootGroup }) {
 		return nil
 	}
 	ctx, cancel := s.rt.WithTimeout(ctx, 2*witnessTimeout)
 	defer cancel()
 	known := s.client.Roster()
-	reports, sealed := make([]accessReport, len(known.Nodes)), make([]accessReport, len(known.Nodes))
+	targets := s.whoMayKnow(known, named)
+	reports, sealed := make([]accessReport, len(targets)), make([]accessReport, len(targets))
 	task.Each(s.rt, len(reports), len(reports), func(i int) {
-		node, access := known.Nodes[i], &roster.Roster{}
-		if node.Id != s.id && s.client.network.Call(ctx, node.Target(), accessRoute, &AccessRequest{}, access) == nil && rosterSchema.Check(rpc.Marshal(access)) == nil {
+		node, access := targets[i], &roster.Roster{}
+		if s.client.network.Call(ctx, node.String(), accessRoute, &AccessRequest{}, access) == nil && rosterSchema.Check(rpc.Marshal(access)) == nil {
 			if reports[i] = (accessReport{node.Name, config.Role(node.Role), access}); reports[i].fromGateway() {
 				spareMetaNodes(access, known)
 			}
@@ -54,9 +105,19 @@ func (s *Server) keepOutCommand(ctx context.Context) []byte {
 			access.SealedAccess = nil
 		}
 	})
-	reports = append(slices.Concat(reports, sealed), accessReport{role: config.Meta, access: known.Access()})
+	reports = append(slices.Concat(oneForEachNode(reports), sealed), accessReport{role: config.Meta, access: known.Access()})
 	// The old folders may have a salt that a meta node knew before its certificate ended.
-	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: credible(withoutRemovedGateways(reports))}, SealSalt: known.SealSalt})
+	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: credible(withoutRemovedNodes(reports))}, SealSalt: known.SealSalt})
+}
+
+// oneForEachNode keeps a store that answers at two addresses from counting as two.
+func oneForEachNode(reports []accessReport) []accessReport {
+	heard := map[string]bool{}
+	return slices.DeleteFunc(reports, func(r accessReport) bool {
+		again := heard[r.name]
+		heard[r.name] = true
+		return again
+	})
 }
 
 // spareMetaNodes takes out of a gateway's answer what would shut a meta node out. One that
@@ -66,18 +127,19 @@ func spareMetaNodes(access, known *roster.Roster) {
 	access.Removed = slices.DeleteFunc(access.Removed, func(n *roster.Node) bool { return known.Node(n.Name).GetRole() == string(config.Meta) })
 }
 
-// withoutRemovedGateways drops the answers of gateways that only an old roster takes for members.
-// The other roles are heard first, so that such a gateway cannot silence the rest by accusing them.
-func withoutRemovedGateways(reports []accessReport) []accessReport {
-	heed := func(accusers []accessReport) {
-		lost := credible(accusers)
+// withoutRemovedNodes drops the answers of nodes that only an old roster takes for members. The meta nodes and their seals
+// are heard first, and the gateways last, so that such a node cannot silence the rest by accusing them.
+func withoutRemovedNodes(reports []accessReport) []accessReport {
+	heed := func(accuses, accused func(accessReport) bool) {
+		lost := credible(slices.DeleteFunc(slices.Clone(reports), func(r accessReport) bool { return !accuses(r) }))
 		said := slices.Concat(lost.Rosters, lost.WithoutKeys)
 		reports = slices.DeleteFunc(reports, func(r accessReport) bool {
-			return r.fromGateway() && slices.ContainsFunc(said, func(later *roster.Roster) bool { return later.WasRemoved(r.name) })
+			return accused(r) && slices.ContainsFunc(said, func(later *roster.Roster) bool { return later.WasRemoved(r.name) })
 		})
 	}
-	heed(slices.DeleteFunc(slices.Clone(reports), accessReport.fromGateway))
-	heed(slices.Clone(reports))
+	heed(accessReport.fromMetaNode, func(r accessReport) bool { return !r.fromMetaNode() })
+	heed(func(r accessReport) bool { return !r.fromGateway() }, accessReport.fromGateway)
+	heed(func(accessReport) bool { return true }, accessReport.fromGateway)
 	return reports
 }
 

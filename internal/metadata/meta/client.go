@@ -52,6 +52,7 @@ type Client struct {
 	// successorWaits are the waits for a successor, by the node that is silent.
 	successorWaits *task.Jobs[uint64]
 	detours        detours
+	redirects      *redirects
 
 	// process tells this process's Elapsed from that of all others. It is zero until Identify.
 	process atomic.Uint64
@@ -94,7 +95,8 @@ type groupClient struct {
 
 // NewClient returns a client that knows the cluster's founders. Heartbeat teaches it the rest.
 func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Client {
-	c := &Client{rt: rt, network: network, groups: make([]groupClient, cluster.Shards+1), outliers: health.NewOutliers()}
+	redirected := &redirects{Network: network, rt: rt}
+	c := &Client{rt: rt, network: redirected, redirects: redirected, groups: make([]groupClient, cluster.Shards+1), outliers: health.NewOutliers()}
 	c.breakers = health.NewBreakers[uint64](rt, avoidFor, avoidFor)
 	c.informed, c.successorWaits = make(chan struct{}), task.NewJobs[uint64](rt)
 	c.detours.unreached, c.detours.checks = map[uint64]detour{}, task.NewJobs[uint64](rt)

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -41,9 +42,13 @@ func (s *Server) knownRoster(ctx context.Context, request *RosterRequest) (*Resp
 
 // GiveMetaAddresses lets any node ask this one where the meta nodes are.
 func (c *Client) GiveMetaAddresses(mux rpc.Mux) {
-	rpc.Handle(mux, metaAddressesRoute, func(_ context.Context, request *MetaAddressesRequest) (*MetaAddresses, error) {
+	rpc.Handle(mux, metaAddressesRoute, func(ctx context.Context, request *MetaAddressesRequest) (*MetaAddresses, error) {
+		if caller := rpc.CallerOf(ctx); request.RevivedAddress != "" {
+			c.redirectTo(ctx, rpc.Target{Role: caller.Role, Name: caller.Name, RevivedAt: caller.RevivedAt, Address: request.RevivedAddress}.String())
+		}
 		known := c.Roster()
 		answer := metaAddressesIn(known)
+		answer.Revived = c.redirects.inUse(known)
 		if answer.VettedForNs = int64(c.vetting.firstHandFor()); request.WithEndedKeys {
 			answer.EndedKeys = known.EndedKeys
 		}
@@ -88,18 +93,20 @@ func (d *Discovery) Discover(ctx context.Context) {
 		c.followAny(ctx, d.Contacts)
 	}, func() {
 		if missedFor > longOutage {
-			c.followAny(ctx, c.askMetaAddresses(ctx, anyOf(c.rt, known.Nodes)))
+			said := c.askMetaAddresses(ctx, anyOf(c.rt, known.Nodes))
+			leads := slices.Concat(c.redirects.inUse(known), d.Contacts, said.Revived[:min(len(said.Revived), maxLeads)])
+			task.All(c.rt, func() { c.followAny(ctx, said.Targets) }, func() { c.redirectTo(ctx, leads...) })
 		}
 	})
 }
 
-func (c *Client) askMetaAddresses(ctx context.Context, of *roster.Node) []string {
+func (c *Client) askMetaAddresses(ctx context.Context, of *roster.Node) *MetaAddresses {
 	ctx, cancel := c.rt.WithTimeout(ctx, seekTimeout)
 	defer cancel()
 	if metaAddresses := (&MetaAddresses{}); c.network.Call(ctx, of.Target(), metaAddressesRoute, &MetaAddressesRequest{}, metaAddresses) == nil {
-		return metaAddresses.Targets
+		return metaAddresses
 	}
-	return nil
+	return &MetaAddresses{}
 }
 
 // followAny asks one of the targets that are new to this node for its roster. They may be

@@ -91,6 +91,7 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 		return s.replaceLostRoster(ctx, request.Version)
 	}
 	s.relocations.hear(request.Node, s.client.Roster())
+	s.unlisted.hear(request.Node, s.client.Roster())
 	var view *raftgroup.View
 	var err error
 	if request.Node == nil && len(request.Alive) == 0 {

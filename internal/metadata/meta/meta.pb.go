@@ -1245,8 +1245,10 @@ type MetaAddressesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gateway that cannot reach the root group also asks for these.
 	WithEndedKeys bool `protobuf:"varint,80,opt,name=with_ended_keys,json=withEndedKeys,proto3" json:"with_ended_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A meta node that was revived says where it is now.
+	RevivedAddress string `protobuf:"bytes,100,opt,name=revived_address,json=revivedAddress,proto3" json:"revived_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MetaAddressesRequest) Reset() {
@@ -1286,6 +1288,13 @@ func (x *MetaAddressesRequest) GetWithEndedKeys() bool {
 	return false
 }
 
+func (x *MetaAddressesRequest) GetRevivedAddress() string {
+	if x != nil {
+		return x.RevivedAddress
+	}
+	return ""
+}
+
 // MetaAddresses are the meta nodes that a node knows of, each an rpc.Target.
 type MetaAddresses struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1297,7 +1306,9 @@ type MetaAddresses struct {
 	// That of the roster.
 	Version uint64 `protobuf:"varint,90,opt,name=version,proto3" json:"version,omitempty"`
 	// How much longer the node's last poll counts, if the meta nodes alone were enough for it. Otherwise zero.
-	VettedForNs   int64 `protobuf:"varint,91,opt,name=vetted_for_ns,json=vettedForNs,proto3" json:"vetted_for_ns,omitempty"`
+	VettedForNs int64 `protobuf:"varint,91,opt,name=vetted_for_ns,json=vettedForNs,proto3" json:"vetted_for_ns,omitempty"`
+	// Revived meta nodes that the node has found, and that its roster lacks.
+	Revived       []string `protobuf:"bytes,100,rep,name=revived,proto3" json:"revived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1378,13 @@ func (x *MetaAddresses) GetVettedForNs() int64 {
 	return 0
 }
 
+func (x *MetaAddresses) GetRevived() []string {
+	if x != nil {
+		return x.Revived
+	}
+	return nil
+}
+
 // RefreshCordonsRequest asks a shard's leader to cordon the stores that the newest roster cordons.
 type RefreshCordonsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1425,7 +1443,9 @@ func (x *RefreshCordonsRequest) GetForwardTo() uint64 {
 type AcceptLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The start of the meta node whose loss the operator was shown.
-	Incarnation   uint64 `protobuf:"varint,70,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,70,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The nodes that the sender knows of, each an rpc.Target. Old metadata lacks those that have joined since.
+	Nodes         []string `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1485,13 @@ func (x *AcceptLossRequest) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *AcceptLossRequest) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
 }
 
 // CompareRequest asks how a meta node's replicas stand to the points that the stores have seen.
@@ -1681,22 +1708,25 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x13AcknowledgedRequest\"\x0f\n" +
 	"\rAccessRequest\"\n" +
 	"\n" +
-	"\bSyncKeys\">\n" +
+	"\bSyncKeys\"g\n" +
 	"\x14MetaAddressesRequest\x12&\n" +
-	"\x0fwith_ended_keys\x18P \x01(\bR\rwithEndedKeys\"\xa0\x01\n" +
+	"\x0fwith_ended_keys\x18P \x01(\bR\rwithEndedKeys\x12'\n" +
+	"\x0frevived_address\x18d \x01(\tR\x0erevivedAddress\"\xba\x01\n" +
 	"\rMetaAddresses\x12\x18\n" +
 	"\atargets\x18\x01 \x03(\tR\atargets\x12\x18\n" +
 	"\aremoved\x18P \x03(\tR\aremoved\x12\x1d\n" +
 	"\n" +
 	"ended_keys\x18Q \x03(\fR\tendedKeys\x12\x18\n" +
 	"\aversion\x18Z \x01(\x04R\aversion\x12\"\n" +
-	"\rvetted_for_ns\x18[ \x01(\x03R\vvettedForNs\"L\n" +
+	"\rvetted_for_ns\x18[ \x01(\x03R\vvettedForNs\x12\x18\n" +
+	"\arevived\x18d \x03(\tR\arevived\"L\n" +
 	"\x15RefreshCordonsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"5\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"K\n" +
 	"\x11AcceptLossRequest\x12 \n" +
-	"\vincarnation\x18F \x01(\x04R\vincarnation\"@\n" +
+	"\vincarnation\x18F \x01(\x04R\vincarnation\x12\x14\n" +
+	"\x05nodes\x18d \x03(\tR\x05nodes\"@\n" +
 	"\x0eCompareRequest\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\"\x8f\x01\n" +
 	"\n" +

@@ -92,6 +92,7 @@ type Server struct {
 	relayed     *task.Batcher[*relayedHeartbeat]
 	detector    failureDetector
 	relocations relocations
+	unlisted    unlisted
 	// forwardable are the handlers that take requests through another meta node.
 	forwardable rpc.Mux
 }

@@ -293,7 +293,7 @@ func (s *Server) acceptLoss(ctx context.Context, request *AcceptLossRequest) (*R
 	if request.Incarnation != 0 && request.Incarnation != s.incarnation {
 		return &Response{Lateness: catalog.Outcome_OUTCOME_TOO_LATE}, nil
 	}
-	s.host.AcceptLoss(ctx, map[uint32][]byte{roster.RootGroup: s.keepOutCommand(ctx)})
+	s.host.AcceptLoss(ctx, map[uint32][]byte{roster.RootGroup: s.keepOutCommand(ctx, request.Nodes)})
 	s.recoveringUntil.Store(int64(s.rt.Elapsed() + raftgroup.AcceptanceLife))
 	return &Response{}, nil
 }
@@ -303,8 +303,12 @@ func (s *Server) acceptLoss(ctx context.Context, request *AcceptLossRequest) (*R
 func (c *Client) AcceptLoss(ctx context.Context, node *roster.Node, incarnation uint64) error {
 	ctx, cancel := c.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
-	response := &Response{}
-	err := c.network.Call(ctx, node.Target(), acceptLossRoute, &AcceptLossRequest{Incarnation: incarnation}, response)
+	request, response := &AcceptLossRequest{Incarnation: incarnation}, &Response{}
+	for _, n := range c.Roster().Nodes {
+		request.Nodes = append(request.Nodes, n.Target())
+	}
+	// The answer is not vetted: nothing is learned from it, and the meta nodes may agree on their members only after the recovery.
+	err := c.redirects.Call(ctx, node.Target(), acceptLossRoute, request, response)
 	if err == nil && IsLate(response.Lateness) {
 		return errors.New(node.Name + " has restarted since it reported its loss, and may have lost more")
 	}
