@@ -108,29 +108,35 @@ func NewPlan(w Window, effort Effort) Plan {
 		if last && grows {
 			plan.Tail = run.From()
 		}
+		var ranges []Range
 		switch {
 		case last && grows && !w.More && effort != Thorough:
-			plan.Ranges = append(plan.Ranges, w.mergeTail(run)...)
+			ranges = w.mergeTail(run)
 		case len(run) > 1 || w.mustMove(run[0]):
-			plan.Ranges = append(plan.Ranges, run)
-			planned += run.Length()
+			ranges = []Range{run}
+		}
+		if effort.frees() {
+			ranges = plan.keepStaged(ranges)
+		}
+		for _, r := range ranges {
+			plan.Ranges, planned = append(plan.Ranges, r), planned+r.Length()
 		}
 		if last && w.More || !last && planned >= budget {
 			// A small extent is met again, to be merged with what follows it.
 			plan.Cursor = max(plan.Tail, 1)
+			if effort.frees() && plan.Tail < run.To() {
+				// This run has not become one extent, so the next window would be the same again.
+				plan.Cursor, plan.Incomplete = run.To(), true
+			}
 			break
 		}
-	}
-	if effort.frees() {
-		plan.keepStaged()
 	}
 	return plan
 }
 
-// keepStaged cuts the ranges down to their runs of staged extents, and leaves the rest for another pass.
-func (p *Plan) keepStaged() {
-	var kept []Range
-	for _, r := range p.Ranges {
+// keepStaged cuts ranges down to their runs of staged extents, and leaves the rest for another pass.
+func (p *Plan) keepStaged(ranges []Range) (kept []Range) {
+	for _, r := range ranges {
 		for i, x := range r {
 			switch {
 			case !x.Chunk.Staged:
@@ -142,7 +148,7 @@ func (p *Plan) keepStaged() {
 			}
 		}
 	}
-	p.Ranges = kept
+	return kept
 }
 
 // hotSpots returns the extents that were overwritten a moment ago, such as a log's

@@ -16,6 +16,7 @@ type paperFile struct {
 	extents                       []*entry.Extent
 	size, dirty, written, swapped int64
 	refusals                      uint32
+	windows                       int
 }
 
 func (f *paperFile) replace(from, to int64, with ...*entry.Extent) {
@@ -38,8 +39,13 @@ func (f *paperFile) write(offset, length int64) {
 	f.size, f.written = max(f.size, offset+length), f.written+length
 }
 
+func (f *paperFile) hasStaged() bool {
+	return slices.ContainsFunc(f.extents, func(x *entry.Extent) bool { return x.Chunk.Staged })
+}
+
 // pass plans one window after another, as the repacker does, and fails if that does not end.
 func (f *paperFile) pass(t rapid.TB, effort Effort) {
+	incomplete := false
 	for from, windows := f.dirty, 2*len(f.extents)+1; windows > 0; windows-- {
 		first, _ := slices.BinarySearchFunc(f.extents, from+1, func(x *entry.Extent, at int64) int { return int(x.End() - at) })
 		last := min(first+catalog.MaxPage, len(f.extents))
@@ -57,8 +63,11 @@ func (f *paperFile) pass(t rapid.TB, effort Effort) {
 			}
 			f.swapped += r.Length()
 		}
+		f.windows, incomplete = f.windows+1, incomplete || plan.Incomplete
 		if from = plan.Cursor; from == 0 {
-			f.dirty = plan.Tail
+			if !incomplete {
+				f.dirty = plan.Tail
+			}
 			return
 		}
 	}
@@ -79,13 +88,19 @@ func TestAPassSettlesAnyFile(t *testing.T) {
 			"overwrite": func(t *rapid.T) {
 				f.write(rapid.Int64Range(0, f.size+3<<20).Draw(t, "offset"), lengths.Draw(t, "length"))
 			},
+			"pass in a full cluster": func(t *rapid.T) {
+				f.refusals = rapid.Uint32Range(0, 6).Draw(t, "refusals")
+				if f.pass(t, Freeing); f.hasStaged() {
+					t.Fatalf("a piece is still staged")
+				}
+			},
 			"pass": func(t *rapid.T) {
 				f.refusals = rapid.Uint32Range(0, 6).Draw(t, "refusals")
 				f.pass(t, Tiered)
 				if most := 32 + f.size>>20; int64(len(f.extents)) > most {
 					t.Fatalf("%d pieces, at most %d allowed", len(f.extents), most)
 				}
-				if slices.ContainsFunc(f.extents, func(x *entry.Extent) bool { return x.Chunk.Staged }) {
+				if f.hasStaged() {
 					t.Fatalf("a piece is still staged")
 				}
 			},
@@ -119,5 +134,22 @@ func TestAThoroughPassLeavesASmallFileInOnePiece(t *testing.T) {
 	f.dirty = 0
 	if f.pass(t, Thorough); len(f.extents) != 1 {
 		t.Fatalf("%d pieces", len(f.extents))
+	}
+}
+
+// Windows of 100 bytes an extent are shorter than a large extent, and those of 100 KiB longer than a plan's budget.
+func TestAFullClusterSoonReachesEveryStagedExtent(t *testing.T) {
+	for _, apart := range []int64{100, 100 << 10} {
+		f := &paperFile{}
+		for range catalog.MaxPage {
+			f.write(f.size, apart)
+			f.extents[len(f.extents)-1].Chunk.Staged = false
+		}
+		for at := int64(0); at < f.size; at += apart {
+			f.write(at, 8)
+		}
+		if f.pass(t, Freeing); f.hasStaged() || f.windows > 3 {
+			t.Errorf("overwrites %d bytes apart took %d windows; some are still staged: %v", apart, f.windows, f.hasStaged())
+		}
 	}
 }
