@@ -71,6 +71,39 @@ func TestPiecesOfTwoVersionsAreNotJoined(t *testing.T) {
 	}
 }
 
+func TestAPieceThatNamesNoVersionIsComparedWithAllOthers(t *testing.T) {
+	for _, second := range []string{"is not named", "alone is named", "comes through a link"} {
+		t.Run(second, func(t *testing.T) {
+			b := newBucket(t)
+			tag, source := b.put("source", random(leastPart+10)).ETag, "source"
+			if second != "is not named" {
+				tag = nil
+			}
+			upload := b.beginPartialCopy("copy")
+			upload.add(source, fmt.Sprint("bytes=0-", leastPart-1), tag)
+			b.native("PATCH", "source?offset=0", []byte("changed")).Want(t, 200)
+			switch tag = nil; second {
+			case "alone is named":
+				tag = must(b.head(source))(t).ETag
+			case "comes through a link":
+				source = "link"
+				b.native("POST", "source?link="+*b.name+"/link", nil).Want(t, 200)
+			}
+			upload.add(source, fmt.Sprint("bytes=", leastPart, "-", leastPart+9), tag)
+			b.refused("ConditionalRequestConflict")(upload.complete())
+		})
+	}
+}
+
+func TestNamedPiecesOfTwoVersionsAreJoined(t *testing.T) {
+	b, first := newBucket(t), random(leastPart)
+	upload := b.beginPartialCopy("copy")
+	upload.add("source", fmt.Sprint("bytes=0-", leastPart-1), b.put("source", first).ETag)
+	upload.add("source", "bytes=0-2", b.put("source", []byte("second")).ETag)
+	must(upload.complete())(t)
+	b.want("copy", append(first, "sec"...))
+}
+
 func TestAZeroByteDoesNotDisorderTheUploads(t *testing.T) {
 	b := newBucket(t)
 	b.refused("InvalidArgument")(b.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("a\x00x")}))

@@ -84,9 +84,11 @@ const (
 	endField = "knows the end"
 	// placeField is where in that object the part begins, and the object's size.
 	placeField = "copied at"
-	// pieceField is there if the part is a piece of whatever version its source had. It has a digest of
+	// pieceField is there if the part is a range of its source. It has a digest of
 	// the source's name, and what stays the same for as long as its bytes do.
 	pieceField = "piece of"
+	// namedField is there if the client has named the ETag of that range's source.
+	namedField = "names its version"
 )
 
 var errChangedDuringCopy = problem.New(http.StatusConflict, "ConditionalRequestConflict", "the object changed during the copy: try again")
@@ -95,9 +97,12 @@ var errChangedDuringCopy = problem.New(http.StatusConflict, "ConditionalRequestC
 func (x *exchange) noteSource(from *source, part files.Range) ([]*entry.Field, error) {
 	fields := []*entry.Field{{Name: sourceField, Value: strconv.FormatUint(from.info.File, 10)}}
 	named := slices.Contains(x.conditions("x-amz-copy-source-").Match, from.info.ETag())
-	if x.has("X-Amz-Copy-Source-Range") && !named {
+	if x.has("X-Amz-Copy-Source-Range") {
 		name := sha256.Sum256([]byte(from.name))
 		fields = append(fields, &entry.Field{Name: pieceField, Value: fmt.Sprintf("%x %d/%d", name[:8], from.info.File, from.info.RewriteVersion)})
+		if named {
+			fields = append(fields, &entry.Field{Name: namedField, Value: "yes"})
+		}
 	}
 	if ontoItself, err := x.isDestination(from); err != nil || !ontoItself {
 		return fields, err
@@ -109,15 +114,27 @@ func (x *exchange) noteSource(from *source, part files.Range) ([]*entry.Field, e
 	return fields, nil
 }
 
-// checkPieces refuses to join pieces of two versions of one source, which would make an object that never was.
+// checkPieces refuses to join pieces of two versions of one source, which would make an object that never was,
+// unless the client has named the version of each. One source is one name, and also one file under any name.
 func checkPieces(parts []*catalog.Part) error {
-	versions := map[string]string{}
+	type pieces struct {
+		version        string
+		mixed, unnamed bool
+	}
+	sources := map[string]pieces{}
 	for _, part := range parts {
-		name, version, _ := strings.Cut(part.Attributes.Field(pieceField), " ")
-		if other, seen := versions[name]; seen && other != version {
-			return errChangedDuringCopy
+		name, version, isPiece := strings.Cut(part.Attributes.Field(pieceField), " ")
+		if !isPiece {
+			continue
 		}
-		versions[name] = version
+		for _, source := range []string{"name " + name, "file " + part.Attributes.Field(sourceField)} {
+			p := sources[source]
+			p.version = cmp.Or(p.version, version)
+			p.mixed, p.unnamed = p.mixed || p.version != version, p.unnamed || part.Attributes.Field(namedField) == ""
+			if sources[source] = p; p.mixed && p.unnamed {
+				return errChangedDuringCopy
+			}
+		}
 	}
 	return nil
 }
