@@ -97,7 +97,7 @@ func (h *Host) PointOf(group uint32, view *View) *timeline.Point {
 		return nil
 	}
 	g, p := h.group(group), history.Point(group, view.Index, view.Term)
-	g.do(func() { p.Stamp = g.log.stampAt(p.Index) })
+	g.do(func() { p.Stamp = g.stampAt(p.Index) })
 	return p
 }
 
@@ -127,7 +127,7 @@ func (h *Host) Holds(p *timeline.Point) (held bool) {
 // point describes an entry that has been applied.
 func (g *group) point(index, term uint64) *timeline.Point {
 	p := g.history.Point(g.id, index, term)
-	p.Stamp = g.log.stampAt(index)
+	p.Stamp = g.stampAt(index)
 	return p
 }
 
@@ -138,17 +138,24 @@ func (g *group) contradicts(p *timeline.Point) bool {
 	if p.Recoveries < g.history.GetRecoveries() {
 		return false
 	}
-	stamp := g.log.stampAt(p.Index)
-	differs := logged && (term != p.Term || stamp != 0 && p.Stamp != 0 && stamp != p.Stamp)
+	stamp := g.stampAt(p.Index)
+	differs := logged && !g.logIsReplaced() && (term != p.Term || stamp != 0 && p.Stamp != 0 && stamp != p.Stamp)
 	if differs && p.Index <= g.applied.Index && g.history.Contains(p, g.applied.Index) {
 		g.host.refuted.add(p)
 	}
 	return differs || g.host.refuted.has(p)
 }
 
+// logIsReplaced is true from a snapshot's installation until the log's record of it is written.
+// The log then does not lead up to what has been applied, and may have entries that were never committed.
+func (g *group) logIsReplaced() bool {
+	term, _ := g.log.termAt(g.applied.Index)
+	return g.applied.Index >= g.log.baseIndex && term != g.applied.Term
+}
+
 // stampAt returns the number in an entry's payload, or zero if the log does not have it.
-func (l *replicaLog) stampAt(index uint64) (stamp uint64) {
-	if index > l.baseIndex && index <= l.lastIndex() {
+func (g *group) stampAt(index uint64) (stamp uint64) {
+	if l := g.log; index > l.baseIndex && index <= l.lastIndex() && !g.logIsReplaced() {
 		_, stamp, _ = decodePayload(l.entries[index-l.baseIndex-1].data)
 	}
 	return stamp
