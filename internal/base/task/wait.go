@@ -120,3 +120,22 @@ func Every(ctx context.Context, rt Runtime, pause time.Duration, work func()) {
 		Sleep(ctx, rt, next)
 	}
 }
+
+// WithRunningTime is like WithTimeout, but a pause of the process, however long, uses up at most a twentieth of the time.
+// So work that a pause has interrupted is still tried again. Its context's cause is context.DeadlineExceeded.
+func WithRunningTime(ctx context.Context, rt Runtime, limit time.Duration) (context.Context, context.CancelFunc) {
+	const steps = 20
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := rt.AfterFunc(limit/steps, func() {
+		for range steps - 1 {
+			if !Sleep(ctx, rt, limit/steps) {
+				return
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	})
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}

@@ -172,7 +172,7 @@ func (c *Client) Read(ctx context.Context, parts []Part) error {
 // readStored fills parts that count their chunks' stored bytes. It makes every request
 // once before it repeats any, or a lost slab would use up the time that the others have.
 func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadError) {
-	ctx, cancel := c.rt.WithTimeout(ctx, retryTimeout)
+	ctx, cancel := task.WithRunningTime(ctx, c.rt, retryTimeout)
 	defer cancel()
 	backoff := task.Backoff{First: 20 * time.Millisecond, Longest: time.Second}
 	var cut []Part

@@ -58,7 +58,7 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 			missing = append(missing, part)
 		}
 	}
-	return missing, cmp.Or(err, ctx.Err())
+	return missing, cmp.Or(err, context.Cause(ctx))
 }
 
 func fillAll(parts []Part, filled []bool, frames []byte, lengths []int64) bool {

@@ -121,7 +121,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 			c.reportFailure(r.slabID, answer.from, failure)
 		}
 	}
-	return fmt.Errorf("fewer than %d of its %d fragments are sound and within reach: %w", r.needed, len(r.copies), cmp.Or(err, ctx.Err()))
+	return fmt.Errorf("fewer than %d of its %d fragments are sound and within reach: %w", r.needed, len(r.copies), cmp.Or(err, context.Cause(ctx)))
 }
 
 // fragmentOrder returns the order in which to ask the copies, how many to begin
