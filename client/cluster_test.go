@@ -176,3 +176,26 @@ func TestListingsSpanPages(t *testing.T) {
 		t.Errorf("folders: %q", got)
 	}
 }
+
+func TestAPageMayEndInAFolderWithALongName(t *testing.T) {
+	ctx, c := t.Context(), connect(t, sharedCluster(t), client.Options{})
+	bucket, folder := freshBucket(t, c), "b"+strings.Repeat("x", 1019)+"/"
+	keys := []string{folder + "1", folder + "\uffff", "c"}
+	for index := range 999 {
+		keys = append(keys, fmt.Sprint("a", index))
+	}
+	testcluster.Concurrently(t, 32, len(keys), func(index int) error {
+		_, err := c.File(bucket, keys[index]).Put(ctx, strings.NewReader(""))
+		return err
+	})
+	var got []string
+	for entry, err := range c.ListFolder(ctx, bucket, "") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, entry.Key)
+	}
+	if len(got) != 1001 || !slices.Equal(got[999:], []string{folder, "c"}) {
+		t.Errorf("listed %d entries, want 999 files, the folder and one more", len(got))
+	}
+}

@@ -9,7 +9,11 @@ import (
 	"unicode"
 )
 
-const pageSize = 1000
+const (
+	pageSize = 1000
+	// longestKey also bounds what a page starts after.
+	longestKey = 1024
+)
 
 // Entry is one line of a listing.
 type Entry struct {
@@ -68,7 +72,9 @@ func (c *Client) walk(ctx context.Context, bucket, prefix string, fold func(Entr
 				return
 			}
 			if last.Folder {
-				after = max(after, last.Key+string(unicode.MaxRune))
+				// If that character is cut, its first bytes still sort after all that would fit.
+				end := last.Key + string(unicode.MaxRune)
+				after = max(after, end[:min(len(end), longestKey)])
 			}
 		}
 	}
