@@ -95,3 +95,9 @@ It found no lost data and no wrong answer. Its random runs were throwaway tests,
 - The loss of a command that does not wait for the stores could do harm. By reading, no: any later change that waits covers it. `TestOnlyHintsAndNotesOfFinishedWorkNeedNoWitnesses` now holds the list.
 - By reading, no fault in: held proposals, a learner that learns of its promotion from a candidate, the log that is kept behind a snapshot, a repeated page, the marks' order of writes, and the stores' recent files.
 - A read can see a change in the moment between its commit and the stores' hearing of it. True by reading. It vanishes only if whole machines fail in that moment and go back, and its writer has had no answer. Not run.
+
+Testers read five more leads in the code. Four were real: [half-named-parts-mix-versions](bugs/half-named-parts-mix-versions.md), [replaced-log-refutes-a-true-point](bugs/replaced-log-refutes-a-true-point.md),
+[pause-breaks-a-covered-read](bugs/pause-breaks-a-covered-read.md) and [long-folder-name-breaks-a-listing](bugs/long-folder-name-breaks-a-listing.md).
+
+- `Quarry-TTL` on a rename or a `PATCH` gets 200 and changes no expiry. True and intended: docs/api.md names the three requests on which it counts, and the answer shows the expiry that the file has.
+  A 400 would change the contract for clients that send it with every write. `TestOnlyTheCreatingAppendSetsTheExpiry`.
