@@ -25,6 +25,7 @@ import (
 // Those times are the shards', which a gateway may not have heard, and which may have been set back. So the
 // record also has the log index of that request, and a command is refused unless it names that index or
 // a later one. Its gateway learns it from the refusal or an earlier answer, and may use it as catalog/late.go lays out.
+// It need not name the commands that its own process has taken, if they all began earlier by that one's clock.
 // A command that newer ones keep superseding sets a barrier on its subject for a while, as in catalog/barriers.go.
 const (
 	receiptSpace = 'k'
@@ -81,6 +82,7 @@ func (c *Client) proposeInTime(ctx context.Context, command *roster.Command) (re
 			p.mark = int64(last.index)
 		}
 		command.Age, command.AfterIndex, command.GraceFrom, command.GraceUntil = term.age(), uint64(p.mark), p.stamp, p.stamp+int64(p.grace)
+		command.Process, command.Began, command.Awaited = c.process.Load(), int64(term.began), int64(term.awaited)
 		response, again, err := c.proposeToRoot(ctx, command)
 		c.lastRootAnswer.Store(&rootAnswer{response.GetCommitted().GetIndex(), c.rt.Elapsed()})
 		if repeated = repeated || again; response.GetLateness() == catalog.Outcome_OUTCOME_BUSY {
@@ -115,7 +117,7 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 	if !now.IsZero() && last.beganAt > now.UnixNano() {
 		last.beganAt = 0 // The clocks have been set back.
 	}
-	switch rival := m.rivalOf(w, index, now, command, last); {
+	switch rival := m.rivalOf(w, index, now, command, last.rivalsOf(command)); {
 	case command.Deadline != 0 && !now.IsZero() && now.UnixNano() > command.Deadline:
 		response.Lateness = catalog.Outcome_OUTCOME_TOO_LATE
 		return
@@ -138,7 +140,8 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 	}
 	issued := now.Add(m.stamp.Doubt) // What is kept for a while counts from as late as it may be.
 	if command.Subject != "" {
-		next := subjectRecord{beganAt: max(last.beganAt, command.BeganAt), index: index, barrierFrom: last.barrierFrom, barrierUntil: last.barrierUntil}
+		next := last.withProcessOf(command)
+		next.beganAt, next.latest = max(last.beganAt, command.BeganAt), latest{index: index}
 		if !now.IsZero() {
 			next.ownBeganAt = max(last.ownBeganAt, issued.UnixNano()-command.Age)
 		}
@@ -151,7 +154,7 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 }
 
 // rivalOf returns nil if a command is known to come after the last about its subject, and after all that have been forgotten.
-func (m *rootMachine) rivalOf(r kv.Reader, index uint64, now time.Time, command *roster.Command, last subjectRecord) *catalog.Rival {
+func (m *rootMachine) rivalOf(r kv.Reader, index uint64, now time.Time, command *roster.Command, last latest) *catalog.Rival {
 	mark, stamp := last.index, m.stamp.UnixNanos
 	r.Get([]byte{forgottenKey}, func(value []byte) { mark = max(mark, binary.BigEndian.Uint64(value)) })
 	newer := command.GraceFrom+int64(simultaneous) < last.ownBeganAt && !now.IsZero() && last.ownBeganAt <= now.UnixNano()
@@ -171,14 +174,46 @@ func (m *rootMachine) inGrace(command *roster.Command) bool {
 	return command.GraceFrom != 0 && command.GraceFrom <= m.stamp.UnixNanos && m.stamp.UnixNanos <= command.GraceUntil
 }
 
-// subjectRecord is about the requests that have had a subject.
-type subjectRecord struct {
-	// The latest began at these times: by the shards' clocks, and by the root group's. Either is zero if it was not known.
-	beganAt, ownBeganAt int64
+// latest is about some requests that have had a subject.
+type latest struct {
+	// None began after this time by the root group's clocks. It is zero if that was not known.
+	ownBeganAt int64
 	// index is where the last stands in the log.
 	index uint64
+}
+
+// subjectRecord is about all the requests that have had a subject.
+type subjectRecord struct {
+	latest
+	// The latest began at this time by the shards' clocks. It is zero if that was not known.
+	beganAt int64
+	// One process took all that stand in the log after others, and none of those began after moment on its clock.
+	process uint64
+	moment  int64
+	others  latest
 	// Commands that began after barrierFrom wait until barrierUntil.
 	barrierFrom, barrierUntil int64
+}
+
+func (s subjectRecord) sharesProcess(command *roster.Command) bool {
+	return command.Process != 0 && command.Process == s.process
+}
+
+// rivalsOf leaves out the requests that a command's own process knows to be earlier.
+func (s subjectRecord) rivalsOf(command *roster.Command) latest {
+	if s.sharesProcess(command) && s.moment <= command.Awaited {
+		return s.others
+	}
+	return s.latest
+}
+
+func (s subjectRecord) withProcessOf(command *roster.Command) subjectRecord {
+	if s.sharesProcess(command) {
+		s.moment = max(s.moment, command.Began)
+	} else {
+		s.process, s.moment, s.others = command.Process, command.Began, s.latest
+	}
+	return s
 }
 
 func (s subjectRecord) hasBarrier(now time.Time) bool {
@@ -199,7 +234,10 @@ func (s subjectRecord) withBarrier(now time.Time, length int64) subjectRecord {
 }
 
 func (s subjectRecord) encode() (value []byte) {
-	for _, number := range []int64{s.beganAt, s.ownBeganAt, int64(s.index), s.barrierFrom, s.barrierUntil} {
+	for _, number := range []int64{
+		s.beganAt, s.ownBeganAt, int64(s.index), s.barrierFrom, s.barrierUntil,
+		int64(s.process), s.moment, s.others.ownBeganAt, int64(s.others.index),
+	} {
 		value = binary.BigEndian.AppendUint64(value, uint64(number))
 	}
 	return value
@@ -210,6 +248,8 @@ func loadSubject(r kv.Reader, subject []byte) (s subjectRecord) {
 		s.beganAt, s.ownBeganAt = int64(binary.BigEndian.Uint64(value)), int64(binary.BigEndian.Uint64(value[8:]))
 		s.index = binary.BigEndian.Uint64(value[16:])
 		s.barrierFrom, s.barrierUntil = int64(binary.BigEndian.Uint64(value[24:])), int64(binary.BigEndian.Uint64(value[32:]))
+		s.process, s.moment = binary.BigEndian.Uint64(value[40:]), int64(binary.BigEndian.Uint64(value[48:]))
+		s.others = latest{int64(binary.BigEndian.Uint64(value[56:])), binary.BigEndian.Uint64(value[64:])}
 	})
 	return s
 }

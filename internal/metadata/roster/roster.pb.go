@@ -1130,10 +1130,14 @@ type Command struct {
 	SealSalt string `protobuf:"bytes,90,opt,name=seal_salt,json=sealSalt,proto3" json:"seal_salt,omitempty"`
 	// The order that needs no clock. How long ago the request began; zero is not checked. It comes after the
 	// commands up to a log index, and after any that had begun by the start of a grace, if its stamp lies within that.
-	Age           int64  `protobuf:"varint,120,opt,name=age,proto3" json:"age,omitempty"`
-	AfterIndex    uint64 `protobuf:"varint,121,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	GraceFrom     int64  `protobuf:"varint,122,opt,name=grace_from,json=graceFrom,proto3" json:"grace_from,omitempty"`
-	GraceUntil    int64  `protobuf:"varint,123,opt,name=grace_until,json=graceUntil,proto3" json:"grace_until,omitempty"`
+	Age        int64  `protobuf:"varint,120,opt,name=age,proto3" json:"age,omitempty"`
+	AfterIndex uint64 `protobuf:"varint,121,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	GraceFrom  int64  `protobuf:"varint,122,opt,name=grace_from,json=graceFrom,proto3" json:"grace_from,omitempty"`
+	GraceUntil int64  `protobuf:"varint,123,opt,name=grace_until,json=graceUntil,proto3" json:"grace_until,omitempty"`
+	// The order within one gateway, as in a catalog.Timing: its process, and two moments on its own clock.
+	Process       uint64 `protobuf:"fixed64,124,opt,name=process,proto3" json:"process,omitempty"`
+	Began         int64  `protobuf:"varint,125,opt,name=began,proto3" json:"began,omitempty"`
+	Awaited       int64  `protobuf:"varint,126,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1416,27 @@ func (x *Command) GetGraceFrom() int64 {
 func (x *Command) GetGraceUntil() int64 {
 	if x != nil {
 		return x.GraceUntil
+	}
+	return 0
+}
+
+func (x *Command) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *Command) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Command) GetAwaited() int64 {
+	if x != nil {
+		return x.Awaited
 	}
 	return 0
 }
@@ -2093,7 +2118,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xa0\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xea\n" +
 	"\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
@@ -2131,7 +2156,10 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
 	"grace_from\x18z \x01(\x03R\tgraceFrom\x12\x1f\n" +
 	"\vgrace_until\x18{ \x01(\x03R\n" +
-	"graceUntilB\x06\n" +
+	"graceUntil\x12\x18\n" +
+	"\aprocess\x18| \x01(\x06R\aprocess\x12\x14\n" +
+	"\x05began\x18} \x01(\x03R\x05began\x12\x18\n" +
+	"\aawaited\x18~ \x01(\x03R\aawaitedB\x06\n" +
 	"\x04kind\"C\n" +
 	"\x0fExcuseWitnesses\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\tR\x06stores\x12\x18\n" +
