@@ -74,6 +74,8 @@ before. Files and receipts that are written then are kept longer, by the distanc
 last heard the shard's time, while the clocks catch up and for a few seconds after a whole shard has restarted. A change is about 15 bytes longer in the log. The shard's summary and
 the root group's records have new fields (format 8).
 
+**The order of one gateway's calls.** A call on buckets, keys or the cluster has [three more fields](bugs/slow-round-trips-blur-the-order.md), and its subject's record 32 more bytes (format 8). No new messages.
+
 **A frozen gateway.** While a gateway answers none of its requests, a Go client [asks for `/healthz`](bugs/frozen-gateway-keeps-a-request.md) up to twice a second, where a lone request asked every three seconds.
 A slow request on starved gateways may move twice more than it did.
 

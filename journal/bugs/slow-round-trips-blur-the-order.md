@@ -41,7 +41,7 @@ and none of those through one gateway. With up to 10 ms on each message it befel
 Take a run in which a gateway's messages need 300 ms to the shard and none back, and its abandoned put came 100 ms before another gateway's. Move all that happens at that gateway 300 ms later.
 Now the way back is the slow one, and the put came 200 ms after the other. Every node sees the same messages at the same readings of its own clock, so it decides the same, and is wrong in one of the two runs.
 Only the gateways' wall clocks differ, and the guarantees let those decide nothing. So one loss must be chosen, and it is the request that nobody was told had succeeded.
-The root group has always chosen so, and knows no order within one gateway either.
+The root group has always chosen so.
 
 **Tests.** `TestAnAbandonedPutUndoesNothingOverASlowLink`, `TestAnAbandonedRequestUndoesNothingThatAnotherGatewayTook`, `TestAnAbandonedPutUndoesNothingThatASuspendedGatewayTook`,
 `TestAbandonedPutsKeepTheirOrderOverALopsidedLink`, `TestAPutThatIsGivenUpBetweenItsTriesUndoesNothing`, `TestACommandThatIsGivenUpBetweenItsTriesUndoesNothing`. That no wanted write is lost:
@@ -57,3 +57,16 @@ gateway has written the name since the last renewal of the lease, and a third on
 | a few ms | 2,089 | 2,010 | 8,373 | 7,137 |
 | 50 ms more | 1,442 | 1,042 | 5,599 | 2,868 |
 | 300 ms more | 485 | 292 | 1,886 | 738 |
+
+## Calls to the root group through one gateway (fixed)
+
+**How it showed.** With 300 ms on the way to the root group or back, a drain whose client had left was dropped for an undrain that the same gateway had taken 50 ms earlier.
+
+**Cause.** A call on a bucket, a key or a node passed another only by its log index or its age, and neither shows an order within a round trip.
+
+**Fix.** A subject's record now names the process that took its last commands, when they began on that one's clock, and the last command before those (`meta/rootreceipts.go`).
+A later command of that process need only pass that one. No refusal was added. As in a shard, an order is exact only back to the last command of another gateway.
+
+**Tests.** `TestAbandonedCommandsKeepTheirOrderOverASlowLink`. Against passing too much: `TestAnAbandonedCommandPassesNoOtherGatewaysBehindItsOwn`.
+
+**Cost.** Three fields in such a command, and 32 bytes in a subject's record. No message is added.

@@ -27,6 +27,19 @@ The attempt raised `fastestDrift` from a tenth. At a half, that test passes, but
 With no limit at all, a suspension of ten seconds does so too, and suspensions in turn put the time 20 seconds back (`TestSuspensionsInTurnDoNotMoveTheTime`). Neither was kept: a racing counter needs broken hardware,
 whereas virtual machines are suspended as a matter of course. No limit can serve both. The two nodes see only the difference of their clocks, and each sees even ticks of its own, whichever of them is at fault.
 
+A second attempt let a store's clock break the tie. The store compared monotonic clocks with both nodes ten times a second, as they do with each other. A node took its peer for suspended only if the store's
+clock had not fallen behind too. The leader's counter raced as in the marked test, or its machine was suspended for ten seconds:
+
+| the store runs on | racing counter | suspension |
+|---|---|---|
+| (no store is asked, as now) | 4.5 s ahead | right |
+| a machine of its own, or the sound node's | right | right |
+| the faulty node's machine | 4.5 s ahead | ten seconds of doubt, which means 503 |
+
+It was not kept. A counter and a suspension belong to a machine, and [meta nodes share theirs with stores and gateways](../../docs/deploy.md). Of three such machines two are left, so the tie stays,
+and an everyday suspension gets worse. A store on a further machine does help. But each meta node would have to know which stores those are, and to exchange clocks with them all the time, as a
+comparison must reach back before the fault. And the guarantees say that the clocks of stores and gateways decide nothing.
+
 **Review.** On real processes with one node down, the other two were paused at random for 200 seconds: singly, together, and in stutters. None of 455 files with a life of two seconds expired early, was served
 late or got 503, and the status never spoke of the time. With bounds five minutes apart, files were appended to, renamed, linked and given a longer life, with the third node back and without. None was gone
 early or served late, `fsck` found no short-lived chunk, and all space returned. Such a file can get 503 before its true expiry too, even once the clocks agree again; the guarantees now say so.

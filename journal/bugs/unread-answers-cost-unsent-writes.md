@@ -25,6 +25,18 @@ only narrows the gap. Those requests never arrive, and none is acknowledged.
 for a client that leaves its first answer unread. It does not cover one that reads that answer, or begins with a read, and then pipelines and closes. Holding every answer behind which input waits would
 save that client. But each client that pipelines and reads would then stall for a quarter to half a second in each round, and could no longer avoid the wait that follows.
 
-That wait was measured with appends on a busy machine. A reader with 1, 2, 16 and 256 requests under way got its first answer after 0.01, 0.26, 0.5 and 2.5 s, and the later ones at once. With 3,000, or
+That was tried, and not kept. The client that reads its first answer kept all 1,000 files in two runs. The one that leaves it unread kept 960 and 970, so the marked test still failed.
+`TestAClientThatHasWaitedForAnAnswerIsNeverKeptWaitingAgain` failed too. And clients that had waited for their first answer, as [the API](../../docs/api.md#clients-that-do-not-wait) advises, fared like this with writes of 1 ms:
+
+| writes under way | answers in 3 s | with all answers held |
+|---|---|---|
+| 2 | 2,400 | 23 |
+| 16 | 2,400 | 177 |
+| no limit | the first within a second | none in 10 s |
+
+So no client with a [deep pipeline](deep-pipeline-gets-no-answers.md) could learn any more whether its writes were stored. Holding only behind a long backlog would spare the first two, but not the last,
+which sends the same bytes at the same times as the client that will close.
+
+The wait for a first answer was measured with appends on a busy machine. A reader with 1, 2, 16 and 256 requests under way got its first answer after 0.01, 0.26, 0.5 and 2.5 s, and the later ones at once. With 3,000, or
 without a limit, it got none in 12 s. So a client with a deep pipeline and a timeout can fail where it did not before, unless it waits for its first answer. While its socket is full it looks just
 like a client that never reads, so any limit on the wait brings the loss back; the wait was kept. Clients that do not pipeline, among them awscli, boto3, rclone and curl, were not affected.

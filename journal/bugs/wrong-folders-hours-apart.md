@@ -33,10 +33,24 @@ A real disk that returns after another folder was trusted in its place is marked
 
 **What remains.** `TestOldFilesOutliveStoresThatRanOnBackups` stays marked. It has the first two of these.
 
-- A backup of the last generation is not noticed. One that was taken after its store had stopped is the same as the real disk, byte for byte, so no fix exists for it. One from the minute before a crash has the same count too.
+- A backup of the last generation is not noticed. One that was taken after its store had stopped is the same as the real disk, byte for byte. One from the minute before a crash has the same count too.
 - If all stores are marked, repacks go on. Stopping them would leave a cluster of three stores without repacks once each had been restored or replaced within an hour, until an operator came.
 - A backup is not noticed if the identity went back with it, or could not be written since.
 - Backups that come into use hours apart are trusted one after the other, like the empty folders above.
+
+**Attempts that were not kept.** One noted the inode of `WITNESS.generation` with the identity, and marked a folder in which it had changed. That exposes a backup that was made by copying files,
+but no snapshot or image of a disk. The other let repacks wait when all stores are marked. On simulated disks:
+
+| | now | inodes | inodes and waiting |
+|---|---|---|---|
+| `TestOldFilesOutliveStoresThatRanOnBackups`, with copied files | loses the file | loses the file | passes |
+| three of six stores run on copies from their last stop | loses old files | safe | safe |
+| three of six had their right folders copied to other disks, and the other three lack their mounts | safe | **loses old files** | safe |
+| the disks of all three stores are replaced in turn, each once the cluster is healthy | repacks go on | repacks go on | **no more repacks** |
+
+Inodes alone cause a new loss. They mark right folders too, and once all stores are marked no repack is anchored. A file system whose inode numbers change at each mount would do that at every power cut.
+Waiting, with inodes or without, breaks the promise that a lost disk needs only a start on an empty folder. Over an hour after the last replacement, a file of 20 appends still had 20 extents, and a forced
+repack failed. That lasts until an operator deletes the marks. Nor can waiting be kept for the wrong folders alone: until the old disks return, the two histories are the same.
 
 **Review.** An independent review tried to have a current folder taken for an old one. On real processes it tried restarts of `quarry up`, SIGKILL, an identity that takes no new files,
 a folder that turns read-only before the stop, and torn counts on either side. On a simulated disk it had each call that begins a generation fail in three ways, or hang, and then cut the power. Nothing was marked.
