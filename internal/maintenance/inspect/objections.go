@@ -6,9 +6,13 @@ import (
 	"maps"
 	"slices"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
+
+// largestPlainCluster is the most stores of which any majority can start the metadata.
+const largestPlainCluster = 10
 
 // Objections returns, for each group that does not start for its folders' sake, the report with the gravest objection.
 // If one group is outdated, so are those that only wait for it. The reports are those of the roster's nodes.
@@ -75,7 +79,11 @@ func (o observation) objectionProblems() (problems []Problem) {
 			`Only if the newest folders are gone for good, see "quarry recover".`)
 	add(timeline.Objection_OBJECTION_OTHER_GROUP, "in another group, all replicas that answer are behind the stores, so their own folders may be an old copy too",
 		`Start the meta nodes that are down. Only if they are gone for good, see "quarry recover".`)
-	add(timeline.Objection_OBJECTION_TOO_FEW_STORES, "no majority of the stores answers, so they cannot tell whether the meta nodes' folders are current",
-		`Start the stores. Of over ten, it also takes five of the nine that are told of changes first. Only if they are gone for good, see "quarry recover".`)
+	tooFew := "no majority of the stores answers"
+	if o.roster.Count(config.Store) > largestPlainCluster {
+		tooFew = "either most stores do not answer, or five of the nine that are told of changes first"
+	}
+	add(timeline.Objection_OBJECTION_TOO_FEW_STORES, tooFew+", so they cannot tell whether the meta nodes' folders are current",
+		`Start the stores. Only if they are gone for good, see "quarry recover".`)
 	return problems
 }

@@ -19,6 +19,9 @@ import (
 // excuseAfter is far longer than a restart takes, and than repair waits for a store.
 const excuseAfter = 5 * time.Minute
 
+// rosterSpreads is far longer than the shards' leaders take to hear of a new panel.
+const rosterSpreads = 10 * heartbeatPause
+
 // fewestCounting is how many of the stores are never excused: three, unless two are half of them.
 func fewestCounting(stores int) int {
 	if stores == 4 {
@@ -28,12 +31,16 @@ func fewestCounting(stores int) int {
 }
 
 // areEnough reports whether some stores are a majority of all, or include all that are not excused.
-// In a large cluster a change is told to fewer than a majority, so they must also include one of any five of the panel.
+// In a large cluster a change is told to fewer than a majority, so they must also include one of any five of the panel,
+// of its former members that may still be needed, and of the first nine that serve, as some of those may have stood in.
 func areEnough(vouching []string, known *roster.Roster) bool {
 	stores := witnessesIn(known)
-	line := lineUp(stores, known)
-	if missing := slices.DeleteFunc(line[:min(len(line), panelSize)], func(n *roster.Node) bool { return slices.Contains(vouching, n.Name) }); len(missing) >= mostTold {
-		return false
+	line, vouches := lineUp(stores, known.ExcusedWitnesses), func(n *roster.Node) bool { return slices.Contains(vouching, n.Name) }
+	toldFirst := slices.DeleteFunc(slices.Clone(line), func(n *roster.Node) bool { return !slices.Contains(known.ToldFirst, n.Name) })
+	for _, panel := range [][]*roster.Node{panelOf(line), toldFirst, panelOf(serving(line))} {
+		if missing := slices.DeleteFunc(slices.Clone(panel), vouches); len(missing) >= mostTold {
+			return false
+		}
 	}
 	counting, present := 0, 0
 	for _, store := range stores {
@@ -54,6 +61,7 @@ func (s *Server) reviseWitnesses(ctx context.Context, all []*witness, root *time
 	}
 	current := s.applied.Load()
 	var excused, dead []string
+	var lastDeath time.Duration
 	counting, informed := 0, 0
 	for _, w := range all {
 		seen, wasExcused := w.seen.Of(roster.RootGroup), slices.Contains(current.ExcusedWitnesses, w.store.Name)
@@ -66,18 +74,80 @@ func (s *Server) reviseWitnesses(ctx context.Context, all []*witness, root *time
 			counting, informed = counting+1, informed+1
 		default:
 			if counting++; s.rt.Elapsed()-w.upAt >= excuseAfter {
-				dead = append(dead, w.store.Name)
+				dead, lastDeath = append(dead, w.store.Name), max(lastDeath, w.upAt)
 			}
 		}
 	}
-	if 2*informed >= counting {
-		excused = append(excused, dead[:min(len(dead), max(counting-fewestCounting(len(all)), 0))]...)
+	dead = dead[:min(len(dead), max(counting-fewestCounting(len(all)), 0))]
+	if len(dead) > 0 && 2*informed >= counting && s.allShardsHaveTold(panelAmong(all, slices.Concat(excused, dead)), lastDeath) {
+		excused = append(excused, dead...)
 	}
-	if slices.Sort(excused); slices.Equal(excused, current.ExcusedWitnesses) {
+	toldFirst := s.toldFirst(all, current.Roster)
+	if slices.Sort(excused); slices.Equal(excused, current.ExcusedWitnesses) && slices.Equal(toldFirst, current.ToldFirst) {
 		return
 	}
 	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	command := &roster.ExcuseWitnesses{Stores: excused, Version: current.Version}
+	command := &roster.ExcuseWitnesses{Stores: excused, ToldFirst: toldFirst, Version: current.Version}
 	_, _ = s.host.Propose(ctx, roster.RootGroup, rpc.Marshal(&roster.Command{Kind: &roster.Command_ExcuseWitnesses{ExcuseWitnesses: command}})) // The next round tries again.
+}
+
+// toldFirst returns the names of the panel. A store that has lost its place to another stays among them until all shards have told the new panel.
+func (s *Server) toldFirst(all []*witness, current *roster.Roster) (names []string) {
+	if len(all) < panelSize {
+		return nil
+	}
+	var changedAt time.Duration
+	panel := panelAmong(all, current.ExcusedWitnesses)
+	for _, w := range panel {
+		names, changedAt = append(names, w.store.Name), max(changedAt, w.behindAt)
+	}
+	if !s.allShardsHaveTold(panel, changedAt+rosterSpreads) {
+		names = append(names, current.ToldFirst...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// panelAmong returns the panel as it is while some stores are excused.
+func panelAmong(all []*witness, excused []string) (panel []*witness) {
+	stores := make([]*roster.Node, len(all))
+	for i, w := range all {
+		stores[i] = w.store
+	}
+	for _, store := range panelOf(lineUp(stores, excused)) {
+		panel = append(panel, all[slices.Index(stores, store)])
+	}
+	return panel
+}
+
+// allShardsHaveTold reports whether each shard has told a majority of a panel since an elapsed time.
+// Until then, stores outside it may be the only ones to know of that shard's last change.
+func (s *Server) allShardsHaveTold(panel []*witness, since time.Duration) bool {
+	for shard := 1; shard <= s.cluster.Shards; shard++ {
+		told := 0
+		for _, w := range panel {
+			if w.toldAfter[uint32(shard)] > since {
+				told++
+			}
+		}
+		if told < toBeTold(len(panel)) {
+			return false
+		}
+	}
+	return true
+}
+
+// noteMoves compares a store's answer to a call, which began at an elapsed time, with the one before.
+// A group that runs commits each minute, so its point moves on.
+func (w *witness) noteMoves(before *timeline.Points, began time.Duration) {
+	if w.seen == before { // It has not answered.
+		return
+	}
+	for _, p := range w.seen.Points {
+		if !p.EqualVT(before.Of(p.Group)) {
+			w.toldAfter[p.Group] = w.askedAt
+		}
+	}
+	w.askedAt = began
 }

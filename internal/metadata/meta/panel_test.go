@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
@@ -64,9 +65,106 @@ func TestOldMachinesOfALargeClusterDoNotStartWithoutTheStoresThatWereTold(t *tes
 		forEachNode(told, c.CutPower)
 		restartMachines(c, allMetas, backup)
 		c.Heal()
-		c.Until("the status to say so", 20*time.Second, says(c, "no majority of the stores answers"))
+		c.Until("the status to say so", 20*time.Second, says(c, "five of the nine"))
 		wantNotDenied(c, "default/saved")
 		c.Start(told[0])
 		c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
+	})
+}
+
+// loseShardAndStores has only some stores hear of a write. Then those stop, as the machine of its shard does, while
+// the root group runs on. It returns the file's name, and a function that starts that machine from a backup.
+func loseShardAndStores(c *rig.Cluster, stores int, told []string) (name string, startOld func()) {
+	c.Sleep(20 * time.Second)
+	known, shard := c.Meta.Roster(), uint32(1)
+	for known.Groups[shard].Replicas[0] == known.Groups[roster.RootGroup].Replicas[0] {
+		shard++
+	}
+	machine := []string{known.NodeByID(known.Groups[shard].Replicas[0]).Name}
+	name, backup := c.NameIn(shard), backUpMachines(c, machine)
+	for _, store := range storeNames(stores) {
+		if !slices.Contains(told, store) {
+			c.Cut(machine[0], store)
+		}
+	}
+	c.Must(c.Write(catalog.Verb_VERB_PUT, name, 0, nil))
+	c.CutPower(machine[0])
+	c.Heal()
+	return name, func() {
+		restartMachines(c, machine, backup)
+		c.Sleep(20 * time.Second)
+	}
+}
+
+func TestStoresThatWereToldKeepTheirPlacesWhileTheRootGroupRuns(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{10 * time.Second, 6 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			t.Parallel()
+			rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 11}, func(c *rig.Cluster) {
+				told := storeNames(11)[:5]
+				name, startOld := loseShardAndStores(c, 11, told)
+				forEachNode(told, c.CutPower)
+				c.Sleep(outage)
+				startOld()
+				wantNotDenied(c, name)
+				c.Check(says(c, "five of the nine")(), "the status says %q", status(c).Problems)
+				c.Start(told[0])
+				c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
+			})
+		})
+	}
+}
+
+// Each time, half of the stores that count are left.
+func TestStoresThatDieInTurnAreNotExcusedWhileAShardIsDown(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 7}, func(c *rig.Cluster) {
+		told := storeNames(7)[:4]
+		name, startOld := loseShardAndStores(c, 7, told)
+		for _, dying := range [][]string{told[:3], told[3:]} {
+			forEachNode(dying, c.CutPower)
+			c.Sleep(6 * time.Minute)
+		}
+		startOld()
+		wantNotDenied(c, name)
+	})
+}
+
+func TestALargeClusterRestartsWithoutFiveOfTheNineThatDiedLongAgo(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 11}, func(c *rig.Cluster) {
+		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/file", 0, nil))
+		forEachNode(storeNames(11)[:5], c.CutPower)
+		c.Sleep(5*time.Minute + 20*time.Second)
+		restart(c, allMetas, backUp(c, allMetas))
+		c.Until("a read", time.Minute, func() bool { _, err := c.Files.Stat(context.Background(), "default/file"); return err == nil })
+	})
+}
+
+// The line follows the racks' names, so store-7 is the ninth.
+func TestAStoreThatLosesItsPlaceCountsUntilAllShardsHaveRun(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 11}, func(c *rig.Cluster) {
+		told := storeNames(11)[2:7]
+		name, startOld := loseShardAndStores(c, 11, told)
+		c.AddStore("store-12", "first")
+		c.Sleep(4 * time.Minute)
+		forEachNode(told, c.CutPower)
+		startOld()
+		wantNotDenied(c, name)
+		c.Check(says(c, "five of the nine")(), "the status says %q", status(c).Problems)
+	})
+}
+
+func TestAStoreThatLostItsPlaceCeasesToCount(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 11}, func(c *rig.Cluster) {
+		for _, count := range []int{9, 10, 9} {
+			c.Until("the roster to follow", 4*time.Minute, func() bool { return len(c.Meta.Roster().ToldFirst) == count })
+			if c.Meta.Roster().Node("store-12") == nil {
+				c.AddStore("store-12", "first")
+			}
+		}
 	})
 }

@@ -45,9 +45,10 @@ type polls struct {
 	needed func(stores int) int
 
 	mu sync.Mutex
-	// stores and enough follow from roster.
+	// stores, inPanel and enough follow from roster.
 	roster  *roster.Roster
 	stores  []*polledStore
+	inPanel int
 	enough  int
 	tickets uint64
 	waiting []*heldRequest
@@ -188,8 +189,8 @@ func (p *polls) takeDecided() (ended []*heldRequest) {
 	return ended
 }
 
-// panel is the front of the line. The stores behind it stand in only for those that are silent or very late.
-func (p *polls) panel() []*polledStore { return p.stores[:min(len(p.stores), panelSize)] }
+// panel is the front of the line. The stores behind it stand in only where too few of it answer in time.
+func (p *polls) panel() []*polledStore { return p.stores[:p.inPanel] }
 
 // choose returns the first stores of the line, and the last ticket that so many of them have all settled.
 // A silent one is still asked, but not counted.
@@ -266,17 +267,25 @@ func (p *polls) askAgainLater(store *polledStore, points *timeline.Points) {
 	store.missed = points
 }
 
-// lineUp returns the witnesses that serve and count at a restart. Neighbours in that line are in different racks.
-func lineUp(witnesses []*roster.Node, known *roster.Roster) (line []*roster.Node) {
+// lineUp returns the witnesses that count at a restart. Neighbours in that line are in different racks.
+// One that is down keeps its place, as it may be the last to know of a change.
+func lineUp(witnesses []*roster.Node, excused []string) (line []*roster.Node) {
 	inRack, rank := map[string]int{}, map[*roster.Node]int{}
 	for _, node := range witnesses {
-		if node.Serving() && !slices.Contains(known.ExcusedWitnesses, node.Name) {
+		if !slices.Contains(excused, node.Name) {
 			line, rank[node] = append(line, node), inRack[node.Rack]
 			inRack[node.Rack]++
 		}
 	}
 	slices.SortStableFunc(line, func(a, b *roster.Node) int { return cmp.Or(cmp.Compare(rank[a], rank[b]), cmp.Compare(a.Rack, b.Rack)) })
 	return line
+}
+
+// panelOf returns the front of a line.
+func panelOf(line []*roster.Node) []*roster.Node { return line[:min(len(line), panelSize)] }
+
+func serving(nodes []*roster.Node) []*roster.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *roster.Node) bool { return !n.Serving() })
 }
 
 // followRoster renews the line. Each meta node begins at another place of the panel.
@@ -290,8 +299,9 @@ func (p *polls) followRoster() {
 		before[store.node.Name] = store
 	}
 	all := p.among(known)
-	p.roster, p.enough, p.stores = known, p.needed(len(all)), nil
-	for _, node := range lineUp(all, known) {
+	line := lineUp(all, known.ExcusedWitnesses)
+	p.roster, p.enough, p.stores, p.inPanel = known, p.needed(len(all)), nil, len(serving(panelOf(line)))
+	for _, node := range serving(line) {
 		store := cmp.Or(before[node.Name], &polledStore{witness: witness{urgent: true}})
 		store.silent = store.silent && store.node.Incarnation == node.Incarnation
 		store.node = node

@@ -45,7 +45,8 @@ func (c *RosterCache) Save() error {
 	if current.Rotations == kept.Rotations && current.Revocations == kept.Revocations && len(current.Nodes) == len(kept.Nodes) &&
 		len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) &&
 		slices.Equal(current.Buckets, kept.Buckets) && current.RuleSet.GetRevision() == kept.RuleSet.GetRevision() &&
-		slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) && slices.Equal(current.ExcusedWitnesses, kept.ExcusedWitnesses) {
+		slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) &&
+		slices.Equal(current.ExcusedWitnesses, kept.ExcusedWitnesses) && slices.Equal(current.ToldFirst, kept.ToldFirst) {
 		return nil
 	}
 	encoded := rpc.Marshal(current)

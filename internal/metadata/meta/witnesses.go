@@ -156,6 +156,12 @@ type witness struct {
 	urgent bool
 	// upAt is the elapsed time at which the roster last had it as up, or at which this node first heard of it.
 	upAt time.Duration
+	// behindAt is when it was last seen behind the panel, or when this node first heard of it.
+	behindAt time.Duration
+	// askedAt is when the last call began that it has answered.
+	askedAt time.Duration
+	// toldAfter holds, for each group, an elapsed time after which its point is known to have moved.
+	toldAfter map[uint32]time.Duration
 }
 
 // informWitnesses keeps the stores' points fresh, until ctx ends.
@@ -167,16 +173,24 @@ func (s *Server) informWitnesses(ctx context.Context) {
 		for _, store := range witnessesIn(s.client.Roster()) {
 			w := before[store.Name]
 			if w == nil || w.store.Incarnation != store.Incarnation {
-				w = &witness{upAt: s.rt.Elapsed()}
+				w = &witness{upAt: s.rt.Elapsed(), behindAt: s.rt.Elapsed(), toldAfter: map[uint32]time.Duration{}}
 			} else if !store.Down {
 				w.upAt = s.rt.Elapsed()
 			}
 			w.store, known[store.Name], all = store, w, append(all, w)
 		}
+		panel := panelAmong(all, s.client.Roster().ExcusedWitnesses)
+		for _, w := range all {
+			if !slices.Contains(panel, w) {
+				w.behindAt = s.rt.Elapsed()
+			}
+		}
 		latest := s.host.LatestPoints()
 		chosen := s.chooseWitnesses(all, latest)
 		task.Each(s.rt, len(chosen), len(chosen), func(i int) {
-			chosen[i].failed = s.inform(ctx, chosen[i], latest) != nil || chosen[i].seen.GetUnsaved()
+			w, seen, began := chosen[i], chosen[i].seen, s.rt.Elapsed()
+			w.failed = s.inform(ctx, w, latest) != nil || w.seen.GetUnsaved()
+			w.noteMoves(seen, began)
 		})
 		s.reviseWitnesses(ctx, all, (&timeline.Points{Points: latest}).Of(roster.RootGroup))
 	}

@@ -224,7 +224,7 @@ func (o Objection) String() string {
 	case timeline.Objection_OBJECTION_OTHER_GROUP:
 		return "in another group, all replicas that answer are behind the stores"
 	default:
-		return "no majority of the stores answers, so it cannot tell whether the meta nodes' folders are current"
+		return "too few of the stores that would know answer, so it cannot tell whether the meta nodes' folders are current"
 	}
 }
 

@@ -88,7 +88,7 @@ func (r *Roster) change(command *Command) bool {
 	case *Command_RevokeKey:
 		return r.revokeKey(c.RevokeKey)
 	case *Command_ExcuseWitnesses:
-		r.ExcusedWitnesses = c.ExcuseWitnesses.GetStores()
+		r.ExcusedWitnesses, r.ToldFirst = c.ExcuseWitnesses.GetStores(), c.ExcuseWitnesses.GetToldFirst()
 		return c.ExcuseWitnesses.GetVersion()+1 == r.Version
 	case *Command_KeepOut:
 		return r.keepOut(c.KeepOut)

@@ -219,6 +219,8 @@ type Roster struct {
 	Rotations   uint64        `protobuf:"varint,21,opt,name=rotations,proto3" json:"rotations,omitempty"`
 	// Sorted. Stores that have been down for so long that a group may start without them.
 	ExcusedWitnesses []string `protobuf:"bytes,40,rep,name=excused_witnesses,json=excusedWitnesses,proto3" json:"excused_witnesses,omitempty"`
+	// Sorted. In a large cluster, the stores that are told of changes first, or were when some shard last ran.
+	ToldFirst []string `protobuf:"bytes,110,rep,name=told_first,json=toldFirst,proto3" json:"told_first,omitempty"`
 	// Buckets that are gone, but may have left unfinished uploads. Their names are not used again until those have ended.
 	Leftovers []*DeleteIntent `protobuf:"bytes,50,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// Proofs that the latest versions to be ended of those keys have ended. Only a gateway can make or check one.
@@ -362,6 +364,13 @@ func (x *Roster) GetRotations() uint64 {
 func (x *Roster) GetExcusedWitnesses() []string {
 	if x != nil {
 		return x.ExcusedWitnesses
+	}
+	return nil
+}
+
+func (x *Roster) GetToldFirst() []string {
+	if x != nil {
+		return x.ToldFirst
 	}
 	return nil
 }
@@ -1572,6 +1581,7 @@ type ExcuseWitnesses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stores        []string               `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	ToldFirst     []string               `protobuf:"bytes,3,rep,name=told_first,json=toldFirst,proto3" json:"told_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1618,6 +1628,13 @@ func (x *ExcuseWitnesses) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *ExcuseWitnesses) GetToldFirst() []string {
+	if x != nil {
+		return x.ToldFirst
+	}
+	return nil
 }
 
 // LostRosters are what the nodes still know of rosters that the root group may have lost, the oldest first.
@@ -2033,7 +2050,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xa9\x06\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xc8\x06\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -2050,7 +2067,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\brule_set\x18\f \x01(\v2\x15.quarry.entry.RuleSetR\aruleSet\x12<\n" +
 	"\fcluster_keys\x18\x14 \x03(\v2\x19.quarry.roster.ClusterKeyR\vclusterKeys\x12\x1c\n" +
 	"\trotations\x18\x15 \x01(\x04R\trotations\x12+\n" +
-	"\x11excused_witnesses\x18( \x03(\tR\x10excusedWitnesses\x129\n" +
+	"\x11excused_witnesses\x18( \x03(\tR\x10excusedWitnesses\x12\x1d\n" +
+	"\n" +
+	"told_first\x18n \x03(\tR\ttoldFirst\x129\n" +
 	"\tleftovers\x182 \x03(\v2\x1b.quarry.roster.DeleteIntentR\tleftovers\x12\x1d\n" +
 	"\n" +
 	"ended_keys\x18P \x03(\fR\tendedKeys\x12\x1b\n" +
@@ -2160,10 +2179,12 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aprocess\x18| \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18} \x01(\x03R\x05began\x12\x18\n" +
 	"\aawaited\x18~ \x01(\x03R\aawaitedB\x06\n" +
-	"\x04kind\"C\n" +
+	"\x04kind\"b\n" +
 	"\x0fExcuseWitnesses\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\tR\x06stores\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"x\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"told_first\x18\x03 \x03(\tR\ttoldFirst\"x\n" +
 	"\vLostRosters\x12/\n" +
 	"\arosters\x18\x01 \x03(\v2\x15.quarry.roster.RosterR\arosters\x128\n" +
 	"\fwithout_keys\x18\x02 \x03(\v2\x15.quarry.roster.RosterR\vwithoutKeys\"Q\n" +

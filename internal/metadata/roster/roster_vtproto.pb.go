@@ -93,6 +93,11 @@ func (m *Roster) CloneVT() *Roster {
 		copy(tmpContainer, rhs)
 		r.ExcusedWitnesses = tmpContainer
 	}
+	if rhs := m.ToldFirst; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ToldFirst = tmpContainer
+	}
 	if rhs := m.Leftovers; rhs != nil {
 		tmpContainer := make([]*DeleteIntent, len(rhs))
 		for k, v := range rhs {
@@ -564,6 +569,11 @@ func (m *ExcuseWitnesses) CloneVT() *ExcuseWitnesses {
 		copy(tmpContainer, rhs)
 		r.Stores = tmpContainer
 	}
+	if rhs := m.ToldFirst; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ToldFirst = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -927,6 +937,15 @@ func (this *Roster) EqualVT(that *Roster) bool {
 	}
 	if string(this.SealedAccess) != string(that.SealedAccess) {
 		return false
+	}
+	if len(this.ToldFirst) != len(that.ToldFirst) {
+		return false
+	}
+	for i, vx := range this.ToldFirst {
+		vy := that.ToldFirst[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1777,6 +1796,15 @@ func (this *ExcuseWitnesses) EqualVT(that *ExcuseWitnesses) bool {
 	if this.Version != that.Version {
 		return false
 	}
+	if len(this.ToldFirst) != len(that.ToldFirst) {
+		return false
+	}
+	for i, vx := range this.ToldFirst {
+		vy := that.ToldFirst[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2040,6 +2068,17 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ToldFirst) > 0 {
+		for iNdEx := len(m.ToldFirst) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ToldFirst[iNdEx])
+			copy(dAtA[i:], m.ToldFirst[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ToldFirst[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if len(m.SealedAccess) > 0 {
 		i -= len(m.SealedAccess)
@@ -3473,6 +3512,15 @@ func (m *ExcuseWitnesses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ToldFirst) > 0 {
+		for iNdEx := len(m.ToldFirst) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ToldFirst[iNdEx])
+			copy(dAtA[i:], m.ToldFirst[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ToldFirst[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -3978,6 +4026,12 @@ func (m *Roster) SizeVT() (n int) {
 	l = len(m.SealedAccess)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ToldFirst) > 0 {
+		for _, s := range m.ToldFirst {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4552,6 +4606,12 @@ func (m *ExcuseWitnesses) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if len(m.ToldFirst) > 0 {
+		for _, s := range m.ToldFirst {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5311,6 +5371,38 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 			if m.SealedAccess == nil {
 				m.SealedAccess = []byte{}
 			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToldFirst", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ToldFirst = append(m.ToldFirst, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8155,6 +8247,38 @@ func (m *ExcuseWitnesses) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToldFirst", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ToldFirst = append(m.ToldFirst, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9683,6 +9807,42 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SealedAccess = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToldFirst", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ToldFirst = append(m.ToldFirst, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -12614,6 +12774,42 @@ func (m *ExcuseWitnesses) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToldFirst", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ToldFirst = append(m.ToldFirst, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
