@@ -49,3 +49,11 @@ Where too few of the first ten answer promptly to make up the four or five, read
 as a candidate does, and is refused if one has passed on what the leader lacks (`orGateways`). `TestAGatewayStopsMetaNodesThatResumeFromMemoryOutOfTheStoresReach` shows it.
 The marked test passed with that, as its gateway was the writer. Its gateway now forgets, as after a restart, and it fails as before.
 While most stores are down, each round of requests costs a call to every gateway, and a gateway that falls silent holds up those of one moment for a second. One that was taken over can then stop them, as it can stop a start.
+
+**Fifth fix,** for a change that no store heard of, if the stores then answer. They agree, so the gateways were not asked.
+Each request to a shard now names the last change that its sender has had acknowledged, and a leader that lacks it refuses (`isBehindSender`). So a gateway that knows better gives no old answer, and makes no change on top of the loss.
+`TestAGatewayTakesNoAnswerFromBeforeItsOwnWrite` shows it. It costs about 60 bytes in each round of reads or commits, and no message. After such a loss that gateway gets 503 from the shard until it restarts.
+The leader logs that once, and the status names the gateway after a restart of the meta nodes. The groups do not stop at its word, or a stolen gateway could prevent its own removal.
+
+Other gateways still get the old answer: `TestAGatewayTakesNoAnswerFromBeforeAWriteThatOnlyAnotherKnowsOf` is expected to fail. The leader, the stores and the reader are then all as after a pause, so nothing marks the read that should ask.
+Every read would have to ask every gateway, and wait a second for one that falls silent. A timer does not help, as the leader's has gone back with it. Stores could say that they were lately out of touch, but one that has only missed its updates does not know that.

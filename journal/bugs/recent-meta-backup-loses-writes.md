@@ -80,9 +80,16 @@ The states of nodes and the moves of replicas wait for nobody, unless they lie b
 The tests are `TestABucketThatWasFoundDoesNotVanishWhenWholeMachinesGoBack`, `TestNoEditOfTheRosterReachesAGatewayBeforeTheStores`, `TestAShardGetsNoRulesBeforeTheStoresKnowOfThem` and `TestHeartbeatsBringNewsWhileSlowStoresHoldUpEditAfterEdit`.
 It costs a poll in each term of the root group, and one for each replica that lends a roster with a new edit. News behind an edit comes as much later as that edit's answer, at most two seconds.
 A shard that has missed new rules gets them from its reclaimer only while the root group answers.
-By reading, two things still come early. Any node tells a gateway that is out of touch which of the cluster's own keys have ended. And a restarted meta node may lend the roster from its identity before its replica has caught up with that.
+
+Two more ways were seen by reading, and tests then showed both:
+
+- Any node told a gateway that was out of touch which of the cluster's own keys had ended, and replicas and stores know that early. The roster now holds those proofs back until a second commit, which the rotating gateway makes once the first is answered
+  (`releaseProofs`, `TestNoKeyEndsOnAGatewayBeforeTheStoresKnowOfIt`). That costs a field, and a commit for each key. If the rotation is interrupted between the two, a gateway that is cut off hears of it only with `--finish`, or from the root group.
+- A restarted replica lent the roster from its identity, but told the stores only how far it had applied its log again. It now lends what it has applied (`lendable`, `TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt`).
+  So while the root group is down and its other replicas are too, a node that has missed the last edits may have to wait for them.
 
 **Fifth fix,** for large clusters. Five stores are no majority of eleven, so old machines started on the other six. Telling a majority of hundreds is not affordable, but it is not needed: the five are among the same nine.
 A start now also needs five of those nine (`areEnough`). `TestOldMachinesOfALargeClusterDoNotStartWithoutTheStoresThatWereTold` shows it.
 It costs availability in clusters of over ten stores: if five of the nine go down with the meta nodes, the start waits for one of them, or for `quarry recover`. One rack has that many only in a cluster of two racks, or if it has most of all stores.
 A change is still unprotected if five of the nine were down, or over 50 ms late, so that others stood in.
+The nine [shifted while the root group ran](running-root-shifts-the-nine-stores.md), which is mended.

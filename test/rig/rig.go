@@ -113,6 +113,9 @@ func (o overheard) Call(ctx context.Context, address string, route rpc.Route, re
 	if o.cluster.GatewayForgets && (route.Name == "gateway.acknowledged" || route.Name == "node.access" && strings.Contains(address, "gateway-1")) {
 		return nil
 	}
+	if o.cluster.GatewayForgets {
+		forgetAcknowledged(request)
+	}
 	err := o.carry(ctx, address, route, request, response)
 	if delay := o.cluster.CommitDelay; err == nil && delay > 0 && strings.HasPrefix(route.Name, "meta.propose") && !task.Sleep(ctx, o.cluster.Processes[o.from], delay) {
 		return ctx.Err()
@@ -126,6 +129,19 @@ func (o overheard) Call(ctx context.Context, address string, route rpc.Route, re
 		}
 	}
 	return err
+}
+
+func forgetAcknowledged(request rpc.Message) {
+	switch r := request.(type) {
+	case *meta.AskRequest:
+		r.Acknowledged = nil
+	case *meta.ProposeRequest:
+		r.Acknowledged = nil
+	case *meta.ProposeAllRequest:
+		for _, proposal := range r.Proposals {
+			proposal.Acknowledged = nil
+		}
+	}
 }
 
 func (o overheard) carry(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {

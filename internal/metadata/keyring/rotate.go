@@ -148,14 +148,32 @@ func (r *Ring) changeVersions(ctx context.Context, name string, receipt *roster.
 			}
 			command.Kind = &roster.Command_SetClusterKey{SetClusterKey: set}
 		}
-		if _, first, err := r.root.ChangeRosterOnce(ctx, command); err != nil || first != nil {
-			return first, err
+		changed, first, err := r.root.ChangeRosterOnce(ctx, command)
+		if err != nil {
+			return nil, err
+		} else if first != nil {
+			r.releaseProofs(ctx, changed, name)
+			return first, nil
 		}
 		if refusal != nil {
 			return nil, refusal
 		}
 	}
 	return nil, errors.New("other rotations keep getting in the way")
+}
+
+// releaseProofs lets all nodes pass on that versions have ended. That takes a second commit, as they hear of
+// the first before the stores know of it, and a key that was refused must not return if whole machines go back.
+func (r *Ring) releaseProofs(ctx context.Context, changed *roster.Roster, name string) {
+	if len(changed.GetHeldProofs()) == 0 {
+		return
+	}
+	same := &roster.SetClusterKey{Key: &roster.ClusterKey{Name: name}, Rotations: changed.Rotations}
+	for _, id := range versionsOf(changed, name) {
+		same.Key.Ids, same.Key.Salts = append(same.Key.Ids, id), append(same.Key.Salts, changed.ClusterKeySalt(name, id))
+	}
+	// The caller may just have ended its own key. If this fails, any later change of a key does as well, and a rotation is not done until each gateway has confirmed it.
+	_, _, _ = r.root.ChangeRosterOnce(context.WithoutCancel(ctx), &roster.Command{Kind: &roster.Command_SetClusterKey{SetClusterKey: same}})
 }
 
 // Sync returns once this gateway knows of every rotation made before the call, and

@@ -70,16 +70,37 @@ func (s *Server) orGateways(group uint32, done func(verdict)) func(verdict) {
 	}
 }
 
-// compareWithGateway ignores the points of earlier timelines, which have lower floors. Their loss was a matter for the election that began this one.
+// lacks reports whether this node's replica lacks a change that was acknowledged, which may be nil. It ignores
+// the points of earlier timelines, which have lower floors. Their loss was a matter for the election that began this one.
+func (s *Server) lacks(acknowledged *timeline.Point) bool {
+	if acknowledged == nil || s.host.Holds(acknowledged) {
+		return false
+	}
+	here := s.host.AppliedPoint(acknowledged.Group)
+	return acknowledged.Founding == here.GetFounding() && acknowledged.Floor >= here.GetFloor()
+}
+
+// isBehindSender reports whether this node leads a group without a change that a request's sender has had acknowledged.
+// Only that request is refused. If its word stopped the groups, a stolen gateway could prevent its own removal.
+func (s *Server) isBehindSender(group uint32, acknowledged *timeline.Point) bool {
+	if _, leading := s.host.Leading(group); !leading || acknowledged.GetGroup() != group || !s.lacks(acknowledged) {
+		return false
+	}
+	if !s.refusedSender.Swap(true) {
+		s.logger.Warn("refusing a node that knows of a later change; unless this leader has just been replaced, restart the meta nodes, and see the status", "group", group)
+	}
+	return true
+}
+
 func (s *Server) compareWithGateway(ctx context.Context, w *witness, groups []*timeline.Point) (verdicts []verdict) {
 	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	seen, err := s.client.askAcknowledged(ctx, w.store.Target())
 	for _, p := range groups {
-		switch own, here := seen.Of(p.Group), s.host.AppliedPoint(p.Group); {
+		switch {
 		case err != nil:
 			verdicts = append(verdicts, silent)
-		case own != nil && own.Founding == here.GetFounding() && own.Floor >= here.GetFloor() && !s.host.Holds(own):
+		case s.lacks(seen.Of(p.Group)):
 			verdicts = append(verdicts, doubts)
 		default:
 			verdicts = append(verdicts, agrees)

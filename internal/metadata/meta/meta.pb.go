@@ -270,6 +270,8 @@ type ProposeRequest struct {
 	Essential bool `protobuf:"varint,11,opt,name=essential,proto3" json:"essential,omitempty"`
 	// No command of the batch is a step of a user's change, so it may be stamped at once.
 	Undated bool `protobuf:"varint,41,opt,name=undated,proto3" json:"undated,omitempty"`
+	// The last change of the group that was acknowledged to the sender.
+	Acknowledged *timeline.Point `protobuf:"bytes,110,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// See ForwardedRequest.
 	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -355,6 +357,13 @@ func (x *ProposeRequest) GetUndated() bool {
 	return false
 }
 
+func (x *ProposeRequest) GetAcknowledged() *timeline.Point {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return nil
+}
+
 func (x *ProposeRequest) GetForwardTo() uint64 {
 	if x != nil {
 		return x.ForwardTo
@@ -433,6 +442,8 @@ type AskRequest struct {
 	// The queries are answered in full, once it is their turn. Otherwise they are
 	// lookups, and those that turn out to be long are deferred.
 	Long bool `protobuf:"varint,11,opt,name=long,proto3" json:"long,omitempty"`
+	// See ProposeRequest.
+	Acknowledged *timeline.Point `protobuf:"bytes,110,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// See ForwardedRequest.
 	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -495,6 +506,13 @@ func (x *AskRequest) GetLong() bool {
 		return x.Long
 	}
 	return false
+}
+
+func (x *AskRequest) GetAcknowledged() *timeline.Point {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return nil
 }
 
 func (x *AskRequest) GetForwardTo() uint64 {
@@ -1629,7 +1647,7 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
 	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x124\n" +
 	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\x12,\n" +
-	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"\xdb\x01\n" +
+	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"\x97\x02\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -1638,21 +1656,23 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x1c\n" +
 	"\tessential\x18\v \x01(\bR\tessential\x12\x18\n" +
-	"\aundated\x18) \x01(\bR\aundated\x12\x1d\n" +
+	"\aundated\x18) \x01(\bR\aundated\x12:\n" +
+	"\facknowledged\x18n \x01(\v2\x16.quarry.timeline.PointR\facknowledged\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18( \x01(\x04R\tforwardTo\"\x81\x01\n" +
 	"\x11ProposeAllRequest\x129\n" +
 	"\tproposals\x18\x01 \x03(\v2\x1b.quarry.meta.ProposeRequestR\tproposals\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x06R\x04call\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"\x9a\x01\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\xd6\x01\n" +
 	"\n" +
 	"AskRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\aqueries\x18\x02 \x03(\v2\x15.quarry.catalog.QueryR\aqueries\x12\x12\n" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x12\n" +
-	"\x04long\x18\v \x01(\bR\x04long\x12\x1d\n" +
+	"\x04long\x18\v \x01(\bR\x04long\x12:\n" +
+	"\facknowledged\x18n \x01(\v2\x16.quarry.timeline.PointR\facknowledged\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18( \x01(\x04R\tforwardTo\"A\n" +
 	"\fProbeRequest\x12\x12\n" +
@@ -1805,20 +1825,22 @@ var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	28, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
 	29, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
 	30, // 8: quarry.meta.Response.rival:type_name -> quarry.catalog.Rival
-	2,  // 9: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	31, // 10: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	32, // 11: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
-	33, // 12: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	33, // 13: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
-	13, // 14: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	32, // 15: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	29, // 16: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	34, // 17: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	29, // 9: quarry.meta.ProposeRequest.acknowledged:type_name -> quarry.timeline.Point
+	2,  // 10: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
+	31, // 11: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	29, // 12: quarry.meta.AskRequest.acknowledged:type_name -> quarry.timeline.Point
+	32, // 13: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
+	33, // 14: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	33, // 15: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	13, // 16: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	32, // 17: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	29, // 18: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	34, // 19: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_meta_meta_proto_init() }

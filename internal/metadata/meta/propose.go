@@ -71,6 +71,8 @@ func (s *Server) start(proposals []proposal) {
 		s.load.Add(int64(p.Commands))
 		if p.Group != roster.RootGroup && !p.Essential && s.host.Backlog(p.Group) >= longestWait {
 			p.done(respond(nil, raftgroup.ErrOverloaded))
+		} else if s.isBehindSender(p.Group, p.Acknowledged) {
+			p.done(respond(nil, &raftgroup.NotLeaderError{}))
 		} else {
 			admitted, bytes = append(admitted, p), bytes+len(p.Command)
 		}

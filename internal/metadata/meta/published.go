@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -107,6 +108,19 @@ func (s *Server) publish(ctx context.Context, applied *roster.Roster, wait time.
 	})
 	view.Close()
 	s.rt.Wait(ctx, polled, wait)
+}
+
+// lendable is the client's roster, unless that is one which a replica of the root group has kept in its identity and not applied again.
+// No point is known for that one, so the stores could not be told. It returns nil if there is no other.
+func (s *Server) lendable() *roster.Roster {
+	current := s.client.Roster()
+	if current != s.startedWith || !slices.Contains(current.Groups[roster.RootGroup].Holders(), s.id) {
+		return current
+	}
+	if applied := s.applied.Load(); applied != nil {
+		return applied.Roster
+	}
+	return nil
 }
 
 // awaitLoan comes before a replica lends its roster to a node that finds no leader, as that may have died before it told the stores.

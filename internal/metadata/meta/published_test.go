@@ -2,17 +2,21 @@ package meta_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
@@ -131,6 +135,72 @@ func TestHeartbeatsBringNewsWhileSlowStoresHoldUpEditAfterEdit(t *testing.T) {
 			c.Sleep(250 * time.Millisecond)
 			c.Check(watcher.InTouch(), "a heartbeat was not answered")
 			c.Check(i < 20 || watcher.Roster().HasBucket(fmt.Sprint("bucket-", i-20)), "a bucket is unknown after five seconds")
+		}
+	})
+}
+
+// The gateway gets no roster, and so asks all nodes, of which replicas and stores have each roster at once.
+func TestNoKeyEndsOnAGatewayBeforeTheStoresKnowOfIt(t *testing.T) {
+	t.Parallel()
+	for phase := range 3 { // It asks once a second.
+		rig.Play(t, replicated, func(c *rig.Cluster) {
+			ctx := context.Background()
+			old, err := c.Keys.BeginRotation(ctx, config.UserKey)
+			c.Must(err)
+			next, err := c.Keys.BeginRotation(ctx, config.UserKey)
+			c.Must(err)
+			c.AddGateway("gateway-2")
+			backup := quietBackup(c)
+			delayUpdates(c)
+			late := c.Carry
+			c.Carry = func(ctx context.Context, from string, message rpc.Message) error {
+				switch request := message.(type) {
+				case *meta.ProposeRequest: // The backup lacks nothing else that the stores could know of.
+					if command := (&roster.Command{}); request.Group == roster.RootGroup && command.UnmarshalVT(request.Command) == nil && len(command.GetSetClusterKey().GetEnded()) > 0 {
+						backup = backUpMachines(c, allMetas)
+					}
+				case *meta.RosterRequest, *meta.ForwardedRequest:
+					if from == "gateway-1" {
+						return rpc.ErrNotSent
+					}
+				}
+				return late(ctx, from, message)
+			}
+			c.Sleep(10*time.Second + time.Duration(phase)*time.Second/3)
+			other := c.Assembled("gateway-2")
+			other.Runtime.Go(func() {
+				_ = keyring.New(other.Runtime, other.Meta, other.Config.Secrets).FinishRotation(ctx, config.UserKey, next.Token())
+			})
+			for deadline := c.Runtime.Elapsed() + 20*time.Second; !errors.Is(old.Check(ctx), keyring.ErrUnknown); c.Sleep(time.Millisecond) {
+				c.Check(c.Runtime.Elapsed() < deadline, "the key never ends")
+			}
+			c.CutPower("gateway-2")
+			wantRollbackNoticed(c, backup, func() bool { return true })
+		})
+	}
+}
+
+// A follower keeps a roster in its identity, and all lose power before the stores are told. It returns alone.
+func TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		backup, known := quietBackup(c), c.Meta.Roster()
+		follower := known.NodeByID(known.Groups[roster.RootGroup].Replicas[1]).Name
+		c.Sleep(time.Second / 2)
+		delayUpdates(c)
+		c.Runtime.Go(func() { _, _ = c.Meta.ChangeRoster(context.Background(), putRules("new")) })
+		for !c.Assembled(follower).Meta.CachedRoster().HasBucket("new") {
+			c.Sleep(time.Millisecond)
+		}
+		c.Check(!c.Meta.Roster().HasBucket("new"), "the stores were told too soon")
+		forEachNode(allMetas, c.CutPower)
+		c.Carry = nil
+		c.Start(follower)
+		if c.Sleep(time.Minute); c.Meta.Roster().HasBucket("new") {
+			wantRollbackNoticed(c, backup, func() bool { return true })
+		} else {
+			forEachNode(slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == follower }), c.Start)
+			c.Until("the bucket", time.Minute, func() bool { return c.Meta.Roster().HasBucket("new") })
 		}
 	})
 }

@@ -60,6 +60,8 @@ type Server struct {
 	stop     context.CancelFunc
 	// applied is the roster as this node's replica of the root group has it.
 	applied atomic.Pointer[rosterDeltas]
+	// startedWith is the roster from the identity.
+	startedWith *roster.Roster
 	// published is the latest of those that the stores know of.
 	published publishedRoster
 	// editedAt is the log index of the roster's last edit. It is zero at first for one that was loaded.
@@ -76,6 +78,8 @@ type Server struct {
 	changedAt []atomic.Uint64
 	// recoveringUntil is the elapsed time until which the operator's acceptance of a loss holds.
 	recoveringUntil atomic.Int64
+	// refusedSender keeps the warning of isBehindSender from filling the log.
+	refusedSender atomic.Bool
 	// caches holds, for each shard, the cache of this node's replica.
 	caches [entry.MaxShards + 1]atomic.Pointer[catalog.RecordCache]
 
@@ -103,7 +107,7 @@ func Open(c Config) (*Server, error) {
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.incarnation, s.limits = c.Incarnation, newQueryLimits(s.rt)
 	s.witnesses, s.identity = sealingWitnesses{c.Witnesses, []byte(c.Node.WitnessKey)}, c.Identity
-	s.sealSecret = c.Node.WitnessKey
+	s.sealSecret, s.startedWith = c.Node.WitnessKey, c.Client.Roster()
 	s.changedAt = make([]atomic.Uint64, entry.MaxShards+1)
 	s.changePolls = &polls{server: s, among: witnessesIn, ask: s.tellChanges, needed: toBeTold}
 	s.readPolls = &polls{server: s, among: witnessesIn, ask: s.compareForReads, needed: toBeAsked}

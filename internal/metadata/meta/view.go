@@ -42,6 +42,9 @@ func (s *Server) ask(ctx context.Context, request *AskRequest) (*Response, error
 		return nil, err
 	}
 	view.Close()
+	if s.isBehindSender(request.Shard, request.Acknowledged) {
+		return nil, &raftgroup.NotLeaderError{}
+	}
 	for i, query := range request.Queries {
 		if query.GetSlabs() != nil {
 			answers[i].Timeline = s.host.Timeline(request.Shard)

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/test/knownbug"
@@ -169,5 +171,46 @@ func TestMetaNodesThatResumeFromMemoryOutOfTheStoresReachDenyNoWrite(t *testing.
 		cutMetasFromStores(c)
 		revert()
 		wantNotDenied(c, "default/saved")
+	})
+}
+
+// loseWriteThatNoStoreKnows reverts the meta nodes. All stores answer from then on, and none has heard of the write.
+func loseWriteThatNoStoreKnows(c *rig.Cluster) {
+	c.Sleep(5 * time.Second)
+	c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
+		if _, ok := message.(*timeline.Updates); ok {
+			return rpc.ErrNotSent
+		}
+		return nil
+	}
+	revert := snapshotAllMetas(c)
+	c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
+	revert()
+	c.Carry = nil
+}
+
+func TestAGatewayTakesNoAnswerFromBeforeItsOwnWrite(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		loseWriteThatNoStoreKnows(c)
+		wantNotDenied(c, "default/saved")
+		c.Check(c.Write(catalog.Verb_VERB_PUT, "default/later", 0, nil) != nil, "a change is acknowledged on top of the loss")
+	})
+}
+
+func TestAGatewayTakesNoAnswerFromBeforeAWriteThatOnlyAnotherKnowsOf(t *testing.T) {
+	knownbug.Open(t, "memory-snapshot-of-one-meta-node")
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		c.AddGateway("gateway-2")
+		c.Until("health", time.Minute, c.Healthy)
+		loseWriteThatNoStoreKnows(c)
+		var err error
+		read := make(chan struct{})
+		c.Processes["gateway-2"].Go(func() {
+			_, err = c.OtherGateway("gateway-2").Files.Stat(context.Background(), "default/saved")
+			close(read)
+		})
+		c.Runtime.Wait(context.Background(), read, time.Minute)
+		c.Check(!errors.Is(err, files.ErrNotFound), "a file that was acknowledged is not found")
 	})
 }

@@ -33,8 +33,8 @@ func (r *Roster) setClusterKey(c *SetClusterKey) bool {
 		return false
 	}
 	r.putClusterKey(&ClusterKey{Name: c.Key.Name, Ids: c.Key.Ids, Salts: c.Key.Salts, Changes: r.clusterKey(c.Key.Name).GetChanges() + 1})
-	ended := slices.Concat(r.EndedKeys, c.Ended)
-	r.EndedKeys = ended[max(len(ended)-MaxEndedKeys, 0):]
+	ended := slices.Concat(r.EndedKeys, r.HeldProofs)
+	r.EndedKeys, r.HeldProofs = ended[max(len(ended)-MaxEndedKeys, 0):], c.Ended
 	return true
 }
 

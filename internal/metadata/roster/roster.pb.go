@@ -225,6 +225,8 @@ type Roster struct {
 	Leftovers []*DeleteIntent `protobuf:"bytes,50,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// Proofs that the latest versions to be ended of those keys have ended. Only a gateway can make or check one.
 	EndedKeys [][]byte `protobuf:"bytes,80,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
+	// The proofs of the last SetClusterKey, which the stores may not know of yet. The next one moves them to ended_keys.
+	HeldProofs [][]byte `protobuf:"bytes,111,rep,name=held_proofs,json=heldProofs,proto3" json:"held_proofs,omitempty"`
 	// Goes into the key of sealed_access. It changes whenever a meta node's certificate ends, and only meta nodes are sent it.
 	SealSalt string `protobuf:"bytes,90,opt,name=seal_salt,json=sealSalt,proto3" json:"seal_salt,omitempty"`
 	// In the copy of a store or a repacker: who this roster lets in, in a form that only meta nodes can read or make.
@@ -385,6 +387,13 @@ func (x *Roster) GetLeftovers() []*DeleteIntent {
 func (x *Roster) GetEndedKeys() [][]byte {
 	if x != nil {
 		return x.EndedKeys
+	}
+	return nil
+}
+
+func (x *Roster) GetHeldProofs() [][]byte {
+	if x != nil {
+		return x.HeldProofs
 	}
 	return nil
 }
@@ -2050,7 +2059,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xc8\x06\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xe9\x06\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -2072,7 +2081,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"told_first\x18n \x03(\tR\ttoldFirst\x129\n" +
 	"\tleftovers\x182 \x03(\v2\x1b.quarry.roster.DeleteIntentR\tleftovers\x12\x1d\n" +
 	"\n" +
-	"ended_keys\x18P \x03(\fR\tendedKeys\x12\x1b\n" +
+	"ended_keys\x18P \x03(\fR\tendedKeys\x12\x1f\n" +
+	"\vheld_proofs\x18o \x03(\fR\n" +
+	"heldProofs\x12\x1b\n" +
 	"\tseal_salt\x18Z \x01(\tR\bsealSalt\x12#\n" +
 	"\rsealed_access\x18[ \x01(\fR\fsealedAccess\"a\n" +
 	"\fDeleteIntent\x12\x16\n" +

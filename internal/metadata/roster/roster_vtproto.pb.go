@@ -114,6 +114,15 @@ func (m *Roster) CloneVT() *Roster {
 		}
 		r.EndedKeys = tmpContainer
 	}
+	if rhs := m.HeldProofs; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.HeldProofs = tmpContainer
+	}
 	if rhs := m.SealedAccess; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -944,6 +953,15 @@ func (this *Roster) EqualVT(that *Roster) bool {
 	for i, vx := range this.ToldFirst {
 		vy := that.ToldFirst[i]
 		if vx != vy {
+			return false
+		}
+	}
+	if len(this.HeldProofs) != len(that.HeldProofs) {
+		return false
+	}
+	for i, vx := range this.HeldProofs {
+		vy := that.HeldProofs[i]
+		if string(vx) != string(vy) {
 			return false
 		}
 	}
@@ -2068,6 +2086,17 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeldProofs) > 0 {
+		for iNdEx := len(m.HeldProofs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HeldProofs[iNdEx])
+			copy(dAtA[i:], m.HeldProofs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeldProofs[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xfa
+		}
 	}
 	if len(m.ToldFirst) > 0 {
 		for iNdEx := len(m.ToldFirst) - 1; iNdEx >= 0; iNdEx-- {
@@ -4033,6 +4062,12 @@ func (m *Roster) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.HeldProofs) > 0 {
+		for _, b := range m.HeldProofs {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5403,6 +5438,38 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ToldFirst = append(m.ToldFirst, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldProofs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldProofs = append(m.HeldProofs, make([]byte, postIndex-iNdEx))
+			copy(m.HeldProofs[len(m.HeldProofs)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9843,6 +9910,37 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.ToldFirst = append(m.ToldFirst, stringValue)
+			iNdEx = postIndex
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldProofs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldProofs = append(m.HeldProofs, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
