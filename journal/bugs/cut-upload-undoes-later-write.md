@@ -12,3 +12,10 @@
 
 **Cost.** An upload that another write to its name overtakes needs a second commit, and is dropped if its sender does not wait for the answer.
 A shard remembers freed names for only twelve minutes. So a write counts only if it began within the last ten, which is far longer than Linux goes on sending for a closed socket that gets no answer.
+
+**Over HTTPS.** A tester of that fix lost the later write again, with curl. TLS shows no byte of a record until it is whole, so a head was dated by the end of its record. The gateway now follows the
+records' frames, and dates a request by the beginning of one whose end it had to wait for. `TestAHeadIsDatedByTheBeginningOfItsTLSRecord` shows it.
+
+**What remains.** The same tester paused the gateway as well, from before the head came until after the tail had. The kernel dates only the last of a socket's unread bytes, so the request passes for one
+that the network held back whole. Receive timestamps were tried, with a peek at the first byte: for heads of 100 to 30,000 bytes Linux gave the tail's time, as it merges the buffers. Dating such a request by the
+beginning of the pause would drop every write that was sent later in it, whenever another gateway had taken an earlier one. `TestAHeadThatLayUnreadIsNotDatedByItsTail` is marked.

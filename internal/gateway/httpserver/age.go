@@ -30,7 +30,8 @@ type age struct {
 
 	mu sync.Mutex
 	// latest is the connection's last read.
-	latest tcp.Arrival
+	latest  tcp.Arrival
+	records records
 	// began is when the request began to arrive, at the earliest. floor is the
 	// latest such time on the connection, so that no request seems older than one before it.
 	began, floor time.Time
@@ -56,6 +57,15 @@ func (a *age) note(read tcp.Arrival) {
 	a.latest = read
 }
 
+// noteBytes is given what the last read has returned.
+func (a *age) noteBytes(data []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.secured {
+		a.records.note(data, a.latest.At)
+	}
+}
+
 // hidden reports whether the last read's bytes may be much older than they seem. The kernel
 // dates only the last bytes, and a client that gives up a TLS connection sends some as it does.
 func (a *age) hidden() bool { return a.secured && a.latest.PeerLeft }
@@ -68,8 +78,12 @@ func (a *age) begin() {
 	if a.hidden() {
 		a.began = earlier(a.began, a.latest.After)
 	}
+	var delayed time.Time
+	if from := a.records.resumedFrom; !from.IsZero() && a.latest.After.After(from) { // The gateway had to wait for the record's end.
+		delayed, a.began = from, earlier(a.began, from.Add(-tcp.ArrivalError))
+	}
 	a.floor = later(a.floor, a.began)
-	a.headSent = a.sent()
+	a.headSent = later(earlier(a.sent(), delayed), a.floor)
 }
 
 // keepOrder dates a one-off upload by its connection, so that it supersedes none that must wait for it (order.go).

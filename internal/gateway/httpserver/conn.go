@@ -174,7 +174,9 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	for {
 		count, err := c.socket.Read(buffer)
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			c.received += int64(count)
+			if c.received += int64(count); count > 0 {
+				c.age.noteBytes(buffer[:count])
+			}
 			if longHead && err == nil {
 				if err := c.awaitTurn(); err != nil {
 					return 0, err

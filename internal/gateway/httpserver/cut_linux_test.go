@@ -1,0 +1,69 @@
+package httpserver
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/test/knownbug"
+)
+
+const cutLasts, wholePut = time.Second, "PUT / HTTP/1.1\r\nHost: h\r\nContent-Length: 4\r\n\r\nbody"
+
+// cutConn holds back the last bytes of each write while it is cut.
+type cutConn struct {
+	net.Conn
+	cut bool
+}
+
+func (c *cutConn) Write(data []byte) (int, error) {
+	if !c.cut {
+		return c.Conn.Write(data)
+	}
+	first, _ := c.Conn.Write(data[:len(data)-2])
+	time.Sleep(cutLasts)
+	rest, err := c.Conn.Write(data[first:])
+	return first + rest, err
+}
+
+func serveHeadAges(t *testing.T, l net.Listener) <-chan time.Duration {
+	ages := make(chan time.Duration, 1)
+	serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.ReadAll(r.Body)
+		ages <- sender.From(r.Context()).HeadAge()
+	}))
+	return ages
+}
+
+func TestAHeadIsDatedByTheBeginningOfItsTLSRecord(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	l, plain := listen(t)
+	ages, link := serveHeadAges(t, tls.NewListener(l, certified.TLS)), &cutConn{Conn: plain}
+	client := tls.Client(link, &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"})
+	for _, link.cut = range []bool{false, true, false} {
+		began := time.Now()
+		if _, err := io.WriteString(client, wholePut); err != nil {
+			t.Fatal(err)
+		}
+		if age := <-ages; link.cut && age < cutLasts/10 || age > time.Since(began)+cutLasts/2 {
+			t.Errorf("its head is %v old after %v", age, time.Since(began))
+		}
+	}
+}
+
+func TestAHeadThatLayUnreadIsNotDatedByItsTail(t *testing.T) {
+	knownbug.Open(t, "cut-upload-undoes-later-write")
+	l, plain := listen(t)
+	if _, err := io.WriteString(&cutConn{plain, true}, wholePut); err != nil {
+		t.Fatal(err)
+	}
+	if age := <-serveHeadAges(t, l); age < cutLasts/2 {
+		t.Errorf("its head is %v old", age)
+	}
+}

@@ -1,0 +1,36 @@
+package httpserver
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// records follows the frames of a TLS stream. TLS shows no byte of a record until it is whole,
+// so a request's head may have arrived long before it can be read.
+type records struct {
+	header       [5]byte
+	filled, left int
+	// beganAt is when the last record's first byte arrived.
+	beganAt time.Time
+	// resumedFrom is the beginning of the record that the last read continued, or zero.
+	resumedFrom time.Time
+}
+
+func (r *records) note(data []byte, at time.Time) {
+	if r.resumedFrom = (time.Time{}); r.filled > 0 {
+		r.resumedFrom = r.beganAt
+	}
+	for len(data) > 0 {
+		if r.filled == 0 {
+			r.beganAt = at
+		}
+		if r.filled < len(r.header) {
+			count := copy(r.header[r.filled:], data)
+			data, r.filled, r.left = data[count:], r.filled+count, int(binary.BigEndian.Uint16(r.header[3:]))
+		}
+		count := min(r.left, len(data))
+		if data, r.left = data[count:], r.left-count; r.left == 0 && r.filled == len(r.header) {
+			r.filled = 0
+		}
+	}
+}
