@@ -10,4 +10,7 @@
 
 **Tests.** Two more cases of `TestADrainThatWouldBreakRedundancyIsRefused`. One of its cases had allowed such a drain, and [was replaced](../replaced-tests.md).
 
+**Two more ways.** A tester of that fix got the same with `quarry node replicas 5`, and by removing a node that was down, which must stay possible. So the status now names groups that would stop with one
+of three racks or more (`TestGroupsThatWouldStopWithOneOfThreeRacksAreNamed`). Such a cluster is not healthy until it has another meta node, or three replicas.
+
 **Cost.** In racks a, a, a, b and c, a running node of b or c can no longer be replaced by one beside it in one step, as its successor has just ended the majority of a. Add one more node first.

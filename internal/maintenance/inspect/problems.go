@@ -28,6 +28,7 @@ func (o observation) problems() []Problem {
 	problems = append(problems, o.shardProblems()...)
 	problems = append(problems, o.clockProblems()...)
 	problems = append(problems, o.slabProblems()...)
+	problems = append(problems, o.rackProblems()...)
 	leaders := Leaders(o.reports)
 	accounts := o.withFollowers(leaders)
 	for i, node := range o.roster.Nodes {

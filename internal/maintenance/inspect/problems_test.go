@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -94,6 +95,18 @@ func TestRevivingIsAdvisedOnlyForAMissingNodeThatAQuorumNeeds(t *testing.T) {
 		first := o.problems()[0]
 		if !strings.Contains(first.What, c.what) || !strings.Contains(first.Advice, c.advice) || strings.Contains(first.Advice, "revive") != (c.advice == "revive") {
 			t.Errorf("%s: %q", name, first)
+		}
+	}
+}
+
+func TestGroupsThatWouldStopWithOneOfThreeRacksAreNamed(t *testing.T) {
+	for racks, named := range map[string]bool{"aaabc": true, "aabbc": false, "aaabb": false, "aaaaa": false} {
+		o := observation{roster: &roster.Roster{Groups: []*roster.Group{{Replicas: []uint64{1, 2, 3, 4, 5}}}}}
+		for i, rack := range racks {
+			o.roster.Nodes, o.reports = append(o.roster.Nodes, &roster.Node{Id: uint64(i + 1), Role: "meta", Rack: string(rack)}), append(o.reports, &Report{})
+		}
+		if problems := fmt.Sprint(o.problems()); strings.Contains(problems, "would stop with one rack") != named {
+			t.Errorf("in the racks %s, the status says %s", racks, problems)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -119,4 +120,30 @@ func (o observation) slowGroups(slow []uint32, leaders map[uint32]*GroupReport) 
 		what, "They work at their own speed, and requests beyond that get 429. Nothing is lost.",
 		fmt.Sprintf("Lower the load, or check the CPU and the disk of %s. They recover by themselves.", strings.Join(slices.Sorted(maps.Keys(hosts)), ", ")),
 	}
+}
+
+// rackProblems counts the groups that would stop with one rack, though the meta nodes stand in three or more.
+func (o observation) rackProblems() []Problem {
+	if roster.Racks(o.roster.WithRole(config.Meta)) < config.MinStores {
+		return nil
+	}
+	bound := 0
+	for _, group := range o.roster.Groups {
+		inRack, most := map[string]int{}, 0
+		for _, id := range group.Replicas {
+			rack := o.roster.NodeByID(id).GetRack()
+			inRack[rack]++
+			most = max(most, inRack[rack])
+		}
+		if most > 1 && 2*most > len(group.Replicas) {
+			bound++
+		}
+	}
+	if bound == 0 {
+		return nil
+	}
+	return []Problem{{
+		fmt.Sprintf("Metadata groups would stop with one rack, which has most of their replicas (%d of %d).", bound, len(o.roster.Groups)),
+		"They move apart as far as the meta nodes allow.", "If this lasts, add a meta node in a smaller rack or a new one. Five replicas must fit two to a rack.",
+	}}
 }
