@@ -54,7 +54,9 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 	if f.description, err = loadDescription(dir, f.Authority); err != nil {
 		return nil, err
 	}
-	f.catchUp(ctx)
+	if f.catchUp(ctx); errors.Is(f.Unchecked, errDisputed) {
+		return nil, f.Unchecked
+	}
 	known := len(f.Members)
 	if err := change(f); err != nil {
 		return nil, err

@@ -23,6 +23,10 @@ const (
 	othersTimeout = time.Second
 )
 
+// errDisputed ends a command, since going on would hand the tokens to whichever gateway lies.
+var errDisputed = errors.New("the gateways call each other removed, so one may be in a thief's hands: " +
+	`use the newest ` + config.AuthorityFile + `, or add "removed": true to the stolen one's entry in this`)
+
 // authorityTransport puts a gateway's own token in the place of the authority's. An address
 // that is no gateway's, such as a proxy's, may lead to any of them, and so gets the authority's.
 type authorityTransport struct {
@@ -66,15 +70,17 @@ func askRecords(ctx context.Context, authority *config.Authority, gateways, remo
 		})
 	}
 	asking.Wait()
+	var disputed error
 	for i, one := range all {
 		if slices.ContainsFunc(all, func(other answer) bool { return other.removes(one.certified) }) {
 			errs[i] = fmt.Errorf("%s has the certificate of %s, which is said to be removed", gateways[i], one.certified)
+			disputed = errDisputed
 		} else if errs[i] == nil {
 			answers = append(answers, one.Records)
 		}
 	}
 	if len(answers) == 0 {
-		return nil, cmp.Or(errs...)
+		return nil, cmp.Or(disputed, cmp.Or(errs...))
 	}
 	return answers, nil
 }

@@ -38,13 +38,13 @@ func OpenRotation(ctx context.Context, path, token string, options client.Option
 	if r.lock, err = lockFiles(ctx, filepath.Dir(r.path)); err != nil {
 		return nil, err
 	}
-	if err := r.load(); err != nil {
+	if err := r.load(ctx); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
 }
 
-func (r *Rotation) load() (err error) {
+func (r *Rotation) load(ctx context.Context) (err error) {
 	if r.cluster, err = client.LoadCluster(r.path); err != nil {
 		return err
 	}
@@ -56,10 +56,33 @@ func (r *Rotation) load() (err error) {
 		if err != nil {
 			return err
 		}
+		if err := r.forgetRemoved(ctx, authority); err != nil {
+			return err
+		}
 		r.token = authority.AuthorityToken
 		r.options.Transport, err = newAuthorityTransport(authority, r.cluster.CA, r.cluster.RemovedGateways)
 		return err
 	}
+	return nil
+}
+
+// forgetRemoved keeps new tokens from gateways whose removal the file has missed. The authority opens a rotation however old the file is.
+func (r *Rotation) forgetRemoved(ctx context.Context, authority *config.Authority) error {
+	answers, err := askRecords(ctx, authority, r.cluster.Gateways, r.cluster.RemovedGateways)
+	if errors.Is(err, errDisputed) {
+		return err
+	}
+	for _, records := range answers {
+		authority.Learn(records.Nodes)
+	}
+	removed := removedGateways(authority, r.cluster.RemovedGateways)
+	present := describeWithout(authority, removed).Gateways
+	r.cluster.RemovedGateways = removed
+	r.cluster.Gateways = slices.DeleteFunc(r.cluster.Gateways, func(url string) bool {
+		return !slices.Contains(present, url) && slices.ContainsFunc(removed, func(name string) bool {
+			return authority.Member(name) != nil && authority.Member(name).URL() == url
+		})
+	})
 	return nil
 }
 

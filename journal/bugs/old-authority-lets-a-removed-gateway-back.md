@@ -12,5 +12,8 @@ no answer counts whose certificate another answer calls removed. A rotation and 
 
 **Tests.** `TestAnOldAuthorityLetsNoRemovedGatewayBack`.
 
-**Cost.** A change of members takes a second longer while a gateway hangs. A thief whom neither file knows of can make the command go on unchecked, which it says.
+**With both files old,** a tester of that fix still got the new tokens. The thief called the true gateway removed, so that both answers were dropped and the command went on. And a rotation asked nobody.
+Now a command ends if only disputed answers are left, and a rotation that has the authority asks first (`TestNoCommandGoesOnWhileGatewaysAccuseEachOther`, `TestARotationFromOldFilesLeavesARemovedGatewayOut`).
+
+**Cost.** A change of members or a rotation takes a second longer while a gateway hangs. A thief whom neither file knows of can make both fail, until the operator marks him in `authority.json`.
 If no true gateway answers within that second either, he is believed, as by [any client with an older file](removed-gateway-passes-for-its-host.md).
