@@ -49,8 +49,8 @@ The root group has always chosen so.
 `TestASlowWayBackDropsNoAbandonedPutForAnEarlierOne` is expected to fail.
 
 **Cost.** About 35 more bytes in each change, and 20 to 30 in each file's record and tombstone. The protocol and the disk format have new fields. A change other than an append needs a second commit if another
-gateway has written the name since the last renewal of the lease, and a third on a busy file. Newer writes then wait for a round trip. If its gateway dies or its client leaves just then, they wait for
-0.2 s and two tries' time, ten seconds at most. Eight appenders and 32 overwriters on one file, through two gateways, got this much done in 30 simulated seconds, and none failed:
+gateway has written the name since the last renewal of the lease, and a third on a busy file. Newer writes then wait for a round trip. If its gateway dies or its client leaves just then, they waited for
+up to ten seconds, which [has been mended](barrier-outlives-a-refused-rename.md). Eight appenders and 32 overwriters on one file, through two gateways, got this much done in 30 simulated seconds, and none failed:
 
 | a commit takes | appends before | now | overwrites before | now |
 |---|---|---|---|---|

@@ -112,12 +112,17 @@ func (c *committer) attempt(ctx context.Context, w *write) (*catalog.Result, err
 	return w.take(c.meta.Commit(ctx, shard, w.command(shard, c.session.Holder())))
 }
 
-func (c *committer) commit(ctx context.Context, w *write) (*catalog.Info, error) {
+func (c *committer) commit(ctx context.Context, w *write) (_ *catalog.Info, err error) {
+	defer func() {
+		if err != nil {
+			w.term.GiveUp(ctx)
+		}
+	}()
 	for {
 		result, err := c.attempt(ctx, w)
 		if err == nil && result.Transaction != nil {
 			began, id := c.rt.Elapsed(), result.Transaction.Id
-			result, err = c.transact(ctx, w, result.Transaction)
+			result, err = c.transact(ctx, w, result)
 			w.giveWay(id, result.GetBlocker(), c.rt.Elapsed()-began)
 		}
 		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS {

@@ -5,13 +5,13 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // transact coordinates the two-phase commit of a link or a rename, as catalog/transaction.go
 // lays out. It never waits while it holds a lock, so two cannot deadlock: one that
 // is blocked gives up, and its request starts over.
-func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transaction) (*catalog.Result, error) {
+func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Result) (*catalog.Result, error) {
+	t := begun.Transaction
 	held, began := &catalog.Blocker{Transaction: t.Id, Name: t.Destination}, c.rt.Elapsed()
 	defer func() {
 		w.patience = max(w.patience, 2*(c.rt.Elapsed()-began))
@@ -19,6 +19,10 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 		_ = c.meta.Finish(context.WithoutCancel(ctx), held)
 	}()
 
+	if !w.goesOn(ctx, begun) {
+		return begun, nil
+	}
+	w.term.Refresh(ctx)
 	home := entry.ShardOfName(t.Destination, c.meta.Shards())
 	times := w.term.Times(home)
 	lock := &catalog.Lock{Transaction: t.Id, Name: t.Destination, Roster: c.rosterVersionFor(t.Destination)}
@@ -27,7 +31,7 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 	if locked.GetOutcome() == catalog.Outcome_OUTCOME_STALE_ROSTER {
 		return &catalog.Result{Outcome: catalog.Outcome_OUTCOME_ABORTED}, c.keepBucket(ctx, t.Destination)
 	}
-	if err != nil || locked.Outcome != catalog.Outcome_OUTCOME_DONE {
+	if err != nil || !w.goesOn(ctx, locked) {
 		return locked, err
 	}
 	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: locked.Pointer.GetGeneration(), Assembly: w.request.assembly}
@@ -37,12 +41,18 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 		times = w.term.Times(entry.ShardOf(held.Pointer.File))
 		freeze.BeganAt, freeze.AwaitedAt, freeze.HeardAt, freeze.Age, freeze.Timing = times.BeganAt, times.AwaitedAt, times.HeardAt, times.Age, times.Timing
 		freeze.Adjusts = decide.Assembly.GetVerbatim() && decide.Assembly.CopyOf == held.Pointer.File
+		if t.KeepsSource {
+			freeze.Conditions = &catalog.Conditions{NoneMatch: []string{"*"}}
+		} else if decide.Assembly.GetCopyOf() != held.Pointer.File {
+			freeze.Conditions, freeze.Confined = w.request.DestinationConditions, w.request.sender.Scoped()
+		}
 		frozen, err := c.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
 		switch {
-		case err != nil || frozen.Outcome == catalog.Outcome_OUTCOME_BLOCKED || frozen.Outcome == catalog.Outcome_OUTCOME_ABORTED,
-			frozen.Outcome == catalog.Outcome_OUTCOME_TIME_UNKNOWN || meta.IsLate(frozen.Outcome):
+		case frozen.GetOutcome() == catalog.Outcome_OUTCOME_CONDITION_FAILED:
+			decide.Replaced, decide.MayReplace, replaced = held.Pointer, false, frozen.Info
+		case err != nil || frozen.Outcome != catalog.Outcome_OUTCOME_RETIRED && !w.goesOn(ctx, frozen):
 			return frozen, err
-		case frozen.Outcome == catalog.Outcome_OUTCOME_DONE:
+		case frozen.Info != nil:
 			decide.Replaced, replaced = held.Pointer, frozen.Info
 			if decide.Assembly.GetCopyOf() == replaced.File {
 				decide.Assembly = decide.Assembly.CloneVT()
@@ -59,10 +69,7 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 		replaced = replaced.Confined()
 	}
 	decide.Unmet = !w.request.DestinationConditions.Met(replaced)
-	times = w.term.Times(entry.ShardOf(t.Id))
-	decide.HeardAt, decide.Age, decide.Timing = times.HeardAt, times.Age, times.Timing
-	decide.Deadline, decide.BeganAt, decide.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
-	result, err := w.take(c.meta.Commit(ctx, entry.ShardOf(t.Id), &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
+	result, err := c.decide(ctx, w, decide)
 	switch {
 	case result.GetOutcome() != catalog.Outcome_OUTCOME_CONDITION_FAILED:
 		return result, err
@@ -70,5 +77,26 @@ func (c *committer) transact(ctx context.Context, w *write, t *catalog.Transacti
 		return nil, &UnmetError{replaced}
 	default:
 		return nil, ErrConditionFailed // The source has changed since the transaction began.
+	}
+}
+
+// goesOn reports whether a step of a transaction has been taken, for a sender that has wanted it since any write that it met.
+func (w *write) goesOn(ctx context.Context, step *catalog.Result) bool {
+	return step.Outcome == catalog.Outcome_OUTCOME_DONE || step.Outcome == catalog.Outcome_OUTCOME_SUPERSEDED && w.term.Outlasts(ctx, step)
+}
+
+// decide repeats a superseded decision at once, so that its barrier stands for one round trip only.
+func (c *committer) decide(ctx context.Context, w *write, wanted *catalog.Decide) (*catalog.Result, error) {
+	for shard := entry.ShardOf(wanted.Transaction); ; {
+		decide, times := wanted.CloneVT(), w.term.Times(shard)
+		decide.HeardAt, decide.Age, decide.Timing = times.HeardAt, times.Age, times.Timing
+		decide.Deadline, decide.BeganAt, decide.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
+		result, err := w.take(c.meta.Commit(ctx, shard, &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
+		if result.GetOutcome() != catalog.Outcome_OUTCOME_SUPERSEDED {
+			return result, err
+		}
+		if err := w.term.Reconsider(ctx, result); err != nil {
+			return nil, err
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -28,10 +29,17 @@ func (r *Repacker) switchEverywhere(ctx context.Context, wanted *catalog.SwitchR
 			c.Deadline, c.BeganAt, c.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
 			c.HeardAt, c.Age, c.Timing = times.HeardAt, times.Age, times.Timing
 			result, err := r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_SwitchRepack{SwitchRepack: c}})
-			if err != nil || !meta.IsLate(result.Outcome) {
-				return err
+			switch {
+			case err != nil:
+			case result.Outcome == catalog.Outcome_OUTCOME_ABORTED: // Another has set a barrier.
+				task.Sleep(ctx, r.rt, meta.BarrierPause)
+			case meta.IsLate(result.Outcome):
+				err = term.Reconsider(ctx, result)
+			default:
+				return nil
 			}
-			if err := term.Reconsider(ctx, result); err != nil {
+			if err != nil {
+				term.GiveUp(ctx)
 				return err
 			}
 		}

@@ -38,3 +38,63 @@ func TestABarrierHoldsOffNewerWritesOnlyUntilItsRequestIsBackOrItRunsOut(t *test
 	}
 	want("an append after the barrier", Outcome_OUTCOME_DONE, write(Verb_VERB_APPEND, h.now, nil))
 }
+
+// contest has writes of a present moment, and commands of a waiting sender that all of them supersede.
+type contest struct {
+	*harness
+	t *testing.T
+}
+
+func (h contest) write(name string) Outcome {
+	h.now = h.now.Add(time.Millisecond)
+	return h.do(&Command_Change{&Change{Verb: Verb_VERB_APPEND, Target: &Target{Name: name}, Key: h.key(""), BeganAt: h.now.UnixNano()}}).Outcome
+}
+
+func (h contest) contend(c *Change, name string, request int64, want Outcome) {
+	h.t.Helper()
+	c.Target, c.Key, c.Timing = &Target{Name: name}, h.key(""), &Timing{Process: 1, Began: request, Barrier: int64(time.Second)}
+	c.BeganAt, c.AwaitedAt = h.now.Add(-time.Minute).UnixNano(), h.now.Add(-time.Minute).UnixNano()
+	if got := h.do(&Command_Change{c}).Outcome; got != want {
+		h.t.Fatalf("a %v got %v", c.Verb, got)
+	}
+}
+
+func (h contest) wantWrite(name string, want Outcome) {
+	h.t.Helper()
+	if got := h.write(name); got != want {
+		h.t.Fatalf("an append to %s got %v", name, got)
+	}
+}
+
+func TestARequestThatIsRefusedLeavesNoBarrier(t *testing.T) {
+	h := contest{newHarness(time.Minute), t}
+	h.write("b/log")
+	h.transact(h.do(&Command_Change{&Change{Verb: Verb_VERB_LINK, Target: &Target{Name: "b/log"}, Key: h.key(""), Destination: "other/guest"}}).Transaction, nil)
+	h.contend(&Change{Verb: Verb_VERB_LINK, Confined: true, Destination: "other/b"}, "other/guest", 1, Outcome_OUTCOME_OTHER_BUCKET)
+	h.wantWrite("b/log", Outcome_OUTCOME_DONE)
+
+	h.contend(&Change{Verb: Verb_VERB_PUT}, "b/log", 2, Outcome_OUTCOME_SUPERSEDED)
+	h.wantWrite("b/log", Outcome_OUTCOME_ABORTED)
+	h.contend(&Change{Verb: Verb_VERB_PUT, Conditions: &Conditions{NoneMatch: []string{"*"}}}, "b/log", 2, Outcome_OUTCOME_CONDITION_FAILED)
+	h.wantWrite("b/log", Outcome_OUTCOME_DONE)
+}
+
+func TestABarrierHoldsOffNoNameWithTheSameHash(t *testing.T) {
+	const twin = "other/0000000607op[t9[!N" // By XXH64.
+	h := contest{newHarness(time.Minute), t}
+	h.write(twin)
+	h.contend(&Change{Verb: Verb_VERB_PUT}, twin, 1, Outcome_OUTCOME_SUPERSEDED)
+	h.wantWrite("default/log", Outcome_OUTCOME_DONE)
+}
+
+func TestOneBucketsBarriersLeaveRoomForAnothers(t *testing.T) {
+	h := contest{newHarness(time.Minute), t}
+	h.write("b/log")
+	h.write("other/log")
+	for i := range 2 * mostBarriers {
+		if h.contend(&Change{Verb: Verb_VERB_PUT}, "other/log", int64(i), Outcome_OUTCOME_SUPERSEDED); i == mostBarriers {
+			h.contend(&Change{Verb: Verb_VERB_PUT}, "b/log", -1, Outcome_OUTCOME_SUPERSEDED)
+		}
+	}
+	h.wantWrite("b/log", Outcome_OUTCOME_ABORTED)
+}

@@ -12,6 +12,7 @@ func (s *Shard) change(c *Change) *Result {
 	if !c.wellFormed() {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
+	s.endBarrier(c.Timing)
 	if replayed := s.receipts.replay(c.Key, c.Fingerprint); replayed != nil {
 		return replayed
 	}
@@ -31,8 +32,13 @@ func (s *Shard) change(c *Change) *Result {
 	if redirect != nil {
 		return redirect
 	}
-	if refused := s.contendChange(c, e); refused != nil {
-		return refused
+	if s.changeMustWait(c, e) {
+		return s.receipts.issueRefusal(c, Outcome_OUTCOME_ABORTED)
+	}
+	// Once its sender has been found waiting, any other refusal comes first. Such a request needs no barrier.
+	superseded := s.changeSuperseded(c, e)
+	if superseded != nil && c.Timing.GetBarrier() == 0 {
+		return superseded
 	}
 	if c.Confined && link.GetGuest() && c.Verb != Verb_VERB_DELETE {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
@@ -56,13 +62,17 @@ func (s *Shard) change(c *Change) *Result {
 		return refused
 	}
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
-		return s.transactions.begin(c, e, link)
+		return s.transactions.begin(c, e, link).despite(superseded)
 	}
 	if e.EditPending() && c.editsLayout() {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_EDIT_PENDING).about(e)
 	}
 	if s.exhausted() && s.raisesManyFor(e, c) {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_BUSY)
+	}
+	if superseded != nil {
+		s.setBarrier(c.Timing, c.Target.Name, e.GetId())
+		return superseded
 	}
 
 	if e == nil {

@@ -312,6 +312,7 @@ type Command struct {
 	//	*Command_Replay
 	//	*Command_Remember
 	//	*Command_Recall
+	//	*Command_EndBarrier
 	//	*Command_Lock
 	//	*Command_Freeze
 	//	*Command_Decide
@@ -427,6 +428,15 @@ func (x *Command) GetRecall() *Recall {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Recall); ok {
 			return x.Recall
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEndBarrier() *Timing {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EndBarrier); ok {
+			return x.EndBarrier
 		}
 	}
 	return nil
@@ -831,6 +841,11 @@ type Command_Recall struct {
 	Recall *Recall `protobuf:"bytes,70,opt,name=recall,proto3,oneof"`
 }
 
+type Command_EndBarrier struct {
+	// The request has been given up (barriers.go).
+	EndBarrier *Timing `protobuf:"bytes,170,opt,name=end_barrier,json=endBarrier,proto3,oneof"`
+}
+
 type Command_Lock struct {
 	// Links and renames.
 	Lock *Lock `protobuf:"bytes,4,opt,name=lock,proto3,oneof"`
@@ -1018,6 +1033,8 @@ func (*Command_Replay) isCommand_Kind() {}
 func (*Command_Remember) isCommand_Kind() {}
 
 func (*Command_Recall) isCommand_Kind() {}
+
+func (*Command_EndBarrier) isCommand_Kind() {}
 
 func (*Command_Lock) isCommand_Kind() {}
 
@@ -1481,7 +1498,7 @@ type Timing struct {
 	Awaited int64  `protobuf:"varint,3,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The time that the deadline was counted on from. Without one, that is heard_at.
 	CountedFrom int64 `protobuf:"fixed64,4,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`
-	// If the request is superseded again, newer writes are to wait for it for so long (barriers.go).
+	// If the request is superseded again, newer writes are to wait for it, for so long at most (barriers.go).
 	Barrier       int64 `protobuf:"varint,5,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1944,9 +1961,12 @@ type Freeze struct {
 	BeganAt   int64  `protobuf:"varint,73,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	Age       int64  `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
 	// The transaction would leave the file's content as it is, and change only its attributes and tier.
-	Adjusts       bool    `protobuf:"varint,72,opt,name=adjusts,proto3" json:"adjusts,omitempty"`
-	HeardAt       int64   `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
-	Timing        *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
+	Adjusts bool `protobuf:"varint,72,opt,name=adjusts,proto3" json:"adjusts,omitempty"`
+	// A link that does not meet these is not frozen, as the transaction will fail. Confined is as in a Change.
+	Conditions    *Conditions `protobuf:"bytes,170,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	Confined      bool        `protobuf:"varint,171,opt,name=confined,proto3" json:"confined,omitempty"`
+	HeardAt       int64       `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Timing        *Timing     `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2026,6 +2046,20 @@ func (x *Freeze) GetAge() int64 {
 func (x *Freeze) GetAdjusts() bool {
 	if x != nil {
 		return x.Adjusts
+	}
+	return false
+}
+
+func (x *Freeze) GetConditions() *Conditions {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *Freeze) GetConfined() bool {
+	if x != nil {
+		return x.Confined
 	}
 	return false
 }
@@ -4166,12 +4200,14 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xff\x12\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xbb\x13\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
 	"\bremember\x18\x03 \x01(\v2\x18.quarry.catalog.RememberH\x00R\bremember\x120\n" +
-	"\x06recall\x18F \x01(\v2\x16.quarry.catalog.RecallH\x00R\x06recall\x12*\n" +
+	"\x06recall\x18F \x01(\v2\x16.quarry.catalog.RecallH\x00R\x06recall\x12:\n" +
+	"\vend_barrier\x18\xaa\x01 \x01(\v2\x16.quarry.catalog.TimingH\x00R\n" +
+	"endBarrier\x12*\n" +
 	"\x04lock\x18\x04 \x01(\v2\x14.quarry.catalog.LockH\x00R\x04lock\x120\n" +
 	"\x06freeze\x18\x05 \x01(\v2\x16.quarry.catalog.FreezeH\x00R\x06freeze\x120\n" +
 	"\x06decide\x18\x06 \x01(\v2\x16.quarry.catalog.DecideH\x00R\x06decide\x123\n" +
@@ -4304,7 +4340,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x10\n" +
 	"\x03age\x18y \x01(\x03R\x03age\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xa2\x02\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xfc\x02\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x12\n" +
@@ -4313,7 +4349,11 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"awaited_at\x18G \x01(\x03R\tawaitedAt\x12\x19\n" +
 	"\bbegan_at\x18I \x01(\x03R\abeganAt\x12\x10\n" +
 	"\x03age\x18y \x01(\x03R\x03age\x12\x18\n" +
-	"\aadjusts\x18H \x01(\bR\aadjusts\x12\x19\n" +
+	"\aadjusts\x18H \x01(\bR\aadjusts\x12;\n" +
+	"\n" +
+	"conditions\x18\xaa\x01 \x01(\v2\x1a.quarry.catalog.ConditionsR\n" +
+	"conditions\x12\x1b\n" +
+	"\bconfined\x18\xab\x01 \x01(\bR\bconfined\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
 	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x9d\x03\n" +
 	"\x06Decide\x12 \n" +
@@ -4626,85 +4666,87 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	7,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
 	8,  // 3: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
 	9,  // 4: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
-	11, // 5: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	12, // 6: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	13, // 7: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	17, // 8: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	18, // 9: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	19, // 10: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	20, // 11: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	21, // 12: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	22, // 13: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	41, // 14: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	10, // 15: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	23, // 16: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	24, // 17: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	25, // 18: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	26, // 19: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	42, // 20: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	27, // 21: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	28, // 22: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	29, // 23: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	30, // 24: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	31, // 25: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	32, // 26: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	34, // 27: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	33, // 28: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	33, // 29: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	33, // 30: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	43, // 31: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	35, // 32: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	44, // 33: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	36, // 34: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	45, // 35: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	46, // 36: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	0,  // 37: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 38: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	47, // 39: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	48, // 40: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	49, // 41: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	50, // 42: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	51, // 43: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	52, // 44: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	6,  // 45: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	6,  // 46: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	6,  // 47: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	45, // 48: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	6,  // 49: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	45, // 50: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	14, // 51: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	6,  // 52: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	16, // 53: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	51, // 54: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	15, // 55: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	53, // 56: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	49, // 57: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	45, // 58: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	54, // 59: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	46, // 60: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	48, // 61: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	41, // 62: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	55, // 63: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	42, // 64: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 65: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	45, // 66: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 67: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	53, // 68: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	45, // 69: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	38, // 70: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	56, // 71: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	57, // 72: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	42, // 73: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	58, // 74: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	15, // 75: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	59, // 76: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	46, // 77: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	40, // 78: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	6,  // 5: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
+	11, // 6: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	12, // 7: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	13, // 8: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	17, // 9: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	18, // 10: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	19, // 11: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	20, // 12: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	21, // 13: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	22, // 14: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	41, // 15: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	10, // 16: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	23, // 17: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	24, // 18: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	25, // 19: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	26, // 20: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	42, // 21: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	27, // 22: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	28, // 23: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	29, // 24: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	30, // 25: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	31, // 26: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	32, // 27: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	34, // 28: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	33, // 29: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	33, // 30: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	33, // 31: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	43, // 32: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	35, // 33: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	44, // 34: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	36, // 35: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	45, // 36: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	46, // 37: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	0,  // 38: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 39: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	47, // 40: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	48, // 41: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	49, // 42: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	50, // 43: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	51, // 44: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	52, // 45: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	6,  // 46: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	6,  // 47: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	6,  // 48: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	45, // 49: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	47, // 50: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	6,  // 51: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	45, // 52: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	14, // 53: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	6,  // 54: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	16, // 55: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	51, // 56: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	15, // 57: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	53, // 58: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	49, // 59: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	45, // 60: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	54, // 61: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	46, // 62: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	48, // 63: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	41, // 64: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	55, // 65: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	42, // 66: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 67: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	45, // 68: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 69: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	53, // 70: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	45, // 71: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	38, // 72: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	56, // 73: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	57, // 74: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	42, // 75: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	58, // 76: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	15, // 77: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	59, // 78: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	46, // 79: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	40, // 80: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -4718,6 +4760,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_Replay)(nil),
 		(*Command_Remember)(nil),
 		(*Command_Recall)(nil),
+		(*Command_EndBarrier)(nil),
 		(*Command_Lock)(nil),
 		(*Command_Freeze)(nil),
 		(*Command_Decide)(nil),

@@ -200,13 +200,18 @@ func (s *Shard) switchRepack(c *SwitchRepack) *Result {
 	if len(c.GetKey()) != KeyBytes {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
+	s.endBarrier(c.Timing)
 	if replayed := s.receipts.replay(c.Key, 0); replayed != nil {
 		return replayed
 	}
 	if refused := s.late(c.Deadline, countedFrom(c)); refused != nil {
 		return refused
 	}
+	if s.mustWait(c, repackSwitch, 0) {
+		return ended(Outcome_OUTCOME_ABORTED)
+	}
 	if refused := s.superseded(c, s.summary.RepackSwitches); refused != nil {
+		s.setBarrier(c.Timing, repackSwitch, 0)
 		return refused
 	}
 	s.summary.RepackPaused, s.summary.RepackSwitches = c.Paused, s.arrival(c.BeganAt, c.Age, c.Timing).With(s.summary.RepackSwitches)

@@ -413,8 +413,8 @@ func (x *Summary) GetBarriers() []*Barrier {
 // Barrier makes newer writes to a name or a file wait for a request (barriers.go).
 type Barrier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A hash of the name, and the file that it leads to. Either may be zero.
-	Name uint64 `protobuf:"fixed64,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The file that the name leads to is zero if there is none.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	File uint64 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
 	// The request, as in its Timing.
 	Process uint64 `protobuf:"fixed64,3,opt,name=process,proto3" json:"process,omitempty"`
@@ -456,11 +456,11 @@ func (*Barrier) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Barrier) GetName() uint64 {
+func (x *Barrier) GetName() string {
 	if x != nil {
 		return x.Name
 	}
-	return 0
+	return ""
 }
 
 func (x *Barrier) GetFile() uint64 {
@@ -2517,7 +2517,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\bset_back\x18x \x01(\v2\x17.quarry.catalog.SetBackR\asetBack\x123\n" +
 	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\"\x8d\x01\n" +
 	"\aBarrier\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\x06R\x04name\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x18\n" +
 	"\aprocess\x18\x03 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x12\n" +

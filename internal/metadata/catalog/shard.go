@@ -126,6 +126,8 @@ func (s *Shard) apply(command *Command) *Result {
 		return s.receipts.remember(c.Remember)
 	case *Command_Recall:
 		return s.recall(c.Recall)
+	case *Command_EndBarrier:
+		s.endBarrier(c.EndBarrier)
 	case *Command_Lock:
 		return s.lock(c.Lock)
 	case *Command_Freeze:

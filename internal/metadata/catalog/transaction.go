@@ -16,6 +16,9 @@ import (
 //	thaw, unlock, forget               tidy up, in that order
 //
 // Whoever meets a lock or a frozen link resolves the transaction and tidies up.
+//
+// The first three steps are taken even if they are superseded (late.go), and only say so. No later write can then get
+// ahead of that step, so the gateway goes on if it finds the sender still there. A superseded decision stays open for another try.
 
 const (
 	// transactionTimeout is how long a transaction may take before a request that it blocks may abort it.
@@ -62,11 +65,19 @@ func (t *Transaction) stalled(now int64) bool {
 	return now-t.BeganAt > max(t.Patience, int64(transactionTimeout))
 }
 
-func (s *Shard) lock(c *Lock) *Result {
-	if refused := s.contend(c, c.Name, 0, s.tombstone(c.Name, concernedSince(c))); refused != nil {
-		return refused
+// despite marks the result of a step that was taken although it is superseded. The refusal may be nil.
+func (r *Result) despite(refused *Result) *Result {
+	if refused != nil && (r.Outcome == Outcome_OUTCOME_DONE || r.Outcome == Outcome_OUTCOME_RETIRED) {
+		r.Outcome, r.Time, r.Rival = refused.Outcome, refused.Time, refused.Rival
 	}
-	return s.names.lock(c)
+	return r
+}
+
+func (s *Shard) lock(c *Lock) *Result {
+	if s.mustWait(c, c.Name, 0) {
+		return ended(Outcome_OUTCOME_ABORTED)
+	}
+	return s.names.lock(c).despite(s.superseded(c, s.tombstone(c.Name, concernedSince(c))))
 }
 
 func (t *nameTable) lock(c *Lock) *Result {
@@ -87,9 +98,13 @@ func (s *Shard) freeze(c *Freeze) *Result {
 	if c.Adjusts {
 		writes = writes.With(e.GetAdjustments())
 	}
-	if refused := s.contend(c, c.Name, c.Pointer.GetFile(), writes); refused != nil {
-		return refused
+	if s.mustWait(c, c.Name, c.Pointer.GetFile()) {
+		return ended(Outcome_OUTCOME_ABORTED)
 	}
+	return s.freezeLink(c, e).despite(s.superseded(c, writes))
+}
+
+func (s *Shard) freezeLink(c *Freeze, e *entry.Entry) *Result {
 	if e == nil || e.Link(c.Pointer.GetGeneration()) == nil {
 		return ended(Outcome_OUTCOME_RETIRED)
 	}
@@ -100,15 +115,20 @@ func (s *Shard) freeze(c *Freeze) *Result {
 		return ended(Outcome_OUTCOME_TIME_UNKNOWN)
 	}
 	link := e.Link(c.Pointer.Generation)
+	info := describeAs(e, link)
+	if c.Confined && !c.Conditions.Met(info.Confined()) || !c.Confined && !c.Conditions.Met(info) {
+		return &Result{Outcome: Outcome_OUTCOME_CONDITION_FAILED, Info: info}
+	}
 	link.FrozenBy = c.Transaction
 	s.entries.put(e.Id, e)
-	return &Result{Info: describeAs(e, link), Lifespan: &Lifespan{
+	return &Result{Info: info, Lifespan: &Lifespan{
 		Expiry: e.Expiry.CloneVT(), CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt, NamedAt: link.NamedAt,
 		CreatedDoubt: e.CreatedDoubt, ModifiedDoubt: e.ModifiedDoubt, Linked: len(e.Links) > 1, Guest: link.Guest,
 	}}
 }
 
 func (s *Shard) decide(c *Decide) *Result {
+	s.endBarrier(c.Timing)
 	t := s.transactions.get(c.Transaction)
 	if t == nil {
 		return ended(Outcome_OUTCOME_ABORTED)
@@ -118,9 +138,8 @@ func (s *Shard) decide(c *Decide) *Result {
 		result = s.commit(t, c)
 	}
 	if t.Committed {
-		s.endBarriers(c.Timing)
 		s.transactions.save(t)
-	} else {
+	} else if result.GetOutcome() != Outcome_OUTCOME_SUPERSEDED {
 		s.transactions.delete(t.Id)
 	}
 	if result == nil {
@@ -143,8 +162,6 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return nil
 	case redirect != nil:
 		return redirect
-	case superseded != nil:
-		return s.setBarrier(c, source.Name, e.Id, superseded)
 	case s.mayHaveExpired(e):
 		return ended(Outcome_OUTCOME_TIME_UNKNOWN)
 	case c.Assembly != nil && e.EditPending():
@@ -161,6 +178,9 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return ended(Outcome_OUTCOME_TOO_MANY_LINKS)
 	case !hasParts:
 		return ended(Outcome_OUTCOME_NO_SUCH_PART)
+	case superseded != nil:
+		s.setBarrier(c.Timing, source.Name, e.Id)
+		return superseded
 	}
 	t.Committed, t.Replaced, t.Displaced = true, c.Replaced, c.Displaced
 	if c.Assembly.GetKept() != nil {

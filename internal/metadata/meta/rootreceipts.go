@@ -35,8 +35,8 @@ const (
 	forgottenKey = 'f'
 
 	rootReceiptLife = catalog.IdempotencyWindow + 2*time.Minute
-	// barrierPause is the time between the tries of a command that waits for a barrier.
-	barrierPause = 100 * time.Millisecond
+	// BarrierPause is the time between the tries of a command that waits for a barrier.
+	BarrierPause = 100 * time.Millisecond
 )
 
 // ErrKeyReused refuses a request, which has changed nothing.
@@ -86,7 +86,7 @@ func (c *Client) proposeInTime(ctx context.Context, command *roster.Command) (re
 		response, again, err := c.proposeToRoot(ctx, command)
 		c.lastRootAnswer.Store(&rootAnswer{response.GetCommitted().GetIndex(), c.rt.Elapsed()})
 		if repeated = repeated || again; response.GetLateness() == catalog.Outcome_OUTCOME_BUSY {
-			if !task.Sleep(ctx, c.rt, barrierPause) {
+			if !task.Sleep(ctx, c.rt, BarrierPause) {
 				return nil, repeated, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 			}
 			continue
@@ -224,12 +224,12 @@ func (s subjectRecord) holdsOff(now time.Time, command *roster.Command) bool {
 	return command.Age != 0 && command.Kind != nil && s.hasBarrier(now) && now.UnixNano()-command.Age > s.barrierFrom
 }
 
-// withBarrier makes a barrier, or lengthens the present one.
+// withBarrier makes a barrier, or lengthens the present one up to a limit.
 func (s subjectRecord) withBarrier(now time.Time, length int64) subjectRecord {
 	if !s.hasBarrier(now) {
 		s.barrierFrom, s.barrierUntil = now.UnixNano(), 0
 	}
-	s.barrierUntil = max(s.barrierUntil, now.UnixNano()+min(length, int64(2*longestGrace)))
+	s.barrierUntil = min(max(s.barrierUntil, now.UnixNano()+length), s.barrierFrom+int64(catalog.LongestBarrier))
 	return s
 }
 

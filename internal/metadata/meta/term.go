@@ -17,6 +17,8 @@ const (
 	// is presumed to stay for that long, but never beyond simultaneous. In the root group, the grace is also how long the try may take.
 	firstGrace, longestGrace = 5 * time.Millisecond, 2 * time.Second
 	mostSupersessions        = 16
+	// firstBarrier is the length of a request's first barrier. Each further one is twice as long, until a round trip fits in.
+	firstBarrier = 500 * time.Millisecond
 	// simultaneous keeps a request from being dropped for a rival that only seems later, as its own earlier step may.
 	simultaneous = 20 * time.Millisecond
 	// A sender's ages are read again, a few times, if that has taken longer than exactWithin.
@@ -44,9 +46,10 @@ type Term struct {
 	head, ended time.Duration
 
 	supersessions int
-	// confirmed is when its sender was last found there. barrier is how long newer writes may have to wait for its next try.
-	confirmed, barrier time.Duration
-	grace              time.Duration
+	grace         time.Duration
+	// barrier is how long newer writes may have to wait for its next try. barred is the shard where it has last set one.
+	barrier time.Duration
+	barred  uint32
 	// passes has what the request has been found to be later than, in the groups that could not date it.
 	passes map[uint32]pass
 	// These are of the last call of Times. If it was blind, no group had told its time yet.
@@ -167,6 +170,9 @@ func (t *Term) Reconsider(ctx context.Context, refused *catalog.Result) error {
 		return ErrTooLate
 	}
 	rival, heardAt := refused.Rival, rt.Elapsed()
+	if t.barrier > 0 {
+		t.barred, t.barrier = t.group, min(2*t.barrier, catalog.LongestBarrier)
+	}
 	if t.supersessions == mostSupersessions {
 		return fmt.Errorf("%w: later requests keep getting ahead of this one", ErrUnavailable)
 	}
@@ -174,13 +180,10 @@ func (t *Term) Reconsider(ctx context.Context, refused *catalog.Result) error {
 	if rival != nil && heardAt-t.start > t.length {
 		return ErrTooLate
 	}
-	if heardAt-t.awaited > pausedAge {
-		task.Sleep(ctx, rt, hangUpDelay)
-	}
-	now := rt.Elapsed() // Read first, so that the sender was there at this moment or later.
+	t.grace = min(firstGrace<<(2*(t.supersessions-1)), longestGrace)
 	switch age := time.Duration(rival.GetAge()) + simultaneous; {
-	case !t.sender.Left():
-		t.confirm(refused, heardAt, now)
+	case t.findSender(ctx):
+		t.confirm(refused, heardAt)
 	case rival == nil || t.awaited < t.sent-age:
 		return ErrSuperseded
 	case t.awaited >= heardAt-age || t.arrivedAfter(ctx, refused.Time, age):
@@ -190,13 +193,50 @@ func (t *Term) Reconsider(ctx context.Context, refused *catalog.Result) error {
 	return nil
 }
 
-// confirm prepares the next try of a request whose sender was still there at a moment after its refusal was heard.
-func (t *Term) confirm(refused *catalog.Result, heardAt, moment time.Duration) {
-	if t.barrier == 0 {
-		t.confirmed = t.sent
+// Outlasts is for a step of a transaction that was taken although it is superseded. It reports
+// whether the sender is still there, so that the transaction may go on. If not, the result is one for Reconsider.
+func (t *Term) Outlasts(ctx context.Context, step *catalog.Result) bool {
+	t.client.NoteTime(t.group, step.Time, t.sent)
+	if t.sender.Left() || !t.findSender(ctx) { // No lock is kept while a hang-up that has come already is waited for.
+		return false
 	}
-	t.grace, t.barrier = min(firstGrace<<(2*(t.supersessions-1)), longestGrace), max(t.barrier, 2*(moment-t.confirmed+hangUpDelay))
-	t.confirmed, t.awaited = moment, moment+min(t.grace, simultaneous)
+	t.confirm(step, t.awaited)
+	return true
+}
+
+// Refresh looks for the sender of a request that has waited, so that Outlasts need not pause while it holds a lock.
+func (t *Term) Refresh(ctx context.Context) {
+	if t.client.rt.Elapsed()-t.awaited > pausedAge/2 && !t.sender.Left() {
+		t.findSender(ctx)
+	}
+}
+
+// GiveUp is for a request that has failed. It ends the barrier that the request may have left.
+func (t *Term) GiveUp(ctx context.Context) {
+	if shard := t.barred; shard != roster.RootGroup {
+		end := &catalog.Command{Kind: &catalog.Command_EndBarrier{EndBarrier: t.Times(shard).Timing}}
+		t.client.rt.Go(func() { _, _ = t.client.Do(context.WithoutCancel(ctx), shard, end) }) // If this fails, it runs out.
+	}
+}
+
+// findSender reports whether the sender is still there, and notes when it was.
+func (t *Term) findSender(ctx context.Context) bool {
+	rt := t.client.rt
+	if rt.Elapsed()-t.awaited > pausedAge {
+		task.Sleep(ctx, rt, hangUpDelay)
+	}
+	now := rt.Elapsed() // Read first, so that the sender was there at this moment or later.
+	if t.sender.Left() {
+		return false
+	}
+	t.awaited, t.head, t.ended = now, now, now
+	return true
+}
+
+// confirm prepares the next try of a request whose sender has just been found, after its refusal was heard.
+func (t *Term) confirm(refused *catalog.Result, heardAt time.Duration) {
+	moment := t.awaited
+	t.barrier, t.awaited = max(t.barrier, firstBarrier), moment+min(t.grace, simultaneous)
 	t.head, t.ended = t.awaited, t.awaited
 	switch {
 	case t.group != roster.RootGroup:

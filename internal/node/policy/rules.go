@@ -71,6 +71,7 @@ var shardCommands = kindsOf(&catalog.Command{}, map[string]rule{
 	"replay":         by(gateways),
 	"remember":       by(gateways),
 	"recall":         by(gateways),
+	"end_barrier":    by(gateways),
 	"lock":           by(gateways, isID("transaction")),
 	"freeze":         by(gateways, isID("transaction")),
 	"decide":         by(gateways, ifPresent("replaced", isID("file"))),
