@@ -13,6 +13,9 @@ import (
 // mostRounds bounds how often refusals free an idempotency key. After that it stays with its last source.
 const mostRounds = 16
 
+// renamedSource is noted after a success in a later round. The ends of the rounds before it are forgotten sooner than its receipt.
+const renamedSource = "the source that was renamed"
+
 // RenameTo carries out a rename whose URL has only the destination, so its idempotency key must be bound to its source.
 // A refusal does not use the key up. A binding cannot be undone, so the refusal ends its round, and the next has a new one.
 func (s *Service) RenameTo(ctx context.Context, r *Request) (*catalog.Info, error) {
@@ -21,6 +24,11 @@ func (s *Service) RenameTo(ctx context.Context, r *Request) (*catalog.Info, erro
 	}
 	if err := s.check(ctx, r); err != nil {
 		return nil, err
+	}
+	if done, err := s.recallChoice(ctx, r, renamedSource); err != nil {
+		return nil, err
+	} else if done != nil && done.Info.GetTag() != r.Name {
+		return nil, ErrKeyReused
 	}
 	round, err := s.openRound(ctx, r)
 	if err != nil {
@@ -34,6 +42,9 @@ func (s *Service) RenameTo(ctx context.Context, r *Request) (*catalog.Info, erro
 		_, notEnded := s.FirstChoice(ctx, r.Destination, endOfRound(round), r.IdempotencyKey, "")
 		return nil, cmp.Or(notEnded, err)
 	}
+	if err == nil && round > 0 {
+		_, err = s.FirstChoice(ctx, r.Destination, renamedSource, r.IdempotencyKey, r.Name)
+	}
 	return info, err
 }
 
@@ -42,11 +53,16 @@ func endOfRound(round int) string { return fmt.Sprint("the end of round ", round
 // openRound returns the first round that no refusal has ended.
 func (s *Service) openRound(ctx context.Context, r *Request) (int, error) {
 	for round := range mostRounds {
-		recall := &catalog.Recall{Key: s.choiceKey(ctx, r.Destination, endOfRound(round), r.IdempotencyKey), Name: r.Destination}
-		result, err := s.doAtName(ctx, r.Destination, &catalog.Command{Kind: &catalog.Command_Recall{Recall: recall}})
-		if err != nil || result.Receipt == nil {
+		if ended, err := s.recallChoice(ctx, r, endOfRound(round)); err != nil || ended == nil {
 			return round, err
 		}
 	}
 	return mostRounds, nil
+}
+
+// recallChoice returns the receipt of a FirstChoice for a rename, or nil.
+func (s *Service) recallChoice(ctx context.Context, r *Request, question string) (*catalog.Receipt, error) {
+	recall := &catalog.Recall{Key: s.choiceKey(ctx, r.Destination, question, r.IdempotencyKey), Name: r.Destination}
+	result, err := s.doAtName(ctx, r.Destination, &catalog.Command{Kind: &catalog.Command_Recall{Recall: recall}})
+	return result.GetReceipt(), err
 }

@@ -201,7 +201,7 @@ func (a *arrival) obstacle() (changed <-chan struct{}, until time.Time) {
 		case earlier.path == a.path && earlier.whole: // Its commit has timeouts of its own.
 			return earlier.changed, now.Add(turnWait)
 		case now.Sub(a.accepted) >= turnWait:
-		case earlier.path == a.path:
+		case earlier.path == a.path && !earlier.overtaken: // One that is can commit no more, however long it stays.
 			return earlier.changed, a.accepted.Add(turnWait)
 		case earlier.path == "" && now.Sub(earlier.accepted) < headWait:
 			return earlier.changed, earlier.accepted.Add(headWait)
