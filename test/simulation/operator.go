@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const mostMetas = 7
 type operator struct {
 	*nemesis
 	over bool
+	// replicas is zero until it has changed them.
+	replicas int
 }
 
 // operatorTask is one change of members, carried through to its end.
@@ -57,6 +60,9 @@ func (o *operator) run() {
 	if o.lastRackOfThree() { // One new store must do, as writes go on in two racks.
 		stores := o.with(config.Store)
 		o.add(stores[slices.IndexFunc(stores, func(m *machine) bool { return m.lost })])
+	}
+	for !o.outlivesARack(nil) && len(o.metasByRack(nil)) >= 3 { // As the status advises.
+		o.addMetaInANewRack()
 	}
 	o.over = true
 }
@@ -165,6 +171,30 @@ func (o *operator) addMeta() {
 	}
 }
 
+func (o *operator) addMetaInANewRack() {
+	o.add(&machine{Founder: config.Founder{Role: config.Meta, Rack: fmt.Sprint("new-rack-", len(o.machines))}})
+}
+
+// metasByRack counts the meta nodes but for one, which may be nil.
+func (o *operator) metasByRack(but *machine) map[string]int {
+	counts := map[string]int{}
+	for _, m := range o.with(config.Meta) {
+		if m != but {
+			counts[m.Rack]++
+		}
+	}
+	return counts
+}
+
+// outlivesARack reports whether the replicas fit on the meta nodes but for one, with no majority in a rack.
+func (o *operator) outlivesARack(but *machine) bool {
+	replicas, seats := cmp.Or(o.replicas, o.config.Replicas), 0
+	for _, count := range o.metasByRack(but) {
+		seats += min(count, replicas/2)
+	}
+	return seats >= replicas || replicas == 1
+}
+
 // replaceLostStores gives a drain that waits for room what it waits for.
 func (o *operator) replaceLostStores() {
 	for _, m := range o.with(config.Store) {
@@ -177,7 +207,9 @@ func (o *operator) replaceLostStores() {
 
 func (o *operator) replace(old *machine) {
 	old.succeeded = true
-	o.add(old)
+	if o.add(old); o.outlivesARack(nil) && !o.outlivesARack(old) { // The drain would be refused, with this advice.
+		o.addMetaInANewRack()
+	}
 	o.retry(func(by members.Operator, ctx context.Context) error { return by.Drain(ctx, old.Name) })
 	old.excluded = true
 	o.retry(func(by members.Operator, ctx context.Context) error { return by.Remove(ctx, old.Name) })
@@ -225,6 +257,7 @@ func (o *operator) changeReplicas() {
 		o.addMeta()
 	}
 	o.retry(func(by members.Operator, ctx context.Context) error { return by.SetReplicas(ctx, count) })
+	o.replicas = count
 }
 
 func (o *operator) callOffDrain() {
