@@ -184,7 +184,9 @@ type Chunk struct {
 	// A repack made it for the cold tier.
 	Cold bool `protobuf:"varint,9,opt,name=cold,proto3" json:"cold,omitempty"`
 	// A key and the frames' MACs, which no store may learn. See chunks/macs.go.
-	Macs          []byte `protobuf:"bytes,10,opt,name=macs,proto3" json:"macs,omitempty"`
+	Macs []byte `protobuf:"bytes,10,opt,name=macs,proto3" json:"macs,omitempty"`
+	// Set if all stores were emptied when it was written: since which version of the roster. See placement.MustStay.
+	AllEmptiedAt  uint64 `protobuf:"varint,11,opt,name=all_emptied_at,json=allEmptiedAt,proto3" json:"all_emptied_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *Chunk) GetMacs() []byte {
 		return x.Macs
 	}
 	return nil
+}
+
+func (x *Chunk) GetAllEmptiedAt() uint64 {
+	if x != nil {
+		return x.AllEmptiedAt
+	}
+	return 0
 }
 
 // Compression says where each block of a chunk ends, in its plain bytes and in its
@@ -1373,7 +1382,7 @@ var File_internal_base_entry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/entry/entry.proto\x12\fquarry.entry\"\xb0\x02\n" +
+	"\x1finternal/base/entry/entry.proto\x12\fquarry.entry\"\xd6\x02\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1385,7 +1394,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\fcompressible\x18\b \x01(\bR\fcompressible\x12\x12\n" +
 	"\x04cold\x18\t \x01(\bR\x04cold\x12\x12\n" +
 	"\x04macs\x18\n" +
-	" \x01(\fR\x04macs\"M\n" +
+	" \x01(\fR\x04macs\x12$\n" +
+	"\x0eall_emptied_at\x18\v \x01(\x04R\fallEmptiedAt\"M\n" +
 	"\vCompression\x12\x1d\n" +
 	"\n" +
 	"plain_ends\x18\x01 \x03(\rR\tplainEnds\x12\x1f\n" +

@@ -35,6 +35,7 @@ func (m *Chunk) CloneVT() *Chunk {
 	r.Compression = m.Compression.CloneVT()
 	r.Compressible = m.Compressible
 	r.Cold = m.Cold
+	r.AllEmptiedAt = m.AllEmptiedAt
 	if rhs := m.Macs; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -396,6 +397,9 @@ func (this *Chunk) EqualVT(that *Chunk) bool {
 		return false
 	}
 	if string(this.Macs) != string(that.Macs) {
+		return false
+	}
+	if this.AllEmptiedAt != that.AllEmptiedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -933,6 +937,11 @@ func (m *Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllEmptiedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AllEmptiedAt))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.Macs) > 0 {
 		i -= len(m.Macs)
@@ -1972,6 +1981,9 @@ func (m *Chunk) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AllEmptiedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AllEmptiedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2601,6 +2613,25 @@ func (m *Chunk) UnmarshalVT(dAtA []byte) error {
 				m.Macs = []byte{}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllEmptiedAt", wireType)
+			}
+			m.AllEmptiedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AllEmptiedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5274,6 +5305,25 @@ func (m *Chunk) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Macs = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllEmptiedAt", wireType)
+			}
+			m.AllEmptiedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AllEmptiedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,7 +103,7 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 		j.code = r.coldCode(effort)
 	}
 	window := Window{Entry: e, Code: j.code, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}, Now: answer.Now}
-	window.LongestChunk = r.chunks.LongestChunk()
+	window.LongestChunk, window.AllEmptiedAt = r.chunks.LongestChunk(), placement.AllEmptiedAt(r.meta.Roster())
 	for _, hold := range answer.Holds {
 		window.Sparse[hold.Slab] = hold.Sparse
 	}

@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 const (
@@ -40,6 +41,8 @@ type Window struct {
 	LongestChunk int64
 	// Now is the shard's time.
 	Now int64
+	// AllEmptiedAt tells which extents must stay where they are: see placement.MustStay.
+	AllEmptiedAt uint64
 }
 
 // Range is consecutive extents, to be rewritten by one swap.
@@ -63,6 +66,8 @@ type Plan struct {
 	Tail int64
 	// Incomplete is set if something was left for another pass.
 	Incomplete bool
+	// Waits is set if that includes extents which must stay until a store is trusted.
+	Waits bool
 }
 
 // Effort says how far a plan goes with the small extents at a file's end.
@@ -86,6 +91,17 @@ func (e Effort) frees() bool { return e == Freeing || e == FreeingAsCopies }
 // extent is staged, in a sparse slab or in the wrong tier, no two small extents are neighbours except
 // at the end, and there are at most tailExtents of those.
 func NewPlan(w Window, effort Effort) Plan {
+	plan := w.planAround(func(*entry.Extent) bool { return false }, effort)
+	stays := func(x *entry.Extent) bool { return placement.MustStay(x.Chunk, w.AllEmptiedAt) }
+	if slices.ContainsFunc(plan.Ranges, func(r Range) bool { return slices.ContainsFunc(r, stays) }) {
+		plan = w.planAround(stays, effort)
+		plan.Incomplete, plan.Waits = true, true
+	}
+	return plan
+}
+
+// planAround leaves out the hot spots, and the extents that stay.
+func (w Window) planAround(stays func(*entry.Extent) bool, effort Effort) Plan {
 	var refusals uint32
 	if effort != Thorough {
 		refusals = w.Entry.GetProgress().GetRefusals()
@@ -96,12 +112,16 @@ func NewPlan(w Window, effort Effort) Plan {
 	}
 	plan, planned := Plan{Tail: w.From}, int64(0)
 	hot := w.hotSpots(effort)
+	skipped := func(x *entry.Extent) bool { return stays(x) || slices.Contains(hot, x) }
 	for rest := w.Extents; len(rest) > 0; {
-		if slices.Contains(hot, rest[0]) {
+		if skipped(rest[0]) {
+			if len(rest) == 1 && w.More {
+				plan.Cursor = rest[0].End()
+			}
 			rest, plan.Incomplete = rest[1:], true
 			continue
 		}
-		run := w.nextRun(rest, budget, hot)
+		run := w.nextRun(rest, budget, skipped)
 		rest = rest[len(run):]
 		last, grows := len(rest) == 0, run.Length() < w.largeExtent()
 		plan.Tail = run.To()
@@ -188,11 +208,11 @@ func (w Window) wouldShrink(x *entry.Extent) bool {
 }
 
 // nextRun returns one large extent, or small ones up to the next large extent, the
-// next large hole, the next hot spot, or the limit.
-func (w Window) nextRun(extents []*entry.Extent, limit int64, hot []*entry.Extent) Range {
+// next large hole, the next that is skipped, or the limit.
+func (w Window) nextRun(extents []*entry.Extent, limit int64, skipped func(*entry.Extent) bool) Range {
 	run := Range(extents[:1])
 	for !w.large(run[0]) && len(run) < len(extents) && run.Length() < limit {
-		if next := extents[len(run)]; w.large(next) || next.Offset-run.To() >= largeHole || slices.Contains(hot, next) {
+		if next := extents[len(run)]; w.large(next) || next.Offset-run.To() >= largeHole || skipped(next) {
 			break
 		}
 		run = extents[:len(run)+1]

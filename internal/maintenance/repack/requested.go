@@ -40,6 +40,8 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 type progress struct {
 	from    int64
 	touched bool
+	// waits is set once some extents had to stay.
+	waits bool
 }
 
 // fileFrom goes on with a requested repack until it is done or refused.
@@ -53,7 +55,10 @@ func (r *Repacker) fileFrom(ctx context.Context, info *catalog.Info, done *progr
 		if err != nil && (j == nil || setbacks == mostSetbacks || j.code <= placement.RepackCode(r.meta.Roster())) {
 			return err
 		}
+		done.waits = done.waits || j.plan.Waits
 		switch failed, refused := slices.IndexFunc(j.swaps, (*swap).failed), slices.IndexFunc(j.swaps, (*swap).refused); {
+		case failed < 0 && j.plan.Cursor == 0 && done.waits:
+			return fmt.Errorf("%w: older bytes stay where they are, as all stores have lately started on empty folders or old copies", meta.ErrUnavailable)
 		case failed < 0 && j.plan.Cursor == 0:
 			return nil
 		case failed < 0:

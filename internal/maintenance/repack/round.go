@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // These bound one commit, and with it how long users' commits wait behind it.
@@ -50,7 +51,7 @@ func (r *Repacker) round(ctx context.Context, shard uint32, swaps []*swap) error
 			s.data, s.buffer, s.outputs, s.written = nil, nil, nil, nil
 		}
 	}()
-	swaps, rescues, readErr := r.read(ctx, swaps)
+	swaps, rescues, readErr := r.read(ctx, r.movable(swaps))
 	rescues = rescues[:min(len(rescues), roundSwaps-len(swaps))]
 	swaps, all = append(swaps, rescues...), append(all, rescues...)
 	swaps, err := r.check(ctx, shard, swaps)
@@ -61,7 +62,15 @@ func (r *Repacker) round(ctx context.Context, shard uint32, swaps []*swap) error
 	writeErr := r.write(ctx, shard, swaps)
 	// Stripes need more stores than copies do, and their failure must not hold those up.
 	swaps = slices.DeleteFunc(swaps, func(s *swap) bool { return len(s.written) < len(s.outputs) })
-	return errors.Join(readErr, writeErr, r.propose(ctx, shard, swaps))
+	return errors.Join(readErr, writeErr, r.propose(ctx, shard, r.movable(swaps))) // The last store may have been emptied meanwhile.
+}
+
+// movable drops the swaps of extents that must stay. They count as failed.
+func (r *Repacker) movable(swaps []*swap) []*swap {
+	allEmptiedAt := placement.AllEmptiedAt(r.meta.Roster())
+	return slices.DeleteFunc(swaps, func(s *swap) bool {
+		return slices.ContainsFunc(s.extents, func(x *entry.Extent) bool { return placement.MustStay(x.Chunk, allEmptiedAt) })
+	})
 }
 
 // read fetches the swaps' bytes, each verified against its source's checksums. It

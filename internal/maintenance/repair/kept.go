@@ -3,12 +3,12 @@ package repair
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -68,9 +68,25 @@ func (r *Repairer) settle(ctx context.Context, slab *catalog.Slab, kept *catalog
 			r.recount()
 		}
 		r.salvage(ctx, slab)
-	} else if err == nil && (!info.GetPresent() || !placement.NeedsReplaced(r.Meta.Roster(), slab.Code, slab.Stores(), kept.Store)) {
+	} else if err == nil && (!info.GetPresent() || !r.needsKept(ctx, slab, kept)) {
 		_, _ = r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReleaseCopy{ReleaseCopy: named}})
 	}
+}
+
+// needsKept reports whether a slab would be left to folders that may be wrong ones. A listed store
+// that is trusted again may have got its real disk back, so it counts only once it has its copy.
+func (r *Repairer) needsKept(ctx context.Context, slab *catalog.Slab, kept *catalog.Copy) bool {
+	nodes := r.Meta.Roster()
+	if nodes.Node(kept.Store).GetEmptied() || !slices.ContainsFunc(slab.Copies, func(held *catalog.Copy) bool { return nodes.Node(held.Store).GetEmptied() }) {
+		return false
+	}
+	safe := 0
+	for i, info := range r.Copies(ctx, []*catalog.Slab{slab})[0] {
+		if info.GetPresent() && info.SizeBytes >= slab.Length && !nodes.Node(slab.Copies[i].Store).GetEmptied() {
+			safe++
+		}
+	}
+	return safe < slab.Code.Needed()
 }
 
 // recount voids what the scans have counted on draining stores. A restored copy passes the cordon, as it may be the last honest one.

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -49,7 +50,7 @@ func (r *Roster) ConflictingNode(account *Node) *Node {
 // Reflects reports whether a node's account of itself would change nothing.
 func (r *Roster) Reflects(account *Node) bool {
 	known := r.Node(account.Name)
-	return r.ConflictingNode(account) != nil || known != nil && asRecorded(account, known).EqualVT(known)
+	return r.ConflictingNode(account) != nil || known != nil && r.asRecorded(account, known).EqualVT(known)
 }
 
 // record takes in a node's account of itself, which may be its first.
@@ -59,23 +60,27 @@ func (r *Roster) record(account *Node) bool {
 	}
 	r.Nodes = slices.Clone(r.Nodes)
 	if i, known := r.find(account.Name); known {
-		r.Nodes[i] = asRecorded(account, r.Nodes[i])
+		r.Nodes[i] = r.asRecorded(account, r.Nodes[i])
 	} else {
 		r.Nodes = slices.Insert(r.Nodes, i, account)
 	}
 	return true
 }
 
-// asRecorded adds to a node's account of itself what only the operator may say. A store keeps the rack
+// asRecorded adds to a node's account of itself what only the operator or the roster may say. A store keeps the rack
 // with which it joined: in one of its own, no write could do without it, and no drain would be allowed.
-func asRecorded(account, known *Node) *Node {
+func (r *Roster) asRecorded(account, known *Node) *Node {
 	rack := account.Rack
 	if known.Role == string(config.Store) {
 		rack = known.Rack
 	}
-	if account.DrainedAt != known.DrainedAt || account.Rack != rack {
+	var emptiedAt uint64
+	if account.Emptied {
+		emptiedAt = cmp.Or(known.EmptiedAt, r.Version)
+	}
+	if account.DrainedAt != known.DrainedAt || account.Rack != rack || account.EmptiedAt != emptiedAt {
 		account = account.CloneVT()
-		account.DrainedAt, account.Rack = known.DrainedAt, rack
+		account.DrainedAt, account.Rack, account.EmptiedAt = known.DrainedAt, rack, emptiedAt
 	}
 	return account
 }

@@ -253,6 +253,7 @@ func (m *Node) CloneVT() *Node {
 	r.RevivedAt = m.RevivedAt
 	r.HttpListen = m.HttpListen
 	r.Emptied = m.Emptied
+	r.EmptiedAt = m.EmptiedAt
 	r.SlabLimitBytes = m.SlabLimitBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1159,6 +1160,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.Emptied != that.Emptied {
+		return false
+	}
+	if this.EmptiedAt != that.EmptiedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2600,6 +2604,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EmptiedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptiedAt))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Emptied {
 		i--
@@ -4223,6 +4234,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.Emptied {
 		n += 3
+	}
+	if m.EmptiedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptiedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6540,6 +6554,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Emptied = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedAt", wireType)
+			}
+			m.EmptiedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptiedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11039,6 +11072,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Emptied = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedAt", wireType)
+			}
+			m.EmptiedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptiedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

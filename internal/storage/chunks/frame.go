@@ -5,6 +5,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/slab"
 )
 
@@ -16,6 +17,9 @@ func (c *Client) layOut(record *catalog.Slab, offset int64, payloads [][]byte) [
 		places[i] = entry.Chunk{
 			Slab: record.Id, Code: record.Code, Offset: offset, Length: int64(len(payload)),
 			Checksum: slab.Checksum(0, payload), Staged: record.Kind == catalog.SlabKind_SLAB_KIND_STAGING,
+		}
+		if !places[i].Staged {
+			places[i].AllEmptiedAt = placement.AllEmptiedAt(c.meta.Roster())
 		}
 		places[i].Macs = macsOf(&places[i], c.rt.Random(), payload)
 		offset += slab.StoredLength(record.Code.Share(places[i].Length))

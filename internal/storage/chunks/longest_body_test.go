@@ -2,6 +2,7 @@ package chunks_test
 
 import (
 	"context"
+	"math"
 	"testing"
 	"time"
 
@@ -30,6 +31,7 @@ func TestTheCommitOfTheLongestBodyFits(t *testing.T) {
 		for i := range int64(all) {
 			chunk := written.CloneVT()
 			chunk.Chunk.Offset, chunk.End, chunk.Chunk.Compressible = i*written.End, (i+1)*written.End, true
+			chunk.Chunk.AllEmptiedAt = math.MaxInt64
 			if i >= detailed {
 				chunks.Condense(chunk.Chunk)
 			}

@@ -12,7 +12,7 @@ import (
 // come back. So data that was safe elsewhere is not repacked or moved into depending on such stores alone.
 
 // RestsOnEmptied reports whether a slab on these stores would be lost with the folders of the emptied ones.
-// If all stores are emptied, there is none to wait for. On empty folders no slab then does worse than the data that it was made from.
+// If all stores are emptied, there is none to wait for, and MustStay protects the old data instead.
 func RestsOnEmptied(current *roster.Roster, code entry.Code, stores []string) bool {
 	emptied := 0
 	for _, name := range stores {
@@ -21,6 +21,26 @@ func RestsOnEmptied(current *roster.Roster, code entry.Code, stores []string) bo
 		}
 	}
 	return emptied > code.FailuresTolerated() && len(Emptied(current)) < current.Count(config.Store)
+}
+
+// AllEmptiedAt returns the version of the roster since which all stores are emptied, or zero if one is not.
+func AllEmptiedAt(current *roster.Roster) (version uint64) {
+	for _, n := range current.GetNodes() {
+		if n.Role != string(config.Store) {
+			continue
+		}
+		if !n.Emptied {
+			return 0
+		}
+		version = max(version, n.EmptiedAt)
+	}
+	return version
+}
+
+// MustStay reports whether no repack may take bytes out of a chunk, given AllEmptiedAt. The real disks may hold
+// an older chunk, and would not hold its successor. Staged bytes move even so, or the stores would fill up.
+func MustStay(chunk *entry.Chunk, allEmptiedAt uint64) bool {
+	return !chunk.Staged && chunk.AllEmptiedAt < allEmptiedAt
 }
 
 // RepackCode is ColdCode for a repack: the widest for which Anchor can find enough other stores.

@@ -1,0 +1,141 @@
+package repair_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/rig"
+)
+
+// unmountInTurn has all stores start on empty folders, each once the one before has been refilled.
+func unmountInTurn(c *rig.Cluster, stores int) mounts {
+	m := mounts{c, map[string]rig.Folder{}, map[string]bool{}}
+	c.Sleep(40 * time.Second) // The slabs are sealed.
+	for i := range stores {
+		m.unmountUpTo(i + 1)
+		c.Sleep(10 * time.Second)
+		c.Until("a repair", 5*time.Minute, c.Healthy)
+	}
+	return m
+}
+
+func (m mounts) pack(name string, content []byte) {
+	m.Must(m.Append(name, content))
+	m.Must(m.Repacker.File(context.Background(), m.Stat(name)))
+}
+
+func (m mounts) vouchFor(store string) {
+	m.Must(m.Disks[store].Mount(m.Processes["gateway-1"]).Remove("WITNESS.emptied"))
+}
+
+func TestOldFilesOutliveARollingRestartWithoutTheStoresDisks(t *testing.T) {
+	const old, other = "default/old", "default/other"
+	for name, script := range map[string]func(c *rig.Cluster){
+		"its slab is compacted": func(c *rig.Cluster) { c.Must(c.Write(catalog.Verb_VERB_DELETE, other, 0, nil)) },
+		"it goes cold": func(c *rig.Cluster) {
+			_, err := c.Files.Change(context.Background(), &files.Request{Verb: catalog.Verb_VERB_SET_TIER, Name: old, Tier: entry.Tier_TIER_COLD})
+			c.Must(err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+				content := noise(10_000)
+				mounts{Cluster: c}.pack(old, content)
+				mounts{Cluster: c}.pack(other, noise(200_000))
+				m := unmountInTurn(c, 4)
+				script(c)
+				c.Sleep(4 * time.Minute)
+				m.mountUpTo(4)
+				c.Sleep(time.Minute)
+				c.Check(bytes.Equal(c.Read(old), content), "the file has changed")
+			})
+		})
+	}
+}
+
+func TestALogIsMergedBehindItsOldBytesWhileAllStoresAreEmptied(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/log"
+		mounts{Cluster: c}.pack(name, noise(1000))
+		m := unmountInTurn(c, 3)
+		for range 3 { // The later rounds merge what the earlier ones have packed.
+			for range 5 {
+				c.Must(c.Append(name, noise(1000)))
+			}
+			err := c.Repacker.File(context.Background(), c.Stat(name))
+			c.Check(errors.Is(err, meta.ErrUnavailable) && c.Stat(name).Extents == 2, "%d extents after %v", c.Stat(name).Extents, err)
+		}
+		for range 30 {
+			c.Must(c.Append(name, noise(1000)))
+		}
+		c.Until("a background repack", 2*time.Minute, func() bool { return c.Stat(name).Extents == 3 })
+		m.vouchFor("store-1")
+		c.Sleep(20 * time.Second)
+		c.Must(c.Repacker.File(context.Background(), c.Stat(name)))
+		c.Check(c.Stat(name).Extents == 1, "%d extents after the operator's word", c.Stat(name).Extents)
+	})
+}
+
+// The repacker still has a slab open on the wrong folders when the first real disk returns.
+func TestNoOldFileJoinsAnOpenSlabOnWrongFolders(t *testing.T) {
+	for first := range 4 {
+		rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+			const name = "default/old"
+			mounts{Cluster: c}.pack(name, noise(1000))
+			m, trusted := unmountInTurn(c, 4), fmt.Sprint("store-", first+1)
+			m.pack("default/new", noise(1000))
+			m.vouchFor(trusted)
+			c.Sleep(15 * time.Second)
+			m.pack(name, noise(1000))
+			c.Check(slices.Contains(c.Stores(name), trusted), "it lies on %v, without %s", c.Stores(name), trusted)
+		})
+	}
+}
+
+// The slab is listed on three wrong folders. One of those stores gets its real disk back, and stops before it is refilled.
+func TestAKeptCopyStaysUntilATrustedStoreHasItsSuccessor(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/old"
+		m := unmountInTurn(c, 3)
+		m.pack(name, noise(1000))
+		c.Sleep(40 * time.Second)
+		c.CutPower("store-4")
+		c.Until("a kept copy", 5*time.Minute, func() bool { return len(recordOfLastSlab(c, name).Kept) > 0 })
+		m.mountUpTo(1)
+		for c.Meta.Roster().Node("store-1").Emptied {
+			c.Sleep(time.Millisecond)
+		}
+		c.CutPower("store-1")
+		c.Start("store-4")
+		c.Sleep(35 * time.Second)
+		record := recordOfLastSlab(c, name)
+		c.Check(len(record.Kept) > 0 || slices.Contains(record.Stores(), "store-4"), "the slab is %v", record)
+	})
+}
+
+func TestStagedBytesOutliveARollingRestartWithoutTheStoresDisks(t *testing.T) {
+	knownbug.Open(t, "wrong-folders-hours-apart")
+	rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/old"
+		content := noise(1000)
+		c.Must(c.Repacker.Pause(context.Background()))
+		c.Must(c.Append(name, content))
+		m := unmountInTurn(c, 3)
+		c.Must(c.Repacker.Resume(context.Background()))
+		c.Sleep(4 * time.Minute)
+		m.mountUpTo(3)
+		c.Sleep(time.Minute)
+		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
+	})
+}
