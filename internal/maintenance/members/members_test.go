@@ -52,6 +52,7 @@ func fill(c *rig.Cluster, files int) (check func()) {
 }
 
 func TestAnEmptyStoreGetsItsShareAndThenNothingMoves(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 5, Shards: 3}, func(c *rig.Cluster) {
 		drain(c, "store-5")
 		check, fetches := fill(c, 50), 0
@@ -76,6 +77,7 @@ func TestAnEmptyStoreGetsItsShareAndThenNothingMoves(t *testing.T) {
 }
 
 func TestADeadStoreIsRebuiltOnManyOthers(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 12, Shards: 3}, func(c *rig.Cluster) {
 		check, before := fill(c, 60), map[string]int64{}
 		for _, n := range c.Meta.Roster().WithRole(config.Store) {
@@ -188,6 +190,7 @@ func TestADrainThatEndsTheStripesNeedsRoomForTheirCopies(t *testing.T) {
 
 // The attempts at lost slabs together take longer than the pause between scans.
 func TestSlabsThatCannotBeRepairedHoldUpNoOthersMoves(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 5}, func(c *rig.Cluster) {
 		ctx := context.Background()
 		fill(c, 30)

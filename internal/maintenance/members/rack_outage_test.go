@@ -14,6 +14,7 @@ import (
 
 // The stores have room for the stripes, but not for copies of twice their size.
 func TestARacksOutageDuringADrainDoesNotFillTheCluster(t *testing.T) {
+	t.Parallel()
 	rack := []string{"store-2", "store-5"}
 	for name, outage := range map[string]time.Duration{"control": 0, "for five minutes": 5 * time.Minute, "for a quarter of an hour": 15 * time.Minute} {
 		t.Run(name, func(t *testing.T) {

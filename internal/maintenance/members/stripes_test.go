@@ -31,6 +31,7 @@ func stripedBytes(c *rig.Cluster) int64 {
 }
 
 func TestAnEmptyStoreGetsItsShareOfTheStripes(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 10}, func(c *rig.Cluster) {
 		drain(c, "store-1")
 		check := fillCold(c, 48)
@@ -67,6 +68,7 @@ func TestStripesThatNoStoreCanCompleteAreRewrittenNarrower(t *testing.T) {
 }
 
 func TestShortStripesAreNotRewrittenUntilTheStoresAreFull(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
 		check, disk := fillCold(c, 4), c.Disks["store-1"]
 		disk.CapacityBytes = disk.UsedBytes() * 10 / 9

@@ -52,6 +52,7 @@ func wantRoomFromDeletingAThird(t *testing.T, c *rig.Cluster, written int) {
 
 // Files that are written in quick succession share a slab, whose live part then exceeds the emergency space.
 func TestAFullClusterOfSmallDisksEmptiesALongSlab(t *testing.T) {
+	t.Parallel()
 	for name, pause := range map[string]time.Duration{"control, short slabs": time.Second, "long slabs": 0} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Shards: 2}, func(c *rig.Cluster) {

@@ -47,6 +47,7 @@ func putUntilRefusedFor(c *rig.Cluster, prefix string, patience time.Duration) (
 
 // The repacker is up as far as the roster can tell, but can write no slab.
 func TestAFullClusterMakesRoomThoughOneRepackerIsCutOffFromAStore(t *testing.T) {
+	t.Parallel()
 	for _, repacker := range []string{"repacker-1", "repacker-2"} {
 		t.Run(repacker, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Repackers: 2}, func(c *rig.Cluster) {
@@ -66,6 +67,7 @@ func TestAFullClusterMakesRoomThoughOneRepackerIsCutOffFromAStore(t *testing.T) 
 
 // The stores cannot ask which of their copies are staged, while the gateway goes on writing to them.
 func TestAStoreThatRestartsOutOfTouchKeepsRoomForItsStagedBytes(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Shards: 4}, func(c *rig.Cluster) {
 		ctx, content, stores := context.Background(), incompressibleBytes(100<<10), shrinkThreeStores(c, 10<<20)
 		c.Must(c.Repacker.Pause(ctx))

@@ -53,6 +53,7 @@ func TestDeletesMakeRoomInAFullCluster(t *testing.T) {
 
 // The survivors are many times the reserve, and no slab is half dead.
 func TestDeletingSomeFilesOfEachSlabMakesRoom(t *testing.T) {
+	t.Parallel()
 	for name, of := range map[string]struct {
 		stores    int
 		diskBytes int64
@@ -116,6 +117,7 @@ func TestAClusterFilledWithStagedBytesCanRepackThem(t *testing.T) {
 
 // All the survivors come due at once, and together are more than the reserves hold.
 func TestABacklogLargerThanTheReservesMakesRoom(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
 		ctx, content := context.Background(), make([]byte, 20<<10)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(content)

@@ -15,6 +15,7 @@ import (
 
 // One store takes 15 minutes for each copy, though it never stops. Meanwhile another one dies.
 func TestACrawlingCopyHoldsUpNoOtherRepair(t *testing.T) {
+	t.Parallel()
 	const slabBytes = 24 << 20
 	rig.Play(t, rig.Shape{Stores: 7}, func(c *rig.Cluster) {
 		c.Must(c.Repacker.Pause(context.Background()))

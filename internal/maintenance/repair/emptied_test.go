@@ -15,6 +15,7 @@ import (
 // Some stores start before their disks are mounted. Repair, rebalancing and repacking then
 // have some minutes, after which the real disks take the place of those folders.
 func TestOldFilesOutliveAStartWithoutTheStoresDisks(t *testing.T) {
+	t.Parallel()
 	const stores, files = 8, 24
 	for unmounted, repacking := range map[int]bool{7: false, 6: true} {
 		t.Run(fmt.Sprintf("%d of %d, repacking: %v", unmounted, stores, repacking), func(t *testing.T) {

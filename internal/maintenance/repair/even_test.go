@@ -83,6 +83,7 @@ func (w *warehouse) carryOut(t *testing.T, round placement.Round) (moved int64) 
 }
 
 func TestStripesAreEvenedOutBySize(t *testing.T) {
+	t.Parallel()
 	for _, shape := range [][2]int{{7, 7}, {8, 4}, {9, 3}, {10, 10}, {10, 1}, {10, 5}, {12, 3}, {12, 4}, {13, 3}, {14, 4}, {40, 10}, {100, 20}} {
 		t.Run(fmt.Sprint(shape[0], " stores in ", shape[1], " racks"), func(t *testing.T) {
 			w := newWarehouse(shape[0], shape[1])

@@ -52,6 +52,7 @@ func wantEveryRange(c *rig.Cluster, content []byte) {
 }
 
 func TestNoReadServesWhatOneStoreHasForged(t *testing.T) {
+	t.Parallel()
 	for _, tier := range []entry.Tier{entry.Tier_TIER_HOT, entry.Tier_TIER_COLD} {
 		t.Run(tier.String(), func(t *testing.T) {
 			rig.Play(t, rig.Shape{Shards: 1, Stores: 9}, func(c *rig.Cluster) {
@@ -71,6 +72,7 @@ func TestNoReadServesWhatOneStoreHasForged(t *testing.T) {
 
 // The forger's store goes last, after two honest ones that had the slab.
 func TestRepairSpreadsNoForgery(t *testing.T) {
+	t.Parallel()
 	for _, tier := range []entry.Tier{entry.Tier_TIER_HOT, entry.Tier_TIER_COLD} {
 		for _, forger := range []int{1, 2} {
 			t.Run(fmt.Sprint(tier, forger), func(t *testing.T) {

@@ -61,6 +61,7 @@ func TestASlabThatLosesASecondCopyGoesBeforeTheRestOfABatch(t *testing.T) {
 
 // The other slabs keep the next round far off.
 func TestTheScrubComesBackForAStoreThatDidNotAnswer(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		faulty := c.RestartOnFaultyDisk("store-1")
 		rotten := fileOf(c.PlantSlabs(3000, "store-1", "store-2", "store-3")[1000], 0)

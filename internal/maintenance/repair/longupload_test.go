@@ -38,6 +38,7 @@ func (b *trickle) Read(into []byte) (int, error) {
 // While one long body arrives, the operator gives the stores new disks. As the runbook says, that
 // goes one store at a time, and only when the status is healthy. A minute more passes each time.
 func TestALongUploadOutlivesTheReplacementOfDisks(t *testing.T) {
+	t.Parallel()
 	for name, during := range map[string]bool{"during the upload": true, "control: after it": false} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Stores: 3}, func(c *rig.Cluster) {
@@ -93,6 +94,7 @@ func TestALongUploadOutlivesTheReplacementOfDisks(t *testing.T) {
 }
 
 func TestALongUploadIsAcknowledgedWithAllItsCopies(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(c *rig.Cluster, store string){
 		"a disk is replaced": func(c *rig.Cluster, store string) {
 			c.CutPower(store)

@@ -52,6 +52,7 @@ func loseFrameOf(c *rig.Cluster, chunk *entry.Chunk) string {
 
 // The repacker would merge all of a log's appends, of which one is lost. In the end the last disk of their slab goes too.
 func TestALostAppendKeepsNoOtherOfItsLogInItsSlab(t *testing.T) {
+	t.Parallel()
 	const name, line, lost = "default/log", 100, 4
 	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
 		ctx, content := context.Background(), noise(20*line)

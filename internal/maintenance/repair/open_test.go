@@ -45,6 +45,7 @@ func TestTwoShortCopiesDoNotCutAnOpenSlabsThird(t *testing.T) {
 
 // All three stores start on backups from the slab's middle, and then get their own disks back.
 func TestOldDisksThatAgreeDoNotCutAnOpenSlab(t *testing.T) {
+	t.Parallel()
 	for _, shardStops := range []bool{false, true} {
 		t.Run(fmt.Sprint("shard stops: ", shardStops), func(t *testing.T) {
 			rig.Play(t, rig.Shape{Metas: 3, Shards: 2}, func(c *rig.Cluster) {

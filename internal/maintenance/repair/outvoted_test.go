@@ -77,6 +77,7 @@ func repairUnconfirmed(c *rig.Cluster, record *catalog.Slab) []string {
 
 // The file is first read from the restored copy, and then repacked.
 func TestOneHonestCopyThatReturnsUndoesAnUnconfirmedRepair(t *testing.T) {
+	t.Parallel()
 	for tier, stores := range map[entry.Tier]int{entry.Tier_TIER_HOT: 5, entry.Tier_TIER_COLD: 12} {
 		t.Run(tier.String(), func(t *testing.T) {
 			rig.Play(t, rig.Shape{Shards: 1, Stores: stores}, func(c *rig.Cluster) {
@@ -100,6 +101,7 @@ func TestOneHonestCopyThatReturnsUndoesAnUnconfirmedRepair(t *testing.T) {
 
 // The store that returns is the only one that can take the fragment of another, which stays away.
 func TestAStoreThatKeepsAnHonestFragmentTakesNoOther(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Shards: 1, Stores: 7}, func(c *rig.Cluster) {
 		content, record := forgeable(c, entry.Tier_TIER_COLD)
 		c.Must(c.Repacker.Pause(context.Background()))
@@ -116,6 +118,7 @@ func TestAStoreThatKeepsAnHonestFragmentTakesNoOther(t *testing.T) {
 }
 
 func TestWithoutAForgerKeptCopiesGoSoonAfterTheirStoresReturn(t *testing.T) {
+	t.Parallel()
 	for tier, stores := range map[entry.Tier]int{entry.Tier_TIER_HOT: 5, entry.Tier_TIER_COLD: 12} {
 		t.Run(tier.String(), func(t *testing.T) {
 			rig.Play(t, rig.Shape{Shards: 1, Stores: stores}, func(c *rig.Cluster) {

@@ -13,6 +13,7 @@ import (
 
 // A store has a sound replaced copy beside a successor that has rotted. The other two copies are away or lost.
 func TestAReplacedCopyOutlivesARottenSuccessor(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"away", "away and reported", "lost", "lost and reported", "rotten and reported"} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Stores: 3}, func(c *rig.Cluster) {

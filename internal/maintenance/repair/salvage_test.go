@@ -18,6 +18,7 @@ import (
 
 // Eight files share a slab, which loses all the disks that it can afford to, and then one frame of a live file.
 func TestALostFrameOfOneFileKeepsNoOtherInItsSlab(t *testing.T) {
+	t.Parallel()
 	for _, tier := range []entry.Tier{entry.Tier_TIER_HOT, entry.Tier_TIER_COLD} {
 		t.Run(tier.String(), func(t *testing.T) {
 			rig.Play(t, rig.Shape{Stores: 8, Racks: 1}, func(c *rig.Cluster) {
@@ -61,6 +62,7 @@ func TestALostFrameOfOneFileKeepsNoOtherInItsSlab(t *testing.T) {
 
 // The stores are full, so nothing is repaired. Each copy has a wrong bit, in a frame of its own.
 func TestFsckTellsDamageFromLoss(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		ctx, content := context.Background(), noise(2<<20)
 		c.Must(c.Repacker.Pause(ctx))

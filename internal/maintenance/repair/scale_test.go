@@ -37,6 +37,7 @@ func countOn(c *rig.Cluster, name string) (count int) {
 }
 
 func TestADeadStoreCostsOnlyItsOwnSlabs(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 5}, func(c *rig.Cluster) {
 		others := c.PlantSlabs(500, "store-1", "store-2", "store-3")
 		own := c.PlantSlabs(1500, "store-1", "store-2", "store-4") // More than a page.

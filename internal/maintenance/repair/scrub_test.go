@@ -45,6 +45,7 @@ func noise(bytes int) []byte {
 
 // The scrub reads at most twenty slabs a second.
 func TestTheScrubComesRoundThoughSlabsAreMadeFasterThanItReads(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		old := c.PlantSlabs(1, "store-1", "store-2", "store-3")[0]
 		growUntil := func(what string, come func() bool) {

@@ -18,6 +18,7 @@ import (
 // A store comes back empty. It makes two copies at a time: 8 s is what full slabs, of 128 MiB, take on a disk or
 // a link of 32 MB/s. The slabs here are small, and their reads are held back for that time.
 func TestRepairOntoASlowStoreMakesProgress(t *testing.T) {
+	t.Parallel()
 	for name, story := range map[string]struct {
 		shards, slabs, slabBytes int
 		eachCopy, watched        time.Duration

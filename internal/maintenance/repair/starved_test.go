@@ -92,6 +92,7 @@ func TestAReadOnlyDiskWithTheLastCopyIsASource(t *testing.T) {
 }
 
 func TestALongUploadsEndOutlastsSlowStores(t *testing.T) {
+	t.Parallel()
 	for name, atTheEnd := range map[string]func(c *rig.Cluster){
 		"one of three is paused": func(c *rig.Cluster) {
 			c.Processes["store-1"].Pause()

@@ -77,6 +77,7 @@ func TestAForgerThatShowsTheTruthGetsNoKeptCopyWaived(t *testing.T) {
 
 // A frame rots in all listed copies, so only the stores that are away have it.
 func TestADrainWaitsAndSaysWhyWhileAKeptCopyHasALostFrame(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Shards: 1, Stores: 5}, func(c *rig.Cluster) {
 		ctx := context.Background()
 		content, record := forgeable(c, entry.Tier_TIER_HOT)

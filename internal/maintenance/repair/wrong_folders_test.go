@@ -181,6 +181,7 @@ func TestOldFilesOutliveAnHourWithoutTheStoresDisks(t *testing.T) {
 }
 
 func TestAFolderCountsInFullOnceItsStoreHasRunOnItForAnHour(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Lasts: 2 * time.Hour}, func(c *rig.Cluster) {
 		m := mounts{c, map[string]rig.Folder{}, map[string]bool{}}
 		marked := func(after time.Duration) []string {

@@ -30,6 +30,7 @@ func restartBesideDeadStores(t *testing.T, stores, dead int, apart time.Duration
 }
 
 func TestMetaNodesRestartWithoutStoresThatHoldNothingNeeded(t *testing.T) {
+	t.Parallel()
 	t.Run("three of six died in turn, and all is repaired", func(t *testing.T) { restartBesideDeadStores(t, 6, 3, 10*time.Minute) })
 	t.Run("the control: two of six", func(t *testing.T) { restartBesideDeadStores(t, 6, 2, 10*time.Minute) })
 }

@@ -45,5 +45,6 @@ func TestAWholeShardRestartsBesideOneWhoseLastReplicaLags(t *testing.T) {
 
 // This is the control.
 func TestAWholeShardRestartsBesideOneWhoseLastReplicaIsCurrent(t *testing.T) {
+	t.Parallel()
 	shardBesideAStoppedOne(t, false)
 }

@@ -36,6 +36,7 @@ type trial struct {
 
 // A leader that stutters is slow only where the others are faster.
 func TestALeaderIsJudgedAgainstTheOthers(t *testing.T) {
+	t.Parallel()
 	playTrials(t, map[string]trial{
 		"one is slow":  {shape: eightMetas, lasts: 7 * time.Second, slow: oneMeta, betweenStops: halfStopped, coolingDown: oneMeta},
 		"all are slow": {shape: eightMetas, lasts: 7 * time.Second, slow: allOfEight, betweenStops: halfStopped},
@@ -44,6 +45,7 @@ func TestALeaderIsJudgedAgainstTheOthers(t *testing.T) {
 
 // These are about 865, 565 and 160 appends a second.
 func TestALeaderIsJudgedUnderALightLoad(t *testing.T) {
+	t.Parallel()
 	light := func(shape rig.Shape, betweenAppends, lasts time.Duration) trial {
 		return trial{shape: shape, lasts: lasts, slow: oneMeta, betweenStops: quarterStopped, betweenAppends: betweenAppends, coolingDown: oneMeta}
 	}
@@ -55,6 +57,7 @@ func TestALeaderIsJudgedUnderALightLoad(t *testing.T) {
 }
 
 func TestLeadersStayWhereNoneIsWorse(t *testing.T) {
+	t.Parallel()
 	const lasts, light = 30 * time.Second, 50 * time.Millisecond
 	slowDown := func(cluster *rig.Cluster) {
 		for _, delay := range []time.Duration{20 * time.Millisecond, 300 * time.Millisecond} {
