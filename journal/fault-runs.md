@@ -921,3 +921,36 @@ Both runs came before 42ac175, which changes a text of the status.
 - `make demo` and the runbook, in fresh clones of dd4d159 and f0aec0f, with twelve nodes or more, HTTPS and a writer: all went as written, and no acknowledged line was lost or doubled, apart from those that `quarry recover` gives up.
   That covered adding, draining, replacing and removing nodes, five replicas and back, the rotations, a lost `cluster.json`, a stolen gateway, a rolling restart, killing all nodes, lost disks, a revival, old folders and a recovery.
   It left out systemd, `excluded-stores`, and unmounted, sick and full disks.
+
+## The check, the testers and the CI on b2cc4e2
+
+A run of `.ci/run` on b2cc4e2 was cut short by a restart of its machine, and has no result.
+
+**The check, seed 301532: all 11 parts held,** with 187 faults and 5.1 million appends. Six of its seven rollbacks held by stopping until the right folders were back. It restores no identities, and does not judge the
+files that three empty stores make unreadable. `faultload` with seed 770153 and 24 nodes on one machine **passed:** 38 promises held in 188,340 operations.
+
+Five testers who had not written the code then tried to break it on real processes, each with a checker of their own. What they found is in [bugs](bugs), under "Found by".
+
+| part | runs under kills, pauses, cuts and disk faults | finds |
+|---|---|---|
+| every promise | eight, with 1.8 million operations. One failed on its own checker, and five showed the self-copy's checksum | two in S3. Five known issues were shown again. Promises 24, 39, 98, 123 and 125 were not reached |
+| the core | about 250,000 operations, with right answers. In two runs the backlog stuck after three new disks | a paused writer's lost copies, a cluster that stayed full, and that backlog |
+| the clients | 1.1 million operations of the Go client, 2,300 commands and 2,400 abandoned requests. One run on a saturated disk timed out, and 13 mismatches were put down to rclone | a cut upload that undid a later write, a false end of file, lost last lines, and four refusals |
+| the operator's tools | 70,000 operations, over 40 recoveries, and upgrades from both earlier versions | a recovery that revived access, and four about disks, racks and new hosts |
+| the latest fixes | outages and drains, with 6,000 writes | old files lost to wrong folders, a false `healthy`, and a removed gateway's return |
+
+Not explained: one write at the edge of a recovered span gave 404, which its tester took for the checker's boundary. One run ended on a refused put whose status was not kept.
+
+`.ci/run` on b2cc4e2 ran beside all that, at a load average of 500 and with the one disk saturated. It **FAILED** in `make test-long`, and was stopped. Four tests of the client and the script `rules_together`
+got timeouts, or "may or may not have happened" from an update of rules whose first attempt had timed out. None got a wrong answer, and all five had passed in `make test` three minutes before.
+
+## The fixes for those finds, from adc4990 on
+
+Each fix went to a new tester. They found that the fix of the order of requests had caused four bugs, and that six other fixes were incomplete or had side effects. The entries of those bugs say what was mended.
+
+- The stages of the CI on 9ce1dcd, under load: `make test-long` **FAILED** a new test that depended on the descriptors which its neighbours had left open, and seed 15 of `TestSeeds` as a [storm](bugs/simulation-storms.md).
+- Seeds 15 and 27 **FAILED** as storms on several commits, and so did the new seeds 15500510, 15800142 and 15800168.
+- About a dozen seeds of `TestReshaping` **FAILED** once drains and the status minded a rack's majority, until [its operator did too](replaced-tests.md). Then 700 new seeds from 16100000 passed.
+- `TestTheLastFounderThatIsRevivedElsewhereFindsItsCluster` **FAILED** once beside the testers' clusters: `quarry node revive` ended without any output. The cause was not found, and six more runs did not show it.
+- `TestAllMetaNodesOfALargeClusterTellTheSameNineStores` passes with its seed, and fails with 7 of 60 others: at the founding a tenth store may stand in for a slow one, as documented.
+- The check's part with disks in turn held on bf0127b, with seeds 17730421 and 19204417.

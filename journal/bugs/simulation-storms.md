@@ -93,3 +93,32 @@ Nor do the recent changes show together. The same 200 seeds were run with the li
 | 7e98c07, without the stores' objections | 27,900 | 0.78 |
 
 The differences are chance: a change gives each seed another history. On ea7613c one seed of 800 failed (13710077, with 884 requests). With the 750 on dd4d159 and the 400 of the table's first two rows, that is 8 of 2,950, or **about one in 350**. No product code was changed.
+
+## A third attempt
+
+Seed 15 of `TestSeeds` took 120,145 steps. This time each step was counted by its task and its wait, to find wakings that do no work. The counts are flat: Raft's envelopes have 14 %,
+and no other wait has over 6 %. Neither the stores' wait for a roster, nor the barriers, nor the check of late commits shows by itself, but for up to 3 % of polls for the root group while the members change.
+
+| change | share of the steps, about |
+|---|---|
+| A goroutine whose call to a store has ended, or a timer of the polls, makes the next call itself. | 1 % |
+| On a cadence, a round of reads is widened two intervals later. It used to ask all followers before the quickest could answer. | 1 to 2 % |
+| A small write that finds the stager idle writes its own batch. | 0.5 % |
+| A meta node whose replicas are in place waits for a new roster, and does not look every 250 ms. | 0.6 % |
+| The heartbeats around an unreachable leader sleep until an attempt has failed. | 0.5 % |
+| A relay repeats its batch as seldom as a node does its own heartbeat. | 0.4 % |
+
+The same 511 seeds of `TestReshaping`, from 15500000, were run with the limit lifted. Each counts with its busiest window:
+
+| | mean of the busiest tenth, of the limit | mean of all | steps and requests of the windows with over 600 | over the limit |
+|---|---|---|---|---|
+| d0764e1 | 0.735 | 0.416 | 82,800 for 854 | 1 |
+| with these changes | 0.707 | 0.417 | 73,600 for 853 | 1 |
+
+So the busiest tenth gained 4 %, where 10 % was the aim, and chance is about half of that. **The bug stays open:** seed 15500510 took 141,133 steps for 1,027 requests. At least 290 more seeds, from 15730000, had no storm. That is too few for a new rate.
+
+**None of it was kept,** as it has costs of its own. On a cadence, a follower that stalls could hold up one round for 14 ms, not 2, a relay would hear of a new root leader 250 ms later, and the HTTP server
+could swallow a panic in a staged batch. Seed 15 of `TestSeeds` and of `TestReshaping` failed on several commits from 362f811 on, and passes only because later fixes gave it other histories.
+
+Announcing a commit only with the next append or idle heartbeat would save about 1.5 %, but `TestFollowersHearOfACommitAtTheNextTick` demands the opposite. A caller that sends its own command or query
+would save about 2 %, but the call would end when that caller leaves, and with it the search for a leader and the bound on batches under way. Starting the goroutines for the calls to the stores takes 6 %, which only a network with callbacks would save.
