@@ -107,3 +107,19 @@ func TestNoCommandGoesOnWhileGatewaysAccuseEachOther(t *testing.T) {
 		t.Errorf("a change got %v, and a rotation %v", changeErr, rotationErr)
 	}
 }
+
+func TestARotationAsksAgainBeforeItWritesNewTokens(t *testing.T) {
+	dir, old := oldFolder(t, nil, removalOf("gateway-2"), falseKeys)
+	rotation, err := OpenRotation(t.Context(), filepath.Join(dir, ClusterFile), "", client.Options{RetryFor: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer rotation.Close()
+	rotation.authority, rotation.cluster = old, Describe(old) // As if only the thief had answered.
+	beginErr := rotation.Begin(t.Context(), nil)
+	clients, err := client.LoadCluster(filepath.Join(dir, ClientsFile))
+	if err := errors.Join(beginErr, err); err != nil {
+		t.Fatal(err)
+	}
+	wantNoThief(t, clients, old)
+}

@@ -26,6 +26,8 @@ type Rotation struct {
 	token   string
 	options client.Options
 	lock    io.Closer
+	// authority is nil unless the requests carry its token.
+	authority *config.Authority
 }
 
 // OpenRotation locks the cluster.json at path until Close. Requests carry token if it
@@ -52,38 +54,39 @@ func (r *Rotation) load(ctx context.Context) (err error) {
 		return fmt.Errorf("%s has no admin_token, so it is for clients: name the operator's %s", r.path, ClusterFile)
 	}
 	if dir := filepath.Dir(r.path); r.token == "" && HoldsAuthority(dir) {
-		authority, err := config.LoadAuthority(dir)
-		if err != nil {
+		if r.authority, err = config.LoadAuthority(dir); err != nil {
 			return err
 		}
-		if err := r.forgetRemoved(ctx, authority); err != nil {
-			return err
-		}
-		r.token = authority.AuthorityToken
-		r.options.Transport, err = newAuthorityTransport(authority, r.cluster.CA, r.cluster.RemovedGateways)
-		return err
+		r.token = r.authority.AuthorityToken
+		return r.forgetRemoved(ctx)
 	}
 	return nil
 }
 
 // forgetRemoved keeps new tokens from gateways whose removal the file has missed. The authority opens a rotation however old the file is.
-func (r *Rotation) forgetRemoved(ctx context.Context, authority *config.Authority) error {
-	answers, err := askRecords(ctx, authority, r.cluster.Gateways, r.cluster.RemovedGateways)
+func (r *Rotation) forgetRemoved(ctx context.Context) error {
+	if r.authority == nil {
+		return nil
+	}
+	answers, err := askRecords(ctx, r.authority, r.cluster.Gateways, r.cluster.RemovedGateways)
 	if errors.Is(err, errDisputed) {
 		return err
 	}
 	for _, records := range answers {
-		authority.Learn(records.Nodes)
+		r.authority.Learn(records.Nodes)
 	}
-	removed := removedGateways(authority, r.cluster.RemovedGateways)
-	present := describeWithout(authority, removed).Gateways
-	r.cluster.RemovedGateways = removed
-	r.cluster.Gateways = slices.DeleteFunc(r.cluster.Gateways, func(url string) bool {
-		return !slices.Contains(present, url) && slices.ContainsFunc(removed, func(name string) bool {
-			return authority.Member(name) != nil && authority.Member(name).URL() == url
-		})
-	})
-	return nil
+	present := describeWithout(r.authority, r.cluster.RemovedGateways)
+	for _, name := range present.RemovedGateways {
+		if gone := r.authority.Member(name); gone != nil && !slices.Contains(present.Gateways, gone.URL()) {
+			r.cluster.Gateways = slices.DeleteFunc(r.cluster.Gateways, func(url string) bool { return url == gone.URL() })
+			if r.cluster.S3.Endpoint == gone.S3URL() {
+				r.cluster.S3.Endpoint = present.S3.Endpoint
+			}
+		}
+	}
+	r.cluster.RemovedGateways = present.RemovedGateways
+	r.options.Transport, err = newAuthorityTransport(r.authority, r.cluster.CA, r.cluster.RemovedGateways)
+	return err
 }
 
 // Close lets others change the file.
@@ -109,7 +112,11 @@ func (r *Rotation) Begin(ctx context.Context, names []string) error {
 		r.token = next.AdminToken
 	}
 	r.cluster = next
-	return writeDescription(r.path, next)
+	// A gateway that has made the new versions may have been too slow to answer at first.
+	if err := r.forgetRemoved(ctx); err != nil {
+		return err
+	}
+	return writeDescription(r.path, r.cluster)
 }
 
 // Finish ends every version of the keys but the one in the file. It fails unless every gateway of the cluster has confirmed that.

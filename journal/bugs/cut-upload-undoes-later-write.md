@@ -15,7 +15,11 @@ A shard remembers freed names for only twelve minutes. So a write counts only if
 
 **Over HTTPS.** A tester of that fix lost the later write again, with curl. TLS shows no byte of a record until it is whole, so a head was dated by the end of its record. The gateway now follows the
 records' frames, and dates a request by the beginning of one whose end it had to wait for. `TestAHeadIsDatedByTheBeginningOfItsTLSRecord` shows it.
+The tester of that change found that the records behind a cut one got its date too, as one read returned them all. So a write was dropped for an earlier one. A read now ends with the record that it continues
+(`TestARequestBehindACutRecordHasItsOwnDate`), which can take one more system call for each record.
 
 **What remains.** The same tester paused the gateway as well, from before the head came until after the tail had. The kernel dates only the last of a socket's unread bytes, so the request passes for one
 that the network held back whole. Receive timestamps were tried, with a peek at the first byte: for heads of 100 to 30,000 bytes Linux gave the tail's time, as it merges the buffers. Dating such a request by the
 beginning of the pause would drop every write that was sent later in it, whenever another gateway had taken an earlier one. `TestAHeadThatLayUnreadIsNotDatedByItsTail` is marked.
+
+A third tester needed no pause. The upload was pipelined behind a write that waited for its shard, and a connection is not read meanwhile. **This is left to try:** that gateway runs, and could note how many bytes had come by when.

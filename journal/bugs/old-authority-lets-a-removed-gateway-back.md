@@ -14,6 +14,7 @@ no answer counts whose certificate another answer calls removed. A rotation and 
 
 **With both files old,** a tester of that fix still got the new tokens. The thief called the true gateway removed, so that both answers were dropped and the command went on. And a rotation asked nobody.
 Now a command ends if only disputed answers are left, and a rotation that has the authority asks first (`TestNoCommandGoesOnWhileGatewaysAccuseEachOther`, `TestARotationFromOldFilesLeavesARemovedGatewayOut`).
+The next tester delayed the true gateway's answer by a second. So a rotation asks again before it writes the new tokens (`TestARotationAsksAgainBeforeItWritesNewTokens`).
 
 **Cost.** A change of members or a rotation takes a second longer while a gateway hangs. A thief whom neither file knows of can make both fail, until the operator marks him in `authority.json`.
 If no true gateway answers within that second either, he is believed, as by [any client with an older file](removed-gateway-passes-for-its-host.md).

@@ -21,7 +21,7 @@ func TestClaimRefusesWhatIsNotItsOwn(t *testing.T) {
 		`{"version":5,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
 		`{"some":"thing"}`: disk.ErrForeign,
 		`{"version":8,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
-		`{"version":10,"novelty":true}`:                          disk.ErrNewerFormat,
+		`{"version":10,"novelty":true}`:                         disk.ErrNewerFormat,
 	} {
 		path := t.TempDir()
 		dir, err := disk.Open(path)

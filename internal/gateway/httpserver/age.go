@@ -57,6 +57,13 @@ func (a *age) note(read tcp.Arrival) {
 	a.latest = read
 }
 
+// forRead returns the part of a buffer that the next read may fill.
+func (a *age) forRead(buffer []byte) []byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.records.limit(buffer)
+}
+
 // noteBytes is given what the last read has returned.
 func (a *age) noteBytes(data []byte) {
 	a.mu.Lock()

@@ -172,7 +172,7 @@ func (c *conn) readOn(timeout error) error {
 func (c *conn) Read(buffer []byte) (int, error) {
 	longHead := c.beforeRead()
 	for {
-		count, err := c.socket.Read(buffer)
+		count, err := c.socket.Read(c.age.forRead(buffer))
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			if c.received += int64(count); count > 0 {
 				c.age.noteBytes(buffer[:count])

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bytes"
 	"crypto/tls"
 	"io"
 	"net"
@@ -19,10 +20,14 @@ const cutLasts, wholePut = time.Second, "PUT / HTTP/1.1\r\nHost: h\r\nContent-Le
 type cutConn struct {
 	net.Conn
 	cut bool
+	// gathered, if set, takes all that is written.
+	gathered *bytes.Buffer
 }
 
 func (c *cutConn) Write(data []byte) (int, error) {
-	if !c.cut {
+	if c.gathered != nil {
+		return c.gathered.Write(data)
+	} else if !c.cut {
 		return c.Conn.Write(data)
 	}
 	first, _ := c.Conn.Write(data[:len(data)-2])
@@ -40,12 +45,36 @@ func serveHeadAges(t *testing.T, l net.Listener) <-chan time.Duration {
 	return ages
 }
 
-func TestAHeadIsDatedByTheBeginningOfItsTLSRecord(t *testing.T) {
+func serveHeadAgesOverTLS(t *testing.T) (client *tls.Conn, link *cutConn, ages <-chan time.Duration) {
 	certified := httptest.NewTLSServer(nil)
-	defer certified.Close()
+	t.Cleanup(certified.Close)
 	l, plain := listen(t)
-	ages, link := serveHeadAges(t, tls.NewListener(l, certified.TLS)), &cutConn{Conn: plain}
-	client := tls.Client(link, &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"})
+	link = &cutConn{Conn: plain}
+	client = tls.Client(link, &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"})
+	return client, link, serveHeadAges(t, tls.NewListener(l, certified.TLS))
+}
+
+func TestARequestBehindACutRecordHasItsOwnDate(t *testing.T) {
+	client, link, ages := serveHeadAgesOverTLS(t)
+	if err := client.Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	link.gathered = &bytes.Buffer{}
+	for range 2 {
+		_, _ = io.WriteString(client, wholePut)
+	}
+	_, _ = link.Conn.Write(link.gathered.Next(20))
+	time.Sleep(cutLasts)
+	healed := time.Now()
+	_, _ = link.Conn.Write(link.gathered.Bytes())
+	<-ages
+	if age := <-ages; age > time.Since(healed)+cutLasts/2 {
+		t.Errorf("its head is %v old", age)
+	}
+}
+
+func TestAHeadIsDatedByTheBeginningOfItsTLSRecord(t *testing.T) {
+	client, link, ages := serveHeadAgesOverTLS(t)
 	for _, link.cut = range []bool{false, true, false} {
 		began := time.Now()
 		if _, err := io.WriteString(client, wholePut); err != nil {
@@ -60,7 +89,7 @@ func TestAHeadIsDatedByTheBeginningOfItsTLSRecord(t *testing.T) {
 func TestAHeadThatLayUnreadIsNotDatedByItsTail(t *testing.T) {
 	knownbug.Open(t, "cut-upload-undoes-later-write")
 	l, plain := listen(t)
-	if _, err := io.WriteString(&cutConn{plain, true}, wholePut); err != nil {
+	if _, err := io.WriteString(&cutConn{Conn: plain, cut: true}, wholePut); err != nil {
 		t.Fatal(err)
 	}
 	if age := <-serveHeadAges(t, l); age < cutLasts/2 {

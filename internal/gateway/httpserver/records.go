@@ -16,6 +16,18 @@ type records struct {
 	resumedFrom time.Time
 }
 
+// limit keeps a read that continues a record from going beyond it. The records behind it may have been sent much later.
+func (r *records) limit(buffer []byte) []byte {
+	switch r.filled {
+	case 0:
+		return buffer
+	case len(r.header):
+		return buffer[:min(len(buffer), r.left)]
+	default:
+		return buffer[:min(len(buffer), len(r.header)-r.filled)]
+	}
+}
+
 func (r *records) note(data []byte, at time.Time) {
 	if r.resumedFrom = (time.Time{}); r.filled > 0 {
 		r.resumedFrom = r.beganAt
