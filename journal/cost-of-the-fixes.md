@@ -118,3 +118,15 @@ Three alternating runs of each, on 32 cores of an AMD EPYC, with the three comma
 | large reads, MB/s | 4,504, 4,311, 4,715 | 4,163, 4,426, 4,475 |
 
 The earlier steps had cost reads 2 to 4 % each. So most of their loss is new, and probably comes from waiting until the stores know of a shard's last change.
+
+## The testers' finds
+
+Each entry in [bugs](bugs) has its own cost. The protocol is now 5 and the format 9, and older nodes and folders are refused. These cost the most:
+
+- [The order of requests](bugs/slow-round-trips-blur-the-order.md): a change to a name that another gateway has just written takes two or three commits, and one busy file takes fewer writes.
+- [Large clusters](bugs/running-root-shifts-the-nine-stores.md): with over ten stores, a group that restarts waits for about five minutes if five of the nine that are told first are down. It did not wait before.
+- [Emptied stores](bugs/rolling-restart-on-empty-folders-loses-old-files.md): once all stores have lost their folders within an hour, older packed bytes are not repacked until the operator confirms the folders.
+- [A restarted store](bugs/paused-writer-commits-lost-copies.md): the writes that were under way to it are made again.
+- [Racks](bugs/drain-gives-one-rack-the-majority.md): a cluster of three racks or more is not healthy while one has most of a group's replicas.
+- [S3](bugs/reused-client-token-renames-again.md): a rename with an id takes three more commits, and a batch of deletions one.
+- A file's version [skips ahead](bugs/recent-meta-backup-loses-writes.md) after most of its shard's replicas have restarted.

@@ -101,3 +101,18 @@ Testers read five more leads in the code. Four were real: [half-named-parts-mix-
 
 - `Quarry-TTL` on a rename or a `PATCH` gets 200 and changes no expiry. True and intended: docs/api.md names the three requests on which it counts, and the answer shows the expiry that the file has.
   A 400 would change the contract for clients that send it with every write. `TestOnlyTheCreatingAppendSetsTheExpiry`.
+
+## Testers' leads that nobody has followed
+
+All come from reading, and none was reproduced or refuted.
+
+- A store may name a made-up point as acknowledged in a request to a shard. Thousands of those could push true ones out of `REFUTED`.
+- After a shard has been silent, a scan skips all later open slabs, also those of its own shard, which then stay unfenced.
+- A demand to check a long body's copies raises no ticket if its writer has no lease yet. A restart that the roster has not recorded may go undoubted. Thousands of doubted uploads may outlast a scan's two seconds.
+- Suspect slabs that await their examination do not count against `healthy`. Nor do two of four replicas in one rack, in the middle of a move.
+- Stores whose disks are missing at their very first start are trusted, so rebalancing may give them old data. A mount point that has an old `slabs` folder under it hides an unmount.
+- A disk that is mounted over a running store's folder hides what was written meanwhile. A recovery with only some groups old leaves files without names.
+- A drained gateway can be removed after the last other one has died.
+- Under `--insecure-http`, a removed gateway's answer to `quarry init` cannot be told from a member's.
+- The Go client never leaves out a gateway whose certificate is bad, and may take over 1.5 s to leave one of two frozen ones.
+- After SIGTERM, `quarry append` exited with 0 in the middle of lines of megabytes. This one was seen, twice.
