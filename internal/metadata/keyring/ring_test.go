@@ -172,3 +172,27 @@ func BenchmarkJudgeAnAppend(b *testing.B) {
 		}
 	}
 }
+
+// pausedLink loses its next question to a pause of the gateway.
+type pausedLink struct {
+	*link
+	rt    task.Runtime
+	pause time.Duration
+}
+
+func (l *pausedLink) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
+	if l.pause == 0 {
+		return l.link.RefreshRoster(ctx)
+	}
+	task.Sleep(ctx, l.rt, l.pause)
+	l.pause = 0
+	return l.copy, errCut
+}
+
+func TestAPauseInTheCheckOfAKeyDoesNotFailIt(t *testing.T) {
+	play(t, func(p *sim.Process, _, _ *Ring, way *link, key *Key) {
+		if _, err := New(p, &pausedLink{way, p, 32 * time.Second}, secrets).ByToken(t.Context(), key.Token()); err != nil {
+			t.Error(err)
+		}
+	})
+}

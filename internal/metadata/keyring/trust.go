@@ -22,6 +22,8 @@ const (
 	maxWaiting  = 16 << 10
 	// answerWithin is how long a key of cluster.json waits for the root group, once in an outage.
 	answerWithin = time.Second
+	// pausedAfter is longer than a root group that is down takes to fail a question.
+	pausedAfter = 15 * time.Second
 )
 
 var (
@@ -101,6 +103,10 @@ func (t *trust) ask(_ int, waiting []*renewal) {
 	asked := t.rt.Elapsed()
 	t.overdueAt.CompareAndSwap(0, int64(asked+answerWithin))
 	_, err := t.root.RefreshRoster(context.Background())
+	if now := t.rt.Elapsed(); err != nil && now-asked > pausedAfter { // A pause of this process may have used up the time.
+		asked = now
+		_, err = t.root.RefreshRoster(context.Background())
+	}
 	if err == nil {
 		t.overdueAt.Store(0)
 		t.until.Store(int64(asked + TrustFor))
