@@ -766,3 +766,9 @@ A tester who had not written the change accepts that as stricter.
 
 In about one seed in a hundred it left three of five replicas to one of three racks. It then expected that drain to be allowed, or the cluster to be called healthy, which is [the same bug](bugs/drain-gives-one-rack-the-majority.md).
 In just those cases it now first adds a meta node in a new rack, as the refusal and the status advise. Its faults, limits and checks are unchanged, and so is the history of every other seed.
+
+## Four tests of meta nodes that resume from memory
+
+Since 36572c7 a leader refuses on the word of the test's own gateway, so these passed whatever the stores said: `TestMetaNodesThatResumeFromMemoryAskAStoreThatWasTold`, `TestStoresThatWereOnceSilentAreWaitedForAgain`,
+`TestMetaNodesThatAllResumeFromMemorySnapshotsDenyNoWrite` and `TestMetaNodesThatResumeFromMemoryAcknowledgeNothing`. Each now sets `GatewayForgets`, and is otherwise unchanged.
+That is the proposal of the tester who found it, and who had not written the commit. The first two fail again if a read takes a store's doubt for agreement.

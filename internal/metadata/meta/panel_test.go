@@ -19,6 +19,7 @@ func TestMetaNodesThatResumeFromMemoryAskAStoreThatWasTold(t *testing.T) {
 	for _, count := range []int{7, 9} {
 		for first := 0; first < count; first += 2 {
 			rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: count}, func(c *rig.Cluster) {
+				c.GatewayForgets = true
 				stores := storeNames(count)
 				away := slices.Concat(stores, stores)[first:][:count/2]
 				c.Sleep(5 * time.Second)

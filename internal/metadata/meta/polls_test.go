@@ -46,6 +46,7 @@ func TestARackThatFallsSilentHoldsUpNoChange(t *testing.T) {
 func TestStoresThatWereOnceSilentAreWaitedForAgain(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		c.GatewayForgets = true
 		c.Must(c.Repacker.Pause(context.Background()))
 		cutMetasFromStores(c)
 		putAndStatEmpty(c, "default/saved")

@@ -49,6 +49,7 @@ func TestWholeMachinesThatGoBackByAMomentDenyNoWrite(t *testing.T) {
 func TestMetaNodesThatAllResumeFromMemorySnapshotsDenyNoWrite(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		c.GatewayForgets = true
 		c.ForbidStorms()
 		var reverts []func()
 		for _, name := range allMetas {

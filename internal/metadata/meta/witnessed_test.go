@@ -122,6 +122,7 @@ func TestMetaNodesThatResumeFromMemoryDoNotWriteOverALostChange(t *testing.T) {
 func TestMetaNodesThatResumeFromMemoryAcknowledgeNothing(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		c.GatewayForgets = true
 		revert := snapshotAllMetas(c)
 		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
 		revert()
