@@ -152,7 +152,7 @@ func (r *Ring) changeVersions(ctx context.Context, name string, receipt *roster.
 		if err != nil {
 			return nil, err
 		} else if first != nil {
-			r.releaseProofs(ctx, changed, name)
+			r.releaseProofs(ctx, changed)
 			return first, nil
 		}
 		if refusal != nil {
@@ -164,16 +164,12 @@ func (r *Ring) changeVersions(ctx context.Context, name string, receipt *roster.
 
 // releaseProofs lets all nodes pass on that versions have ended. That takes a second commit, as they hear of
 // the first before the stores know of it, and a key that was refused must not return if whole machines go back.
-func (r *Ring) releaseProofs(ctx context.Context, changed *roster.Roster, name string) {
+func (r *Ring) releaseProofs(ctx context.Context, changed *roster.Roster) {
 	if len(changed.GetHeldProofs()) == 0 {
 		return
 	}
-	same := &roster.SetClusterKey{Key: &roster.ClusterKey{Name: name}, Rotations: changed.Rotations}
-	for _, id := range versionsOf(changed, name) {
-		same.Key.Ids, same.Key.Salts = append(same.Key.Ids, id), append(same.Key.Salts, changed.ClusterKeySalt(name, id))
-	}
-	// The caller may just have ended its own key. If this fails, any later change of a key does as well, and a rotation is not done until each gateway has confirmed it.
-	_, _, _ = r.root.ChangeRosterOnce(context.WithoutCancel(ctx), &roster.Command{Kind: &roster.Command_SetClusterKey{SetClusterKey: same}})
+	// The caller may just have ended its own key. If this fails, the root group's leader does it, and a rotation is not done until each gateway has confirmed it.
+	_, _, _ = r.root.ChangeRosterOnce(context.WithoutCancel(ctx), changed.ReleaseProofs())
 }
 
 // Sync returns once this gateway knows of every rotation made before the call, and

@@ -30,14 +30,11 @@ var (
 // knownRoster answers even without a leader. Every roster was once committed, so
 // the newer of two is the better.
 func (s *Server) knownRoster(ctx context.Context, request *RosterRequest) (*Response, error) {
-	current, toWitness := s.client.Roster(), isWitness(rpc.CallerOf(ctx).Role)
-	if !toWitness {
-		current = s.lendable()
-	}
-	if current.GetVersion() <= request.Version {
+	current := s.client.Roster()
+	if current.Version <= request.Version {
 		return &Response{}, nil
 	}
-	if !toWitness && !s.awaitLoan(ctx, current.Version) {
+	if !isWitness(rpc.CallerOf(ctx).Role) && !s.awaitLoan(ctx, current.Version) {
 		return nil, ErrUnavailable
 	}
 	return &Response{Roster: current}, nil

@@ -2,11 +2,11 @@ package meta
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
@@ -110,17 +110,15 @@ func (s *Server) publish(ctx context.Context, applied *roster.Roster, wait time.
 	s.rt.Wait(ctx, polled, wait)
 }
 
-// lendable is the client's roster, unless that is one which a replica of the root group has kept in its identity and not applied again.
-// No point is known for that one, so the stores could not be told. It returns nil if there is no other.
-func (s *Server) lendable() *roster.Roster {
-	current := s.client.Roster()
-	if current != s.startedWith || !slices.Contains(current.Groups[roster.RootGroup].Holders(), s.id) {
-		return current
+// releaseProofs makes the second commit of a rotation, in case its gateway has not.
+func (s *Server) releaseProofs(ctx context.Context) {
+	published := s.published.load()
+	if _, leading := s.host.Leading(roster.RootGroup); !leading || published == nil || len(published.HeldProofs) == 0 {
+		return
 	}
-	if applied := s.applied.Load(); applied != nil {
-		return applied.Roster
-	}
-	return nil
+	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	_, _ = s.host.Propose(ctx, roster.RootGroup, rpc.Marshal(published.ReleaseProofs())) // The next round tries again.
 }
 
 // awaitLoan comes before a replica lends its roster to a node that finds no leader, as that may have died before it told the stores.

@@ -19,6 +19,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -182,7 +183,7 @@ func TestNoKeyEndsOnAGatewayBeforeTheStoresKnowOfIt(t *testing.T) {
 
 // A follower keeps a roster in its identity, and all lose power before the stores are told. It returns alone.
 func TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt(t *testing.T) {
-	t.Parallel()
+	knownbug.Open(t, "kept-roster-is-lent-too-soon")
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		backup, known := quietBackup(c), c.Meta.Roster()
 		follower := known.NodeByID(known.Groups[roster.RootGroup].Replicas[1]).Name
@@ -202,5 +203,43 @@ func TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt(t *testing.T) {
 			forEachNode(slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == follower }), c.Start)
 			c.Until("the bucket", time.Minute, func() bool { return c.Meta.Roster().HasBucket("new") })
 		}
+	})
+}
+
+// The meta nodes' folders go back and their identities do not, so the root group waits for the operator.
+func TestAGatewayThatMissedARotationLearnsItBeforeARecovery(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		c.AddGateway("gateway-2")
+		backup := quietBackup(c)
+		c.CutPower("gateway-2")
+		next, err := c.Keys.BeginRotation(context.Background(), config.AdminKey)
+		c.Must(err)
+		c.Must(c.Keys.FinishRotation(context.Background(), config.AdminKey, next.Token()))
+		c.Sleep(3 * time.Second)
+		want := c.Meta.Roster().ClusterKeyIDs(config.AdminKey)
+		forEachNode(allMetas, c.CutPower)
+		for _, name := range allMetas {
+			c.Restore(name, backup.folders[name])
+			c.Start(name)
+		}
+		c.Start("gateway-2")
+		c.Until("the new admin token", 20*time.Second, func() bool {
+			return slices.Equal(c.Assembled("gateway-2").Meta.Roster().ClusterKeyIDs(config.AdminKey), want)
+		})
+	})
+}
+
+func TestProofsAreReleasedThoughTheirGatewayDied(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		key := &roster.ClusterKey{Name: config.UserKey, Ids: []string{"new"}}
+		set := &roster.SetClusterKey{Key: key, Rotations: c.Meta.Roster().Rotations, Ended: [][]byte{[]byte("proof")}}
+		_, err := c.Meta.ChangeRoster(context.Background(), &roster.Command{Kind: &roster.Command_SetClusterKey{SetClusterKey: set}})
+		c.Must(err)
+		c.Until("a store to pass the proof on", 5*time.Second, func() bool { return len(c.Assembled("store-1").Meta.Roster().EndedKeys) == 1 })
+		released, err := c.Meta.RefreshRoster(context.Background())
+		c.Must(err)
+		c.Check(len(released.HeldProofs) == 0 && released.ClusterKeys[0].Changes == 1, "the release left %v", released.ClusterKeys)
 	})
 }

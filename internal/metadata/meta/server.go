@@ -60,8 +60,6 @@ type Server struct {
 	stop     context.CancelFunc
 	// applied is the roster as this node's replica of the root group has it.
 	applied atomic.Pointer[rosterDeltas]
-	// startedWith is the roster from the identity.
-	startedWith *roster.Roster
 	// published is the latest of those that the stores know of.
 	published publishedRoster
 	// editedAt is the log index of the roster's last edit. It is zero at first for one that was loaded.
@@ -107,7 +105,7 @@ func Open(c Config) (*Server, error) {
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.incarnation, s.limits = c.Incarnation, newQueryLimits(s.rt)
 	s.witnesses, s.identity = sealingWitnesses{c.Witnesses, []byte(c.Node.WitnessKey)}, c.Identity
-	s.sealSecret, s.startedWith = c.Node.WitnessKey, c.Client.Roster()
+	s.sealSecret = c.Node.WitnessKey
 	s.changedAt = make([]atomic.Uint64, entry.MaxShards+1)
 	s.changePolls = &polls{server: s, among: witnessesIn, ask: s.tellChanges, needed: toBeTold}
 	s.readPolls = &polls{server: s, among: witnessesIn, ask: s.compareForReads, needed: toBeAsked}
@@ -204,6 +202,7 @@ func (s *Server) Run(ctx context.Context) (err error) {
 			s.spreadLeaders()
 			s.markSilentNodes(ctx)
 			s.seekRecoveredRoster(ctx)
+			s.releaseProofs(ctx)
 		})
 	}, func() {
 		s.reconcile(ctx)

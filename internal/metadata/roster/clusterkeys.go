@@ -28,11 +28,22 @@ func (r *Roster) clusterKey(name string) *ClusterKey {
 	return nil
 }
 
+// ReleaseProofs returns the command that lets all nodes pass on this roster's held proofs. The stores must know of the roster by then.
+func (r *Roster) ReleaseProofs() *Command {
+	return &Command{Kind: &Command_SetClusterKey{SetClusterKey: &SetClusterKey{Rotations: r.Rotations}}}
+}
+
 func (r *Roster) setClusterKey(c *SetClusterKey) bool {
-	if versions := len(c.GetKey().GetIds()); c.GetRotations() != r.Rotations || versions == 0 || versions > MaxClusterKeyVersions {
+	switch versions := len(c.GetKey().GetIds()); {
+	case c == nil || c.Rotations != r.Rotations:
 		return false
+	case c.Key == nil && len(r.HeldProofs) > 0: // It is no change of a key, which a recovery would count.
+		r.Rotations++
+	case versions == 0 || versions > MaxClusterKeyVersions:
+		return false
+	default:
+		r.putClusterKey(&ClusterKey{Name: c.Key.Name, Ids: c.Key.Ids, Salts: c.Key.Salts, Changes: r.clusterKey(c.Key.Name).GetChanges() + 1})
 	}
-	r.putClusterKey(&ClusterKey{Name: c.Key.Name, Ids: c.Key.Ids, Salts: c.Key.Salts, Changes: r.clusterKey(c.Key.Name).GetChanges() + 1})
 	ended := slices.Concat(r.EndedKeys, r.HeldProofs)
 	r.EndedKeys, r.HeldProofs = ended[max(len(ended)-MaxEndedKeys, 0):], c.Ended
 	return true

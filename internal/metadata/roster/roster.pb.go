@@ -1059,7 +1059,7 @@ func (x *ClusterKey) GetSalts() []string {
 }
 
 // SetClusterKey counts only while the roster has this many rotations, so that a
-// late copy of it cannot bring an ended version back.
+// late copy of it cannot bring an ended version back. Without a key it only releases the held proofs.
 type SetClusterKey struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Key       *ClusterKey            `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
