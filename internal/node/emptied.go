@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -43,7 +44,7 @@ func (n *Node) noteEmptied(server *store.Server, slabs disk.Dir) {
 	}
 	if unmarked != nil {
 		n.Logger.Warn("this store has run before, but its folder is empty or an old copy; if its disk is not mounted, stop the store and mount it")
-		if unmarked = server.WriteFile(emptiedFile, nil); unmarked == nil {
+		if unmarked = server.WriteFile(emptiedFile, encodeGeneration(n.incarnation)); unmarked == nil {
 			// From here on the mark alone counts, so the operator can also delete it while the store is stopped.
 			_ = server.WriteFile(folderGeneration, encodeGeneration(trusted))
 		} else {
@@ -52,7 +53,8 @@ func (n *Node) noteEmptied(server *store.Server, slabs disk.Dir) {
 	}
 	var unconfirmed atomic.Bool
 	server.Emptied.Store(true)
-	n.emptied = server.Emptied.Load
+	marker, _ := readGeneration(slabs, emptiedFile)
+	n.emptied, n.emptiedFolder = server.Emptied.Load, cmp.Or(marker, n.incarnation)
 	n.reporters = append(n.reporters, func(report *inspect.Report) { report.UnconfirmedFolder = unconfirmed.Load() })
 	n.always(func(ctx context.Context) {
 		for began := n.Runtime.Elapsed(); ; {

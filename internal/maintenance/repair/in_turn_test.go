@@ -139,3 +139,20 @@ func TestStagedBytesOutliveARollingRestartWithoutTheStoresDisks(t *testing.T) {
 		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
 	})
 }
+
+// All disks have lately been replaced, and it is the new ones that then go missing.
+func TestOldFilesOutliveASecondRoundOfEmptyFolders(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {
+		const old, other = "default/old", "default/other"
+		content, replaced := noise(10_000), unmountInTurn(c, 3)
+		replaced.pack(old, content)
+		replaced.pack(other, noise(200_000))
+		m := unmountInTurn(c, 3)
+		c.Must(c.Write(catalog.Verb_VERB_DELETE, other, 0, nil))
+		c.Sleep(4 * time.Minute)
+		m.mountUpTo(3)
+		c.Sleep(time.Minute)
+		c.Check(bytes.Equal(c.Read(old), content), "the file has changed")
+	})
+}

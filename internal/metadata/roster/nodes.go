@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"slices"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -76,7 +75,9 @@ func (r *Roster) asRecorded(account, known *Node) *Node {
 	}
 	var emptiedAt uint64
 	if account.Emptied {
-		emptiedAt = cmp.Or(known.EmptiedAt, r.Version)
+		if emptiedAt = known.EmptiedAt; emptiedAt == 0 || account.EmptiedFolder != known.EmptiedFolder {
+			emptiedAt = r.Version
+		}
 	}
 	if account.DrainedAt != known.DrainedAt || account.Rack != rack || account.EmptiedAt != emptiedAt {
 		account = account.CloneVT()

@@ -697,6 +697,8 @@ type Node struct {
 	Emptied bool `protobuf:"varint,60,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	// The roster's version when it became emptied; zero while it is not.
 	EmptiedAt uint64 `protobuf:"varint,170,opt,name=emptied_at,json=emptiedAt,proto3" json:"emptied_at,omitempty"`
+	// Tells one such folder from the next: the incarnation that marked it.
+	EmptiedFolder uint64 `protobuf:"varint,171,opt,name=emptied_folder,json=emptiedFolder,proto3" json:"emptied_folder,omitempty"`
 	// How long a slab may get on a store with a small disk. Zero for any other.
 	SlabLimitBytes int64 `protobuf:"varint,50,opt,name=slab_limit_bytes,json=slabLimitBytes,proto3" json:"slab_limit_bytes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -834,6 +836,13 @@ func (x *Node) GetEmptied() bool {
 func (x *Node) GetEmptiedAt() uint64 {
 	if x != nil {
 		return x.EmptiedAt
+	}
+	return 0
+}
+
+func (x *Node) GetEmptiedFolder() uint64 {
+	if x != nil {
+		return x.EmptiedFolder
 	}
 	return 0
 }
@@ -2116,7 +2125,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\tImbalance\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xba\x03\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xe2\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2137,7 +2146,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"httpListen\x12\x18\n" +
 	"\aemptied\x18< \x01(\bR\aemptied\x12\x1e\n" +
 	"\n" +
-	"emptied_at\x18\xaa\x01 \x01(\x04R\temptiedAt\x12(\n" +
+	"emptied_at\x18\xaa\x01 \x01(\x04R\temptiedAt\x12&\n" +
+	"\x0eemptied_folder\x18\xab\x01 \x01(\x04R\remptiedFolder\x12(\n" +
 	"\x10slab_limit_bytes\x182 \x01(\x03R\x0eslabLimitBytes\"\xa2\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +

@@ -254,6 +254,7 @@ func (m *Node) CloneVT() *Node {
 	r.HttpListen = m.HttpListen
 	r.Emptied = m.Emptied
 	r.EmptiedAt = m.EmptiedAt
+	r.EmptiedFolder = m.EmptiedFolder
 	r.SlabLimitBytes = m.SlabLimitBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1163,6 +1164,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.EmptiedAt != that.EmptiedAt {
+		return false
+	}
+	if this.EmptiedFolder != that.EmptiedFolder {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2604,6 +2608,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EmptiedFolder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptiedFolder))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.EmptiedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptiedAt))
@@ -4237,6 +4248,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.EmptiedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptiedAt))
+	}
+	if m.EmptiedFolder != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptiedFolder))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6569,6 +6583,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EmptiedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedFolder", wireType)
+			}
+			m.EmptiedFolder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptiedFolder |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11087,6 +11120,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EmptiedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedFolder", wireType)
+			}
+			m.EmptiedFolder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptiedFolder |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
