@@ -115,7 +115,8 @@ func TestARotationAsksAgainBeforeItWritesNewTokens(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer rotation.Close()
-	rotation.authority, rotation.cluster = old, Describe(old) // As if only the thief had answered.
+	rotation.cluster = Describe(old) // As if only the thief had answered, and given his id to another.
+	rotation.authority.Learn([]config.NodeRecord{{ID: old.Member("gateway-2").ID, Name: "made-up"}})
 	beginErr := rotation.Begin(t.Context(), nil)
 	clients, err := client.LoadCluster(filepath.Join(dir, ClientsFile))
 	if err := errors.Join(beginErr, err); err != nil {

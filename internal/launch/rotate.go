@@ -68,6 +68,10 @@ func (r *Rotation) forgetRemoved(ctx context.Context) error {
 	if r.authority == nil {
 		return nil
 	}
+	var err error
+	if r.authority, err = config.LoadAuthority(filepath.Dir(r.path)); err != nil { // What it has learnt before may be a thief's lie.
+		return err
+	}
 	answers, err := askRecords(ctx, r.authority, r.cluster.Gateways, r.cluster.RemovedGateways)
 	if errors.Is(err, errDisputed) {
 		return err

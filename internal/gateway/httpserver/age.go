@@ -32,6 +32,8 @@ type age struct {
 	// latest is the connection's last read.
 	latest  tcp.Arrival
 	records records
+	// seenAt is the date of the last read before its client left. No later byte came sooner.
+	seenAt time.Time
 	// began is when the request began to arrive, at the earliest. floor is the
 	// latest such time on the connection, so that no request seems older than one before it.
 	began, floor time.Time
@@ -54,7 +56,9 @@ func (a *age) note(read tcp.Arrival) {
 		a.heldUp -= a.lapsing
 		a.lapsing, a.count = a.heldUp, 0
 	}
-	a.latest = read
+	if a.latest = read; !read.PeerLeft {
+		a.seenAt = read.At.Add(-tcp.ArrivalError)
+	}
 }
 
 // forRead returns the part of a buffer that the next read may fill.
@@ -83,7 +87,7 @@ func (a *age) begin() {
 	defer a.mu.Unlock()
 	a.began, a.heldUp, a.lapsing = a.latest.At.Add(-tcp.ArrivalError), 0, 0
 	if a.hidden() {
-		a.began = earlier(a.began, a.latest.After)
+		a.began = earlier(a.began, later(a.latest.After, a.seenAt))
 	}
 	var delayed time.Time
 	if from := a.records.resumedFrom; !from.IsZero() && a.latest.After.After(from) { // The gateway had to wait for the record's end.

@@ -68,3 +68,15 @@ func TestARequestsHeadKeepsItsDate(t *testing.T) {
 		t.Errorf("its head is %v old", head)
 	}
 }
+
+func TestARequestIsNoOlderThanTheBytesBeforeIt(t *testing.T) {
+	now, a := time.Now(), &age{secured: true}
+	idleSince := now.Add(-time.Hour)
+	a.note(tcp.Arrival{At: now, After: idleSince})
+	a.begin()
+	a.note(tcp.Arrival{At: now, Waited: time.Second, After: idleSince, PeerLeft: true})
+	a.begin()
+	if first, _ := a.Ages(); first > time.Since(now)+time.Second {
+		t.Errorf("the second request began %v ago", first)
+	}
+}

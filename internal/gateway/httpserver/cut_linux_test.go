@@ -96,3 +96,29 @@ func TestAHeadThatLayUnreadIsNotDatedByItsTail(t *testing.T) {
 		t.Errorf("its head is %v old", age)
 	}
 }
+
+func TestTheEndOfAClientsTLSDoesNotCutItsAnswer(t *testing.T) {
+	const length = 8 << 20
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	l, plain := listen(t)
+	asked, ended := make(chan struct{}), make(chan struct{})
+	serve(t, tls.NewListener(l, certified.TLS), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		close(asked)
+		<-ended
+		_, _ = w.Write(make([]byte, length))
+	}))
+	client := tls.Client(plain, &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"})
+	_, _ = io.WriteString(client, "GET / HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n")
+	<-asked
+	_ = client.CloseWrite()
+	close(ended)
+	var read int64
+	for count, err := int64(0), error(nil); err == nil; read += count { // Slowly, so that the gateway closes first.
+		count, err = io.CopyN(io.Discard, client, 256<<10)
+		time.Sleep(5 * time.Millisecond)
+	}
+	if read < length {
+		t.Errorf("it got %d bytes", read)
+	}
+}

@@ -245,6 +245,20 @@ func (s *holdingSocket) muteIfHolding() {
 	}
 }
 
+// dropAlert reads the alert with which a client has ended its half of TLS. Left unread, it would
+// make the close a reset, which drops what is still to be sent. No request is so short.
+func (s *holdingSocket) dropAlert() {
+	const longestAlert = 31
+	if raw, err := s.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // A closed socket has none.
+			buffer := make([]byte, longestAlert+1)
+			if count, _, _ := syscall.Recvfrom(int(fd), buffer, syscall.MSG_PEEK); count > 0 && count <= longestAlert {
+				_, _, _ = syscall.Recvfrom(int(fd), buffer[:count], 0)
+			}
+		})
+	}
+}
+
 // hasInput reports whether bytes have arrived that have not been read.
 func (s *holdingSocket) hasInput() (has bool) {
 	if raw, err := s.SyscallConn(); err == nil {

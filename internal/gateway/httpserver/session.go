@@ -90,6 +90,9 @@ func (s *session) run() {
 		s.conn.becomeIdle()
 	}
 	s.sendHeld()
+	if s.conn.age.secured {
+		s.conn.holding.dropAlert()
+	}
 }
 
 // serveNext serves one request, and reports whether another may follow.

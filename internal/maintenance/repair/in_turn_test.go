@@ -156,3 +156,45 @@ func TestOldFilesOutliveASecondRoundOfEmptyFolders(t *testing.T) {
 		c.Check(bytes.Equal(c.Read(old), content), "the file has changed")
 	})
 }
+
+func TestOldFilesOutliveANewStoreOnAWrongFolder(t *testing.T) {
+	knownbug.Open(t, "wrong-folders-hours-apart")
+	rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {
+		const old, other = "default/old", "default/other"
+		content := noise(10_000)
+		mounts{Cluster: c}.pack(old, content)
+		mounts{Cluster: c}.pack(other, noise(200_000))
+		m := unmountInTurn(c, 3)
+		c.AddStore("store-4", "rack-4")
+		c.Must(c.Write(catalog.Verb_VERB_DELETE, other, 0, nil))
+		c.Sleep(4 * time.Minute)
+		m.unmountUpTo(4) // Its real disk is empty.
+		m.mountUpTo(3)
+		c.Sleep(time.Minute)
+		c.Check(bytes.Equal(c.Read(old), content), "the file has changed")
+	})
+}
+
+func TestOldFilesOutliveTheRemovalOfTheirEmptiedAnchor(t *testing.T) {
+	knownbug.Open(t, "wrong-folders-hours-apart")
+	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/old"
+		content := noise(10_000)
+		c.Must(c.Repacker.Pause(context.Background()))
+		c.Must(c.Append(name, content))
+		m := unmountInTurn(c, 3)
+		c.Must(c.Repacker.File(context.Background(), c.Stat(name))) // Of the real disks, only that of store-4 has it now.
+		c.Sleep(2 * time.Minute)
+		m.unmountUpTo(4)
+		c.Sleep(time.Minute)
+		c.Must(c.Operator().Drain(context.Background(), "store-4"))
+		c.Sleep(2 * time.Minute)
+		if c.Operator().Remove(context.Background(), "store-4") == nil {
+			m.mountUpTo(3)
+		} else {
+			m.mountUpTo(4)
+		}
+		c.Sleep(time.Minute)
+		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
+	})
+}

@@ -30,15 +30,29 @@ func (r *Repairer) fetch(ctx context.Context, slab *catalog.Slab) (confirmed boo
 	if !lacksFrames(err) {
 		return confirmed, err
 	}
-	others := slices.DeleteFunc(r.search(ctx, []*catalog.Slab{slab})[slab.Id], func(found *catalog.Copy) bool {
-		return slices.ContainsFunc(usual, found.EqualVT)
-	})
+	found := r.search(ctx, []*catalog.Slab{slab})[slab.Id]
+	others := slices.DeleteFunc(slices.Clone(found), func(held *catalog.Copy) bool { return slices.ContainsFunc(usual, held.EqualVT) })
 	if len(others) == 0 {
 		return false, err
 	}
-	all := append(usual, others...)
-	_, err = r.gather(ctx, slab, all[:min(len(all), store.MaxSources)], slab.Pending, &store.FetchRequest{})
+	_, err = r.gather(ctx, slab, mostUseful(append(usual, others...), found), slab.Pending, &store.FetchRequest{})
 	return false, err
+}
+
+// mostUseful returns as many copies as a fetch takes: one of each fragment before any second, and last those that were not found.
+func mostUseful(copies, found []*catalog.Copy) []*catalog.Copy {
+	if len(copies) <= store.MaxSources {
+		return copies
+	}
+	rank, ofFragment := map[*catalog.Copy]int{}, map[int]int{}
+	for _, held := range copies {
+		if rank[held] = len(copies); slices.ContainsFunc(found, held.EqualVT) {
+			rank[held] = ofFragment[entry.FragmentOf(held.Id)]
+			ofFragment[entry.FragmentOf(held.Id)]++
+		}
+	}
+	slices.SortStableFunc(copies, func(a, b *catalog.Copy) int { return rank[a] - rank[b] })
+	return copies[:store.MaxSources]
 }
 
 // survey has one of a slab's own stores find out whether the listed copies together have every frame. It needs no room.
