@@ -114,9 +114,11 @@ func TestTheEndOfAClientsTLSDoesNotCutItsAnswer(t *testing.T) {
 	_ = client.CloseWrite()
 	close(ended)
 	var read int64
-	for count, err := int64(0), error(nil); err == nil; read += count { // Slowly, so that the gateway closes first.
-		count, err = io.CopyN(io.Discard, client, 256<<10)
-		time.Sleep(5 * time.Millisecond)
+	for ; ; time.Sleep(5 * time.Millisecond) { // Slowly, so that the gateway closes first.
+		count, err := io.CopyN(io.Discard, client, 256<<10)
+		if read += count; err != nil {
+			break
+		}
 	}
 	if read < length {
 		t.Errorf("it got %d bytes", read)

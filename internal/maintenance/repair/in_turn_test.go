@@ -189,7 +189,7 @@ func TestOldFilesOutliveTheRemovalOfTheirEmptiedAnchor(t *testing.T) {
 		c.Sleep(time.Minute)
 		c.Must(c.Operator().Drain(context.Background(), "store-4"))
 		c.Sleep(2 * time.Minute)
-		if c.Operator().Remove(context.Background(), "store-4") == nil {
+		if c.CutPower("store-4"); c.Operator().Remove(context.Background(), "store-4") == nil {
 			m.mountUpTo(3)
 		} else {
 			m.mountUpTo(4)
