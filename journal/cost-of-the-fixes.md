@@ -130,3 +130,12 @@ Each entry in [bugs](bugs) has its own cost. The protocol is now 5 and the forma
 - [Racks](bugs/drain-gives-one-rack-the-majority.md): a cluster of three racks or more is not healthy while one has most of a group's replicas.
 - [S3](bugs/reused-client-token-renames-again.md): a rename with an id takes three more commits, and a batch of deletions one.
 - A file's version [skips ahead](bugs/recent-meta-backup-loses-writes.md) after most of its shard's replicas have restarted.
+
+Three alternating runs of each, with the same commands. No append failed. The figures of bbaea58 are no worse than those of 8169728 above; reads and large files were not recorded.
+
+| | 0742b95 | bbaea58 |
+|---|---|---|
+| 5,000 a second: an append's p50, ms | 5.5, 4.9, 4.9 | 10.1, 9.8, 9.6 |
+| 40,000 a second: an append's p50, ms | 12.4, 9.0, 10.1 | 16.5, 15.9, 14.8 |
+| a lone writer's p50, ms | 3.0, 1.9, 2.2 | 3.5, 3.4, 3.8 |
+| the machine's CPU over all four commands, s | 535, 439, 460 | 714, 704, 681 |

@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -29,5 +30,24 @@ func TestATokenThatWasOnceRefusedStaysWithItsSource(t *testing.T) {
 		putText(c, "default/c", "moves the shard's time on")
 		rename("default/b", files.ErrKeyReused)
 		rename("default/a", nil)
+	})
+}
+
+func TestATokenWhoseFirstTryFailedStaysWithItsSource(t *testing.T) {
+	knownbug.Open(t, "reused-client-token-renames-again")
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+		rename := func(ctx context.Context, source string) error {
+			_, err := c.Files.RenameTo(ctx, &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: source, Destination: "default/d", IdempotencyKey: "token"})
+			return err
+		}
+		abandoned := c.Abandoned()
+		putText(c, "default/a", "a")
+		c.Check(rename(abandoned, "default/a") != nil, "the first try was not dropped")
+		c.Sleep(8 * time.Minute)
+		c.Must(rename(context.Background(), "default/a"))
+		c.Sleep(8 * time.Minute)
+		putText(c, "default/b", "b")
+		err := rename(context.Background(), "default/b")
+		c.Check(errors.Is(err, files.ErrKeyReused), "renaming another source got %v", err)
 	})
 }
