@@ -766,6 +766,7 @@ A tester who had not written the change accepts that as stricter.
 
 In about one seed in a hundred it left three of five replicas to one of three racks. It then expected that drain to be allowed, or the cluster to be called healthy, which is [the same bug](bugs/drain-gives-one-rack-the-majority.md).
 In just those cases it now first adds a meta node in a new rack, as the refusal and the status advise. Its faults, limits and checks are unchanged, and so is the history of every other seed.
+A tester who had not written the change accepts it. With the old operator 9 of 481 seeds from 201 failed, and with the new one only 631, a storm under both.
 
 ## Four tests of meta nodes that resume from memory
 

@@ -116,4 +116,4 @@ All come from reading, and none was reproduced or refuted.
 - Under `--insecure-http`, a removed gateway's answer to `quarry init` cannot be told from a member's.
 - The Go client never leaves out a gateway whose certificate is bad, and may take over 1.5 s to leave one of two frozen ones.
 - After SIGTERM, `quarry append` exited with 0 in the middle of lines of megabytes. This one was seen, twice.
-- Over HTTPS, one put whose client closes its half on an idle connection, and that lies unread for over 10 ms, may be dated up to 5 s early. An older write in a paused gateway could then undo it.
+- Waiting calls on buckets and keys got 503 at round trips of a second, in one inconclusive run.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/tcp"
+	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestARequestIsDatedByWhenItWasSent(t *testing.T) {
@@ -78,5 +79,17 @@ func TestARequestIsNoOlderThanTheBytesBeforeIt(t *testing.T) {
 	a.begin()
 	if first, _ := a.Ages(); first > time.Since(now)+time.Second {
 		t.Errorf("the second request began %v ago", first)
+	}
+}
+
+// The gateway has been running, and has waited on the empty socket, until 60 ms ago.
+func TestAShortStallDoesNotBackdateARequestOnAnIdleConnection(t *testing.T) {
+	knownbug.Open(t, "half-closed-put-on-an-idle-connection-is-backdated")
+	const stall = 60 * time.Millisecond
+	now, a := time.Now(), &age{secured: true}
+	a.note(tcp.Arrival{At: now.Add(-stall), Waited: stall, After: now.Add(-check), PeerLeft: true})
+	a.begin()
+	if first, _ := a.Ages(); first > time.Since(now)+stall+longWait {
+		t.Errorf("it began %v ago", first)
 	}
 }
