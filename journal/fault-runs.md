@@ -954,3 +954,13 @@ Each fix went to a new tester. They found that the fix of the order of requests 
 - `TestTheLastFounderThatIsRevivedElsewhereFindsItsCluster` **FAILED** once beside the testers' clusters: `quarry node revive` ended without any output. The cause was not found, and six more runs did not show it.
 - `TestAllMetaNodesOfALargeClusterTellTheSameNineStores` passes with its seed, and fails with 7 of 60 others: at the founding a tenth store may stand in for a slow one, as documented.
 - The check's part with disks in turn held on bf0127b, with seeds 17730421 and 19204417.
+
+## The last fixes, on f7f8d57 and bbaea58
+
+- `.ci/run` on f7f8d57 **FAILED** in `make test-long`. Four drills could not move folders, as the run had been given two temporary folders on different file systems by mistake.
+  `TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts` got 507 while it wrote its logs, before any fault. Its meta nodes ran in memory then, so the writes may have outrun the reclaiming of what was repacked.
+  That is not shown: six more runs of it passed, two of them in memory, and two on b2cc4e2.
+- **The check on bbaea58, seed 640217: all 11 parts held,** with 220 faults and about five million appends. With three stores of five empty, 379 files could not be read, which it does not judge.
+- `faultload` on bbaea58, seed 583311, with 24 nodes and 131 faults, **FAILED:** `quarry node remove` of the lost store did not end. That was [a regression](bugs/repair-leaves-old-files-to-wrong-folders.md), which the next commit of the product mends.
+- New seeds from 27100000 on bbaea58 all passed: 1,200 of `TestSeeds`, 700 each of `TestReshaping` and `TestWrongMetadata`, and 100 of `TestOutages`.
+- Of the 123 original reproductions on bbaea58, 120 passed, and restart-waits-for-dead-stores still shows. The two longest had not ended when this was written.

@@ -14,4 +14,7 @@ While a slab rests on emptied stores, no copy of it on another store is released
 
 The first version made `TestAReplacedCopyThatTurnsUpSavesItsSlab` fail: emptied stores were refilled in place, and the replaced copy stayed for the hour. So that preference comes before the one for a copy's own store.
 
-**Cost.** Such a copy takes its room, and holds up the drain of its store, even a dead one's, until the marks end: after an hour, or on the operator's word.
+`faultload` then failed: with four of twelve stores emptied, a lost store kept 88 fragments and could not be removed. A drain now has the files of such slabs [rescued](stopped-home-stops-repair.md)
+into slabs that trusted stores anchor (`TestADeadStoreCanBeRemovedWhileOthersAreEmptied`).
+
+**Cost.** Such a copy takes its room until the marks end: after an hour, or on the operator's word. A drain of its store rewrites the slab's files, and waits while no other store is trusted.

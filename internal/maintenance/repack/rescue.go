@@ -184,7 +184,7 @@ func (r *rescuer) rescueKept(ctx context.Context, home uint32, stores []string) 
 	err := inventory.Checker{Runtime: r.rt, Meta: r.meta}.EachPageOfKeeping(ctx, home, func(slabs []*catalog.Slab) error {
 		for _, slab := range slabs {
 			// A silent shard's files cannot be checked, and the drain waits for that shard in any case.
-			if !slab.KeepsOn(leaving) || r.needsKept(slab) || len(slab.UnfencedShards) > 0 || slices.ContainsFunc(holdersOf(slab), r.meta.IsDown) {
+			if !slab.KeepsOn(leaving) || len(slab.UnfencedShards) > 0 || slices.ContainsFunc(holdersOf(slab), r.meta.IsDown) {
 				continue
 			}
 			if batch, bytes = append(batch, slab), bytes+slab.Length*int64(slab.Code.Needed()); len(batch) == catalog.MaxPage || bytes >= keptBytesAtATime {
@@ -238,7 +238,9 @@ func (r *rescuer) settleKept(ctx context.Context, home uint32, slabs []*catalog.
 	toEmpty := map[uint64]bool{}
 	for _, slab := range slabs {
 		switch unchanged := slices.EqualFunc(slab.Copies, records.Found[slab.Id].GetCopies(), func(a, b *catalog.Copy) bool { return a.Id == b.Id }); {
-		case unreadable[slab.Id] || !unchanged || r.needsKept(slab): // The next look may fare better.
+		case unreadable[slab.Id] || !unchanged: // The next look may fare better.
+		case r.needsKept(slab): // A rescue anchors its files on a trusted store, or waits for one.
+			toEmpty[slab.Id] = true
 		// It takes one copy more than a read does, as a forger may show the truth just this once.
 		case len(copies[slab.Id]) < asked[slab.Id] || asked[slab.Id] <= slab.Code.Needed():
 			toEmpty[slab.Id] = true

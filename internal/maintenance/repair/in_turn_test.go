@@ -198,3 +198,23 @@ func TestOldFilesOutliveTheRemovalOfTheirEmptiedAnchor(t *testing.T) {
 		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
 	})
 }
+
+// Its copy is kept, as the listed ones are all on emptied stores. But there is a trusted store again to move the files to.
+func TestADeadStoreCanBeRemovedWhileOthersAreEmptied(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/old"
+		content, m := noise(1000), unmountInTurn(c, 3)
+		m.pack(name, content)
+		c.Sleep(40 * time.Second)
+		c.CutPower("store-4")
+		c.Until("a kept copy", 5*time.Minute, func() bool { return len(recordOfLastSlab(c, name).Kept) > 0 })
+		c.AddStore("store-5", "rack-4")
+		c.Sleep(10 * time.Second)
+		c.Must(c.Operator().Drain(context.Background(), "store-4"))
+		c.Until("its removal", 3*time.Minute, func() bool { return c.Operator().Remove(context.Background(), "store-4") == nil })
+		m.mountUpTo(3)
+		c.Sleep(time.Minute)
+		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
+	})
+}
