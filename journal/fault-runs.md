@@ -964,3 +964,13 @@ Each fix went to a new tester. They found that the fix of the order of requests 
 - `faultload` on bbaea58, seed 583311, with 24 nodes and 131 faults, **FAILED:** `quarry node remove` of the lost store did not end. That was [a regression](bugs/repair-leaves-old-files-to-wrong-folders.md), which the next commit of the product mends.
 - New seeds from 27100000 on bbaea58 all passed: 1,200 of `TestSeeds`, 700 each of `TestReshaping` and `TestWrongMetadata`, and 100 of `TestOutages`.
 - Of the 123 original reproductions on bbaea58, 120 passed, and restart-waits-for-dead-stores still shows. The two longest had not ended when this was written.
+
+Those two passed too. The failed `faultload` also broke "heals" and "no orphans", by the deadline that the stuck removal made it miss. It lost nothing, and had no wrong answer.
+
+## 2d9e483
+
+- **The check, seed 815442: all 11 parts held,** with 234 faults.
+- `faultload`, seed 583311 again, passed. It met other faults, with only one emptied store, so it says nothing about the mend.
+- `.ci/run` ran beside both, at a load average of over 200, and **FAILED** two tests in `make test-long`. `TestALongPipelinedUploadKeepsItsTail/6000` took over a minute for one MiB.
+  In `TestPromisesHoldWhileTheClusterChanges`, a link and a rename of contended names waited out a dead rack ("keeps serving"). Both tests have failed on starved machines before.
+  For the second, [the new barriers](bugs/often-replaced-name-starves-its-links.md) have not been ruled out.

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
@@ -216,5 +218,33 @@ func TestADeadStoreCanBeRemovedWhileOthersAreEmptied(t *testing.T) {
 		m.mountUpTo(3)
 		c.Sleep(time.Minute)
 		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
+	})
+}
+
+// The real disks return just after a gateway has verified the copies on the wrong folders.
+func TestNoKeptCopyIsWaivedOnTheWordOfFoldersThatAreGone(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/old"
+		m := unmountInTurn(c, 3)
+		m.pack(name, noise(1000))
+		c.Sleep(40 * time.Second)
+		c.CutPower("store-4")
+		c.Until("a kept copy", 5*time.Minute, func() bool { return len(recordOfLastSlab(c, name).Kept) > 0 })
+		c.Must(c.Operator().Drain(context.Background(), "store-4"))
+		reads := 0
+		c.Carry = func(ctx context.Context, from string, message rpc.Message) error {
+			if _, isRead := message.(*store.ReadRequest); isRead && from == "gateway-1" {
+				reads++
+			} else if _, isAnswer := message.(*meta.Response); isAnswer && from == "gateway-1" && reads >= 3 {
+				c.Carry = nil
+				c.Sleep(50 * time.Millisecond)
+				m.mountUpTo(3)
+				c.Sleep(1500 * time.Millisecond)
+			}
+			return nil
+		}
+		c.Sleep(time.Minute)
+		c.Check(c.Carry == nil && len(recordOfLastSlab(c, name).Kept) > 0, "the only real copy is no longer kept")
 	})
 }

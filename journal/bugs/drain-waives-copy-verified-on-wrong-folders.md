@@ -1,0 +1,13 @@
+# A drain gave up the only real copy on the word of wrong folders
+
+**Found by** a tester of [the rescue of kept copies](repair-leaves-old-files-to-wrong-folders.md), on real processes. That change caused it, and it was never released.
+
+**How it showed.** Three stores ran on empty folders, and the fourth was down and draining. The real disks returned while a gateway verified the slabs. The store could then be removed, and ten old files were lost.
+
+**Cause.** The copies were read from the wrong folders, and only afterwards did the gateway look whether their stores were emptied.
+
+**Fix.** It looks before the reading too.
+
+**Tests.** `TestNoKeptCopyIsWaivedOnTheWordOfFoldersThatAreGone`. No tester has tried this fix yet.
+
+**Cost.** None. A drain that waits for a trusted store still reads those slabs again at each look.
