@@ -974,3 +974,8 @@ Those two passed too. The failed `faultload` also broke "heals" and "no orphans"
 - `.ci/run` ran beside both, at a load average of over 200, and **FAILED** two tests in `make test-long`. `TestALongPipelinedUploadKeepsItsTail/6000` took over a minute for one MiB.
   In `TestPromisesHoldWhileTheClusterChanges`, a link and a rename of contended names waited out a dead rack ("keeps serving"). Both tests have failed on starved machines before.
   For the second, [the new barriers](bugs/often-replaced-name-starves-its-links.md) have not been ruled out.
+
+## ccc43f8
+
+- `make lint`, `make race` and the default seeds of `TestSeeds` and `TestReshaping` passed. So did one more run of each of the two tests that had failed on 2d9e483, which does not show their cause.
+- The whole of `.ci/run` passed on a quiet machine, in 27 minutes.
