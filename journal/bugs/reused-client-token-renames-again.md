@@ -12,9 +12,9 @@ frees its token with another commit (`Service.RenameTo`). An S3 append has the k
 
 **Tests.** `TestAClientTokenRenamesNoSecondSource`, `TestAnIDDeletesNoSecondBatch`, `TestTheIDOfAnAppendPutsNothing`.
 
-A tester of that fix reused a token that had once been refused, after the refusal was forgotten and within ten minutes of its success. A success after a refusal is now noted too (`TestATokenThatWasOnceRefusedStaysWithItsSource`).
+A tester of that fix reused a token that had once been refused, after the refusal was forgotten and within ten minutes of its success. A success after a refusal is now noted too (`TestATokenThatWasOnceRefusedStaysWithItsSource`), and so is [every other](token-after-a-503-forgets-its-source.md).
 
-**Cost.** One more commit for each batch with an id, and three for each rename, with more after refusals. In the seconds before a gateway takes a shard for stopped, a batch whose id falls to it gets 503, and its retry passes.
+**Cost.** One more commit for each batch with an id, and four for each rename, with more after refusals. In the seconds before a gateway takes a shard for stopped, a batch whose id falls to it gets 503, and its retry passes.
 
 **What remains.** In the first version, a stopped shard refused whole batches of other shards' files, which is worse than this bug. Now another shard stands in (`TestAStoppedShardHoldsUpNoBatch`).
 So an id is not recognized if its shard has stopped or returned between its two uses: `TestAnIDIsRecognizedAfterItsShardHasStopped` is marked. Only telling most shards of each batch would close that.

@@ -1,13 +1,13 @@
-# A token whose first try got 503 renames a second source (open)
+# A token whose first try got 503 renamed a second source
 
 **Found by** a tester of [the fix before](rename-token-forgets-its-round.md), on real processes.
 
 **How it showed.** A rename got 503, and succeeded eight minutes later. After seven more its token renamed another source, and the true repeat was refused.
 
-**Cause.** A success is noted only after a refusal. Otherwise the token's binding dates from the first try, and is forgotten before the success's receipt.
+**Cause.** A success was noted only after a refusal. Otherwise the token's binding dated from the first try, and was forgotten before the success's receipt.
 
-**Fix.** None yet. **Left to try:** note every success, for one more commit.
+**Fix.** Every success is noted before it is acknowledged (`Service.RenameTo`).
 
-**Tests.** It is listed under [reused-client-token-renames-again](reused-client-token-renames-again.md). `TestATokenWhoseFirstTryFailedStaysWithItsSource` is expected to fail.
+**Tests.** `TestATokenWhoseFirstTryFailedStaysWithItsSource`, `TestARenameWhoseSuccessCannotBeNotedIsUncertain`. The tester's run on real processes was not repeated.
 
-**Cost.** None.
+**Cost.** One more commit for each S3 rename with a token. If that commit fails, the rename gets 503 although it was made, and its repeat succeeds.

@@ -13,7 +13,7 @@ import (
 // mostRounds bounds how often refusals free an idempotency key. After that it stays with its last source.
 const mostRounds = 16
 
-// renamedSource is noted after a success in a later round. The ends of the rounds before it are forgotten sooner than its receipt.
+// renamedSource is noted after a success. A binding dates from the first try, so it may be forgotten long before the receipt.
 const renamedSource = "the source that was renamed"
 
 // RenameTo carries out a rename whose URL has only the destination, so its idempotency key must be bound to its source.
@@ -42,10 +42,13 @@ func (s *Service) RenameTo(ctx context.Context, r *Request) (*catalog.Info, erro
 		_, notEnded := s.FirstChoice(ctx, r.Destination, endOfRound(round), r.IdempotencyKey, "")
 		return nil, cmp.Or(notEnded, err)
 	}
-	if err == nil && round > 0 {
-		_, err = s.FirstChoice(ctx, r.Destination, renamedSource, r.IdempotencyKey, r.Name)
+	if err != nil {
+		return nil, err
 	}
-	return info, err
+	if _, err := s.FirstChoice(ctx, r.Destination, renamedSource, r.IdempotencyKey, r.Name); err != nil {
+		return nil, fmt.Errorf("%w: %s", ErrUncertain, err.Error()) // No error may promise that nothing has changed.
+	}
+	return info, nil
 }
 
 func endOfRound(round int) string { return fmt.Sprint("the end of round ", round) }

@@ -3,12 +3,14 @@ package files_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -34,7 +36,9 @@ func TestATokenThatWasOnceRefusedStaysWithItsSource(t *testing.T) {
 }
 
 func TestATokenWhoseFirstTryFailedStaysWithItsSource(t *testing.T) {
-	knownbug.Open(t, "reused-client-token-renames-again")
+	if testing.Short() {
+		t.Skip("it is slow under the race detector")
+	}
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
 		rename := func(ctx context.Context, source string) error {
 			_, err := c.Files.RenameTo(ctx, &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: source, Destination: "default/d", IdempotencyKey: "token"})
@@ -49,5 +53,31 @@ func TestATokenWhoseFirstTryFailedStaysWithItsSource(t *testing.T) {
 		putText(c, "default/b", "b")
 		err := rename(context.Background(), "default/b")
 		c.Check(errors.Is(err, files.ErrKeyReused), "renaming another source got %v", err)
+		c.Must(rename(context.Background(), "default/a"))
+	})
+}
+
+// An overload, for one, would promise that nothing has changed.
+func TestARenameWhoseSuccessCannotBeNotedIsUncertain(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+		rename := func() error {
+			_, err := c.Files.RenameTo(context.Background(), &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: "default/a", Destination: "default/d", IdempotencyKey: "token"})
+			return err
+		}
+		putText(c, "default/a", "a")
+		c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
+			var batch catalog.Batch
+			if proposal, ok := message.(*meta.ProposeRequest); ok && proposal.Group == 1 {
+				c.Must(batch.UnmarshalVT(proposal.Command))
+			}
+			if slices.ContainsFunc(batch.Commands, func(command *catalog.Command) bool { return command.GetRemember().GetNote() == "default/a" }) {
+				return rpc.ErrNotSent
+			}
+			return nil
+		}
+		err := rename()
+		c.Check(errors.Is(err, files.ErrUncertain), "the rename got %v", err)
+		c.Carry = nil
+		c.Must(rename())
 	})
 }
