@@ -773,3 +773,8 @@ A tester who had not written the change accepts it. With the old operator 9 of 4
 Since 36572c7 a leader refuses on the word of the test's own gateway, so these passed whatever the stores said: `TestMetaNodesThatResumeFromMemoryAskAStoreThatWasTold`, `TestStoresThatWereOnceSilentAreWaitedForAgain`,
 `TestMetaNodesThatAllResumeFromMemorySnapshotsDenyNoWrite` and `TestMetaNodesThatResumeFromMemoryAcknowledgeNothing`. Each now sets `GatewayForgets`, and is otherwise unchanged.
 That is the proposal of the tester who found it, and who had not written the commit. The first two fail again if a read takes a store's doubt for agreement.
+
+## A restarted meta node's loan
+
+`TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt` was expected to fail. It demanded that a follower keeps the roster before the gateway has its answer, which is the very thing that [the fix](bugs/kept-roster-is-lent-too-soon.md) rules out.
+That precondition is gone. The test now asks for the loan itself, where it used to pass if none came about, and it has three more cases. All four fail without the fix.

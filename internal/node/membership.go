@@ -21,8 +21,9 @@ var ErrRemoved = errors.New("this node was removed from its cluster: its data an
 func (n *Node) join() {
 	n.Meta.VetMetaNodes(n.Config)
 	n.always(n.Meta.KeepVetting)
-	rosterCache, discovery := &meta.RosterCache{Client: n.Meta, Dir: n.RosterCacheDir}, &meta.Discovery{Client: n.Meta, Contacts: n.Config.Contacts}
-	if err := rosterCache.Load(); err != nil {
+	n.rosterCache = &meta.RosterCache{Client: n.Meta, Dir: n.RosterCacheDir}
+	discovery := &meta.Discovery{Client: n.Meta, Contacts: n.Config.Contacts}
+	if err := n.rosterCache.Load(); err != nil {
 		n.Logger.Warn("the kept roster cannot be read, so the node asks its peers", "cause", err)
 	}
 	n.Meta.GiveMetaAddresses(n.Mux)
@@ -36,7 +37,7 @@ func (n *Node) join() {
 				return nil
 			}
 			discovery.Discover(ctx)
-			if err := rosterCache.Save(); err != nil {
+			if err := n.rosterCache.Save(ctx); err != nil {
 				n.Logger.Warn("the roster could not be kept with the node's identity", "cause", err)
 			}
 		}

@@ -37,7 +37,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 		return nil, err
 	}
 	server.Register(n.Mux)
-	n.slow, n.timeline = server.Slow, server.Timeline
+	n.slow, n.timeline, n.rosterCache.Lender = server.Slow, server.Timeline, server
 	repairer := repair.New(n.checker(), server, w.Logger)
 	n.jobs = append(n.jobs, server.Run)
 	n.always(repairer.Run)

@@ -43,6 +43,7 @@ type Node struct {
 	Meta *meta.Client
 
 	guard       *policy.Guard
+	rosterCache *meta.RosterCache
 	incarnation uint64
 	emptied     func() bool
 	// emptiedFolder is as in roster.Node.

@@ -1,12 +1,17 @@
-# A restarted meta node lends a roster that the stores do not know of
+# A restarted meta node lent a roster that the stores did not know of
 
-**Found by** reading, after [the fourth fix for whole machines](recent-meta-backup-loses-writes.md). It is open.
+**Found by** reading, after [the fourth fix for whole machines](recent-meta-backup-loses-writes.md).
 
-**How it shows.** All meta nodes lose power between the commit of an edit and the stores' hearing of it. One returns alone, and a gateway borrows its roster and finds the new bucket, rule or key.
-If the whole machines then go back to before the edit, nothing objects. The edit was never acknowledged.
+**How it showed.** All meta nodes lose power between the commit of an edit and the stores' hearing of it. One returns alone, and a gateway borrows its roster and finds the new bucket, rule or key.
+If the whole machines then went back to before the edit, nothing objected. The edit was never acknowledged.
 
-**Cause.** The replica lends the roster from its identity, but tells the stores only how far it has applied its log again. No point is known for the kept roster.
+**Cause.** The replica lends the roster from its identity, but tells the stores only how far it has applied its log again.
 
-**Attempt.** 36572c7 lent only what had been applied. That [locked the operator out after a restore](stale-gateway-locks-out-recover.md), and was undone. A fix would keep the point with the roster.
+**First attempt.** 36572c7 lent only what had been applied. That [locked the operator out after a restore](stale-gateway-locks-out-recover.md), and was undone.
 
-**Test.** `TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt`, which is expected to fail.
+**Fix.** A replica tells the stores before it writes a roster to its identity, as it does before a loan (`RosterCache.Lender`). Whatever it has kept, it still lends, so a recovery finds what it did before.
+Like a client's change, this does not wait for stores that are down. To keep the point with the roster would not have been enough: on an old folder, a replica cannot check the store's own point, and so may not move it.
+
+**Tests.** `TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt`, for a leader and a follower, each on its own and on an old folder. `TestAGatewayThatMissedARotationLearnsItBeforeARecovery` still passes.
+
+**Cost.** After an edit, each follower of the root group makes two calls to most stores (five at most), at most once a second. While stores are silent, its identity gets the roster up to two seconds later.

@@ -85,7 +85,7 @@ Two more ways were seen by reading, and tests then showed both:
 
 - Any node told a gateway that was out of touch which of the cluster's own keys had ended, and replicas and stores know that early. The roster now holds those proofs back until a second commit, which the rotating gateway makes once the first is answered
   (`releaseProofs`, `TestNoKeyEndsOnAGatewayBeforeTheStoresKnowOfIt`). That costs a field, and a commit for each key. If the gateway dies between the two, [the root group's leader makes it](held-proof-is-never-released.md).
-- A restarted replica lends the roster from its identity, but tells the stores only how far it has applied its log again. That [is open](kept-roster-is-lent-too-soon.md), as its fix did more harm.
+- A restarted replica lent the roster from its identity, but told the stores only how far it had applied its log again. That [is fixed](kept-roster-is-lent-too-soon.md).
 
 **Fifth fix,** for large clusters. Five stores are no majority of eleven, so old machines started on the other six. Telling a majority of hundreds is not affordable, but it is not needed: the five are among the same nine.
 A start now also needs five of those nine (`areEnough`). `TestOldMachinesOfALargeClusterDoNotStartWithoutTheStoresThatWereTold` shows it.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAGatewayThatMissedARotationLearnsItBeforeARecovery`.
 
-**Cost.** [The lesser bug](kept-roster-is-lent-too-soon.md) that it had fixed is open again.
+**Cost.** [The lesser bug](kept-roster-is-lent-too-soon.md) that it had fixed was open again, and has since been fixed in another way.

@@ -121,15 +121,18 @@ func (s *Server) releaseProofs(ctx context.Context) {
 	_, _ = s.host.Propose(ctx, roster.RootGroup, rpc.Marshal(published.ReleaseProofs())) // The next round tries again.
 }
 
-// awaitLoan comes before a replica lends its roster to a node that finds no leader, as that may have died before it told the stores.
+// awaitLoan comes before a replica keeps its roster, or lends it to a node that finds no leader, as that may have died before it told the stores.
 // It reports false if the roster must not be lent yet.
 func (s *Server) awaitLoan(ctx context.Context, version uint64) bool {
+	editedAt := s.editedAt.Load() // Later edits are not in that roster.
 	point := s.host.AppliedPoint(roster.RootGroup)
 	if point == nil || s.published.load().reaches(version) {
 		return true // Without a replica, this node has its roster from one that has waited.
 	}
-	s.editedAt.CompareAndSwap(0, point.Index) // What was loaded may have an edit anywhere.
-	editedAt := s.editedAt.Load()
+	if editedAt == 0 {
+		editedAt = point.Index // What was loaded may have an edit anywhere.
+		s.editedAt.CompareAndSwap(0, editedAt)
+	}
 	if point.Index < editedAt {
 		return false // It is being applied at this moment.
 	}

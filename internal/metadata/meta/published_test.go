@@ -19,7 +19,6 @@ import (
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -181,29 +180,38 @@ func TestNoKeyEndsOnAGatewayBeforeTheStoresKnowOfIt(t *testing.T) {
 	}
 }
 
-// A follower keeps a roster in its identity, and all lose power before the stores are told. It returns alone.
+// A replica keeps a roster in its identity, and all lose power at that moment. It returns alone, perhaps without its data.
 func TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt(t *testing.T) {
-	knownbug.Open(t, "kept-roster-is-lent-too-soon")
-	rig.Play(t, replicated, func(c *rig.Cluster) {
-		backup, known := quietBackup(c), c.Meta.Roster()
-		follower := known.NodeByID(known.Groups[roster.RootGroup].Replicas[1]).Name
-		c.Sleep(time.Second / 2)
-		delayUpdates(c)
-		c.Runtime.Go(func() { _, _ = c.Meta.ChangeRoster(context.Background(), putRules("new")) })
-		for !c.Assembled(follower).Meta.CachedRoster().HasBucket("new") {
-			c.Sleep(time.Millisecond)
+	t.Parallel()
+	for _, folder := range []string{"its own folder", "an old folder"} {
+		for replica := range 2 {
+			t.Run(fmt.Sprint(folder, "/", replica), func(t *testing.T) {
+				t.Parallel()
+				rig.Play(t, replicated, func(c *rig.Cluster) {
+					backup, known := quietBackup(c), c.Meta.Roster()
+					keeper := known.NodeByID(known.Groups[roster.RootGroup].Replicas[replica]).Name
+					c.Sleep(time.Second / 2)
+					delayUpdates(c)
+					c.GatewayForgets = true
+					c.Runtime.Go(func() { _, _ = c.Meta.ChangeRoster(context.Background(), putRules("new")) })
+					for !c.Assembled(keeper).Meta.CachedRoster().HasBucket("new") {
+						c.Sleep(time.Millisecond)
+					}
+					forEachNode(allMetas, c.CutPower)
+					if c.Carry = nil; folder == "an old folder" {
+						c.Restore(keeper, backup.folders[keeper])
+					}
+					c.Start(keeper)
+					c.Until("the loan", time.Minute, func() bool {
+						lent := &meta.Response{}
+						err := c.As(c.Identity("gateway-1")).Call(context.Background(), keeper, rpc.Route{Name: "meta.known_roster"}, &meta.RosterRequest{}, lent)
+						return err == nil && lent.Roster.HasBucket("new")
+					})
+					wantRollbackNoticed(c, backup, func() bool { return true })
+				})
+			})
 		}
-		c.Check(!c.Meta.Roster().HasBucket("new"), "the stores were told too soon")
-		forEachNode(allMetas, c.CutPower)
-		c.Carry = nil
-		c.Start(follower)
-		if c.Sleep(time.Minute); c.Meta.Roster().HasBucket("new") {
-			wantRollbackNoticed(c, backup, func() bool { return true })
-		} else {
-			forEachNode(slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == follower }), c.Start)
-			c.Until("the bucket", time.Minute, func() bool { return c.Meta.Roster().HasBucket("new") })
-		}
-	})
+	}
 }
 
 // The meta nodes' folders go back and their identities do not, so the root group waits for the operator.

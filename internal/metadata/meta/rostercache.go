@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +20,9 @@ const rosterCacheFile = "roster"
 type RosterCache struct {
 	Client *Client
 	Dir    disk.Dir
+	// Lender is set on a meta node. It lends the kept roster after a restart, when it may not have applied its log that far
+	// and so cannot tell the stores of it. Therefore it keeps a roster only once it could lend it.
+	Lender *Server
 }
 
 // Load gives the client the roster that was kept, if there is one. It comes before any Save.
@@ -40,7 +44,7 @@ func (c *RosterCache) Load() error {
 
 // Save writes the client's roster if a key has been revoked or rotated, the buckets or their rules have changed,
 // a group has moved, other witnesses count, or a node has joined, left or been revived, since the last time.
-func (c *RosterCache) Save() error {
+func (c *RosterCache) Save(ctx context.Context) error {
 	current, kept := c.Client.Roster(), c.Client.kept.Load()
 	if current.Rotations == kept.Rotations && current.Revocations == kept.Revocations && len(current.Nodes) == len(kept.Nodes) &&
 		len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) &&
@@ -48,6 +52,9 @@ func (c *RosterCache) Save() error {
 		slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) &&
 		slices.Equal(current.ExcusedWitnesses, kept.ExcusedWitnesses) && slices.Equal(current.ToldFirst, kept.ToldFirst) {
 		return nil
+	}
+	if c.Lender != nil && !c.Lender.awaitLoan(ctx, current.Version) {
+		return nil // The next call tries again.
 	}
 	encoded := rpc.Marshal(current)
 	err := disk.Replace(c.Dir, rosterCacheFile, disk.WithChecksum(encoded))
