@@ -26,7 +26,7 @@ func (n *Node) join() {
 	if err := n.rosterCache.Load(); err != nil {
 		n.Logger.Warn("the kept roster cannot be read, so the node asks its peers", "cause", err)
 	}
-	n.Meta.GiveMetaAddresses(n.Mux)
+	n.Meta.GiveMetaAddresses(n.Mux, n.Config.Role)
 	n.Meta.GiveAccess(n.Mux)
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
 		for {

@@ -7,7 +7,7 @@
 **Cause.** Only the finishing gateway made the second commit, and only once.
 
 **Fix.** The root group's leader looks each second for held proofs in the roster that it has published, and releases them (`meta/published.go`). The release names no key, so a recovery does not count it as a change of one.
-The proofs stay held if the root group goes down before either has made it, until it is back.
+If the root group goes down before either has made it, [the gateways pass the proofs on](proof-stays-held-in-an-outage.md).
 
 **Test.** `TestProofsAreReleasedThoughTheirGatewayDied`.
 

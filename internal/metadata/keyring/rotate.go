@@ -168,7 +168,7 @@ func (r *Ring) releaseProofs(ctx context.Context, changed *roster.Roster) {
 	if len(changed.GetHeldProofs()) == 0 {
 		return
 	}
-	// The caller may just have ended its own key. If this fails, the root group's leader does it, and a rotation is not done until each gateway has confirmed it.
+	// The caller may just have ended its own key. If this fails, the root group's leader does it, and until then this gateway passes the proofs on.
 	_, _, _ = r.root.ChangeRosterOnce(context.WithoutCancel(ctx), changed.ReleaseProofs())
 }
 

@@ -41,7 +41,7 @@ func (s *Server) knownRoster(ctx context.Context, request *RosterRequest) (*Resp
 }
 
 // GiveMetaAddresses lets any node ask this one where the meta nodes are.
-func (c *Client) GiveMetaAddresses(mux rpc.Mux) {
+func (c *Client) GiveMetaAddresses(mux rpc.Mux, role config.Role) {
 	rpc.Handle(mux, metaAddressesRoute, func(ctx context.Context, request *MetaAddressesRequest) (*MetaAddresses, error) {
 		if caller := rpc.CallerOf(ctx); request.RevivedAddress != "" {
 			c.redirectTo(ctx, rpc.Target{Role: caller.Role, Name: caller.Name, RevivedAt: caller.RevivedAt, Address: request.RevivedAddress}.String())
@@ -50,7 +50,7 @@ func (c *Client) GiveMetaAddresses(mux rpc.Mux) {
 		answer := metaAddressesIn(known)
 		answer.Revived = c.redirects.inUse(known)
 		if answer.VettedForNs = int64(c.vetting.firstHandFor()); request.WithEndedKeys {
-			answer.EndedKeys = known.EndedKeys
+			answer.EndedKeys = proofsToPassOn(known, role)
 		}
 		return answer, nil
 	})

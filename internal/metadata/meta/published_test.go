@@ -251,3 +251,35 @@ func TestProofsAreReleasedThoughTheirGatewayDied(t *testing.T) {
 		c.Check(len(released.HeldProofs) == 0 && released.ClusterKeys[0].Changes == 1, "the release left %v", released.ClusterKeys)
 	})
 }
+
+// The root group goes down between the two commits of a rotation's end, of which gateway-1 has heard nothing.
+func TestAKeyEndsEverywhereThoughItsProofStaysHeld(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		ctx := context.Background()
+		old, err := c.Keys.BeginRotation(ctx, config.UserKey)
+		c.Must(err)
+		next, err := c.Keys.BeginRotation(ctx, config.UserKey)
+		c.Must(err)
+		c.AddGateway("gateway-2")
+		other, finished := c.Assembled("gateway-2"), false
+		c.Carry = func(_ context.Context, from string, message rpc.Message) error {
+			switch message.(type) {
+			case *meta.RosterRequest, *meta.ForwardedRequest, *meta.ProposeRequest:
+				if from == "gateway-1" || len(other.Meta.Roster().HeldProofs) > 0 {
+					return rpc.ErrNotSent
+				}
+			}
+			return nil
+		}
+		other.Runtime.Go(func() {
+			finished = keyring.New(other.Runtime, other.Meta, other.Config.Secrets).FinishRotation(ctx, config.UserKey, next.Token()) == nil
+		})
+		for len(other.Meta.Roster().HeldProofs) == 0 {
+			c.Sleep(time.Millisecond)
+		}
+		forEachNode(allMetas, c.CutPower)
+		c.Until("the answer", time.Minute, func() bool { return finished })
+		c.Until("the key to end", 5*time.Second, func() bool { return errors.Is(old.Check(ctx), keyring.ErrUnknown) })
+	})
+}

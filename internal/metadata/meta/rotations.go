@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -69,4 +70,14 @@ func (c *Client) SeekEndedKeys(ctx context.Context, hear func(proofs [][]byte)) 
 		cancel()
 		next += count
 	}
+}
+
+// proofsToPassOn returns what a node tells a gateway that seeks them. Gateways and repackers get only rosters
+// that the stores know of. So they need not wait for the commit that releases a proof, which may never come.
+func proofsToPassOn(known *roster.Roster, role config.Role) [][]byte {
+	if role != config.Gateway && role != config.Repacker {
+		return known.EndedKeys
+	}
+	proofs := slices.Concat(known.EndedKeys, known.HeldProofs)
+	return proofs[max(len(proofs)-roster.MaxEndedKeys, 0):]
 }
