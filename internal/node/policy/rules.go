@@ -33,7 +33,7 @@ var routes = map[string]route{
 	"meta.propose":      allow(&meta.ProposeRequest{}, writers|metas, permittedCommands),
 	"meta.propose_all":  allow(&meta.ProposeAllRequest{}, writers|metas, permittedRound),
 	"meta.await":        allow(&meta.ProbeRequest{}, writers|metas),
-	"meta.ask":          allow(&meta.AskRequest{}, everyone, isShard("shard"), fewQueries, each("queries", shardQueries)),
+	"meta.ask":          allow(&meta.AskRequest{}, everyone, isShard("shard"), absentIfStore("acknowledged"), fewQueries, each("queries", shardQueries)),
 	"meta.scan":         allow(&meta.ScanRequest{}, gateways, isShard("shard"), within("file_query", ownLease("reader"))),
 	"meta.watch":        allow(&meta.WatchRequest{}, gateways, watchesAFile, within("file_query", ownLease("reader"))),
 	"meta.probe":        allow(&meta.ProbeRequest{}, everyone),
