@@ -58,7 +58,7 @@ func (o Operator) Undrain(ctx context.Context, name string) error {
 }
 
 // Remove takes a drained node out of the cluster for good. It refuses one that may still
-// hold something, and a store that has become needed since its drain began.
+// hold something, and a store or a gateway that has become needed since its drain began.
 func (o Operator) Remove(ctx context.Context, name string) error {
 	current, err := o.Meta.RefreshRoster(ctx)
 	if err != nil || isGone(current, name) {
@@ -74,6 +74,10 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	if able := len(current.Able(config.Store)); node.Role == string(config.Store) && node.Serving() && able < config.MinStores {
 		return fmt.Errorf("%w: only %d other stores are up and in service, and a write needs %d: add one, or undrain %s",
 			ErrRefused, able, config.MinStores, name)
+	}
+	isOtherAndUp := func(n *roster.Node) bool { return n != node && !n.Down }
+	if node.Role == string(config.Gateway) && !node.Down && !slices.ContainsFunc(current.WithRole(config.Gateway), isOtherAndUp) {
+		return fmt.Errorf("%w: no other gateway is up, and the cluster takes no request without one: add one, or undrain %s", ErrRefused, name)
 	}
 	remove := &roster.Remove{Name: name, DrainedAt: node.DrainedAt}
 	current, _, err = o.change(ctx, "remove", "node "+name, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}, SealSalt: roster.SealSaltFor(node, o.Runtime.Random)})

@@ -237,3 +237,19 @@ func TestADrainedStoreStaysIfAnotherHasDiedMeanwhile(t *testing.T) {
 		fill(c, 1)()
 	})
 }
+
+func TestTheLastGatewayThatIsUpCannotBeRemoved(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 1, Replicas: 1}, func(c *rig.Cluster) {
+		ctx := context.Background()
+		c.AddGateway("gateway-2")
+		c.Must(c.Operator().Drain(ctx, "gateway-1"))
+		c.CutPower("gateway-2")
+		c.Until("its death to be noticed", time.Minute, func() bool { return c.Meta.Roster().Node("gateway-2").Down })
+		err := c.Operator().Remove(ctx, "gateway-1")
+		c.Check(errors.Is(err, members.ErrRefused), "the removal of the only gateway that is up: %v", err)
+		c.Must(c.Operator().Undrain(ctx, "gateway-1"))
+		c.Must(c.Operator().Drain(ctx, "gateway-2"))
+		c.Must(c.Operator().Remove(ctx, "gateway-2"))
+	})
+}
