@@ -102,18 +102,23 @@ Testers read five more leads in the code. Four were real: [half-named-parts-mix-
 - `Quarry-TTL` on a rename or a `PATCH` gets 200 and changes no expiry. True and intended: docs/api.md names the three requests on which it counts, and the answer shows the expiry that the file has.
   A 400 would change the contract for clients that send it with every write. `TestOnlyTheCreatingAppendSetsTheExpiry`.
 
+Four leads about the root group and recoveries were run in the simulation.
+
+- A store could push true points out of `REFUTED`. Real, [fixed](bugs/store-fills-the-refuted-points.md); `TestAStoreCannotNameAChangeAsAcknowledged`.
+- A drained gateway could be removed after the last other one had died. Real, [fixed](bugs/last-live-gateway-is-removed.md); `TestTheLastGatewayThatIsUpCannotBeRemoved`.
+- A recovery with only some groups old leaves files without names. Real, and [open](bugs/partial-recovery-leaves-nameless-files.md); `TestARecoveryOfOneShardLeavesNoFileWithoutAName`.
+- Waiting calls on buckets and keys get 503 at round trips of a second. True, and a limit of the timeouts, which guarantees.md now names. A throwaway test made 15 such calls and 15 writes at each round trip.
+  None failed at 600 and 690 ms. At 800 and 950 ms, which is longer than a heartbeat waits, three calls and one failed, and no write. At one second all failed, as the gateway could no longer confirm which meta nodes are members.
+
 ## Testers' leads that nobody has followed
 
 All come from reading, and none was reproduced or refuted.
 
-- A store may name a made-up point as acknowledged in a request to a shard. Thousands of those could push true ones out of `REFUTED`.
 - After a shard has been silent, a scan skips all later open slabs, also those of its own shard, which then stay unfenced.
 - A demand to check a long body's copies raises no ticket if its writer has no lease yet. A restart that the roster has not recorded may go undoubted. Thousands of doubted uploads may outlast a scan's two seconds.
 - Suspect slabs that await their examination do not count against `healthy`. Nor do two of four replicas in one rack, in the middle of a move.
 - Stores whose disks are missing at their very first start are trusted, so rebalancing may give them old data. A mount point that has an old `slabs` folder under it hides an unmount.
-- A disk that is mounted over a running store's folder hides what was written meanwhile. A recovery with only some groups old leaves files without names.
-- A drained gateway can be removed after the last other one has died.
+- A disk that is mounted over a running store's folder hides what was written meanwhile.
 - Under `--insecure-http`, a removed gateway's answer to `quarry init` cannot be told from a member's.
 - The Go client never leaves out a gateway whose certificate is bad, and may take over 1.5 s to leave one of two frozen ones.
 - After SIGTERM, `quarry append` exited with 0 in the middle of lines of megabytes. This one was seen, twice.
-- Waiting calls on buckets and keys got 503 at round trips of a second, in one inconclusive run.
