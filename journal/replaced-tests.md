@@ -778,3 +778,8 @@ That is the proposal of the tester who found it, and who had not written the com
 
 `TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt` was expected to fail. It demanded that a follower keeps the roster before the gateway has its answer, which is the very thing that [the fix](bugs/kept-roster-is-lent-too-soon.md) rules out.
 That precondition is gone. The test now asks for the loan itself, where it used to pass if none came about, and it has three more cases. All four fail without the fix.
+
+## `TestAShortStallDoesNotBackdateARequestOnAnIdleConnection`
+
+While it was expected to fail, it looked at a request's greatest possible age, which was also its place in the order of writes. [The fix](bugs/half-closed-put-on-an-idle-connection-is-backdated.md) parts the two,
+and the test now looks at the place. Its input and its limit are unchanged. `TestAWriteOfUncertainAgeIsNotUndoneByAnEarlierOne` shows that the shards go by that place.

@@ -6,7 +6,7 @@
 
 **Cause.** Under TLS, bytes that lay unread while their client left were dated by when the socket was last empty, up to 5 s before.
 
-**Fix.** They are no older than the last bytes that were read before the client left. A lone request that lies unread has no such bytes: [that is open](half-closed-put-on-an-idle-connection-is-backdated.md).
+**Fix.** They are no older than the last bytes that were read before the client left. A lone request that lies unread has no such bytes: [that was fixed later](half-closed-put-on-an-idle-connection-is-backdated.md).
 
 **Tests.** `TestARequestIsNoOlderThanTheBytesBeforeIt`.
 

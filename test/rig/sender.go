@@ -34,6 +34,8 @@ func (s scriptedSender) Ages() (first, last time.Duration) {
 
 func (s scriptedSender) HeadAge() time.Duration { return s.rt.Elapsed() - s.sentAt }
 
+func (scriptedSender) Leeway() time.Duration { return 0 }
+
 func (s scriptedSender) Left() bool { return s.left }
 
 // Freeze pauses the gateway, and with it the script, for a time.

@@ -34,6 +34,8 @@ func (c *client) Ages() (first, last time.Duration) {
 
 func (c *client) HeadAge() time.Duration { return c.world.Elapsed() - c.firstByte }
 
+func (*client) Leeway() time.Duration { return 0 }
+
 func (c *client) Left() bool { return c.left }
 
 type readerFunc func([]byte) (int, error)

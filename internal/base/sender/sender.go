@@ -13,6 +13,9 @@ type Sender interface {
 	Ages() (first, last time.Duration)
 	// HeadAge returns how long ago the request's first bytes were sent, at the least.
 	HeadAge() time.Duration
+	// Leeway returns how much later than Ages says the request counts as having begun, in the order of writes.
+	// It is zero unless the true moment is unknown. A request is then judged by the earliest only for being too old.
+	Leeway() time.Duration
 	// Left reports whether the client has closed the connection, or its own half of it.
 	Left() bool
 }
@@ -37,4 +40,5 @@ type caller struct{}
 
 func (caller) Ages() (first, last time.Duration) { return 0, 0 }
 func (caller) HeadAge() time.Duration            { return 0 }
+func (caller) Leeway() time.Duration             { return 0 }
 func (caller) Left() bool                        { return false }

@@ -41,6 +41,8 @@ type departedSender struct {
 	sentAt time.Duration
 }
 
+func (departedSender) Leeway() time.Duration { return 0 }
+
 func (s departedSender) Left() bool { return true }
 
 func (s departedSender) HeadAge() time.Duration { return s.rt.Elapsed() - s.sentAt }

@@ -34,9 +34,9 @@ type age struct {
 	records records
 	// seenAt is the date of the last read before its client left. No later byte came sooner.
 	seenAt time.Time
-	// began is when the request began to arrive, at the earliest. floor is the
-	// latest such time on the connection, so that no request seems older than one before it.
-	began, floor time.Time
+	// began is when the request began to arrive, at the earliest, and placed is its place in the order of writes.
+	// floor is the latest such time on the connection, so that no request seems older than one before it.
+	began, placed, floor time.Time
 	// headSent is when its first bytes were sent.
 	headSent time.Time
 	// heldUp is how long the gateway has kept the request's later bytes from being sent, by not reading.
@@ -93,8 +93,14 @@ func (a *age) begin() {
 	if from := a.records.resumedFrom; !from.IsZero() && a.latest.After.After(from) { // The gateway had to wait for the record's end.
 		delayed, a.began = from, earlier(a.began, from.Add(-tcp.ArrivalError))
 	}
-	a.floor = later(a.floor, a.began)
+	a.placed, a.floor = a.began, later(a.floor, a.began)
 	a.headSent = later(earlier(a.sent(), delayed), a.floor)
+	if a.hidden() {
+		// It may have only just come, from a client that has closed its half and waits. If it
+		// were placed as early as it may have come, a write that was given up before it could undo it.
+		a.placed = later(a.began, earlier(a.headSent, a.latest.At.Add(-tcp.ArrivalError)))
+		a.floor = later(a.floor, a.placed)
+	}
 }
 
 // keepOrder dates a one-off upload by its connection, so that it supersedes none that must wait for it (order.go).
@@ -102,6 +108,7 @@ func (a *age) keepOrder() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.began = earlier(a.began, a.connected).Add(-tcp.ArrivalError)
+	a.placed = a.began
 }
 
 func (a *age) Ages() (first, last time.Duration) {
@@ -114,6 +121,12 @@ func (a *age) HeadAge() time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return time.Since(a.headSent)
+}
+
+func (a *age) Leeway() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.placed.Sub(a.began)
 }
 
 // sent dates the bytes of the last read.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/tcp"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestARequestIsDatedByWhenItWasSent(t *testing.T) {
@@ -84,12 +83,24 @@ func TestARequestIsNoOlderThanTheBytesBeforeIt(t *testing.T) {
 
 // The gateway has been running, and has waited on the empty socket, until 60 ms ago.
 func TestAShortStallDoesNotBackdateARequestOnAnIdleConnection(t *testing.T) {
-	knownbug.Open(t, "half-closed-put-on-an-idle-connection-is-backdated")
 	const stall = 60 * time.Millisecond
 	now, a := time.Now(), &age{secured: true}
 	a.note(tcp.Arrival{At: now.Add(-stall), Waited: stall, After: now.Add(-check), PeerLeft: true})
 	a.begin()
-	if first, _ := a.Ages(); first > time.Since(now)+stall+longWait {
-		t.Errorf("it began %v ago", first)
+	if first, _ := a.Ages(); first-a.Leeway() > time.Since(now)+stall+longWait {
+		t.Errorf("it began %v ago", first-a.Leeway())
+	}
+}
+
+// The kernel's dates of the same bytes differ a little from read to read. No request may be superseded by the one before it.
+func TestRequestsBehindTheEndOfTLSKeepTheirOrder(t *testing.T) {
+	now, a := time.Now(), &age{secured: true}
+	var placed time.Time
+	for _, at := range []time.Time{now, now.Add(-2 * tcp.ArrivalError), now} {
+		a.note(tcp.Arrival{At: at, Waited: time.Second, After: now.Add(-time.Minute), PeerLeft: true})
+		if a.begin(); a.headSent.Before(placed) {
+			t.Errorf("a head was sent %v before the last request began", placed.Sub(a.headSent))
+		}
+		placed = a.began.Add(a.Leeway())
 	}
 }

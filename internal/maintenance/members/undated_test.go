@@ -69,6 +69,7 @@ type impatient struct {
 	leave  func()
 }
 
+func (impatient) Leeway() time.Duration             { return 0 }
 func (impatient) HeadAge() time.Duration            { return 0 }
 func (impatient) Ages() (first, last time.Duration) { return 0, 0 }
 

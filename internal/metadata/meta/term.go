@@ -76,10 +76,11 @@ func (c *Client) Identify(process uint64) { c.process.CompareAndSwap(0, process)
 // NewTerm begins the term of a context's request, which may be the repeat of another if it has an idempotency key.
 func (c *Client) NewTerm(ctx context.Context, idempotencyKey string) Term {
 	t := Term{client: c, sender: sender.From(ctx)}
-	t.began, t.head, t.ended = t.moments()
-	t.awaited = t.ended
+	var earliest time.Duration
+	earliest, t.head, t.ended = t.moments()
+	t.began, t.awaited = earliest+t.sender.Leeway(), t.ended
 	if t.start, t.length = t.awaited, catalog.FullTerm; idempotencyKey != "" {
-		t.start, t.length = t.began, catalog.KeyedTerm
+		t.start, t.length = earliest, catalog.KeyedTerm
 	}
 	return t
 }

@@ -1,0 +1,48 @@
+package files_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/test/rig"
+)
+
+// perhapsOlder is a sender whose request may have come earlier than it seems to.
+type perhapsOlder struct {
+	sender.Sender
+	by time.Duration
+}
+
+func (s perhapsOlder) Ages() (first, last time.Duration) {
+	first, last = s.Sender.Ages()
+	return first + s.by, last
+}
+
+func (s perhapsOlder) Leeway() time.Duration { return s.by }
+
+func TestAWriteOfUncertainAgeIsNotUndoneByAnEarlierOne(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/name"
+		putText(c, name, "first")
+		c.Sleep(time.Minute)
+		older := c.Abandoned()
+		newer := sender.With(context.Background(), perhapsOlder{sender.From(c.Abandoned()), 5 * time.Second})
+		c.Must(changeIn(newer, c, textRequest(catalog.Verb_VERB_PUT, name, "newer", "")))
+		err := changeIn(older, c, textRequest(catalog.Verb_VERB_PUT, name, "older", ""))
+		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, name) == "newer", "the older put got %v, and the file is %q", err, textOf(c, name))
+	})
+}
+
+func TestARepeatOfUncertainAgeHasTheShortestTerm(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+		c.Sleep(3 * time.Minute)
+		ctx := sender.With(context.Background(), perhapsOlder{sender.From(c.Abandoned()), catalog.KeyedTerm})
+		err := changeIn(ctx, c, textRequest(catalog.Verb_VERB_PUT, "default/name", "again", "key"))
+		c.Check(errors.Is(err, meta.ErrTooLate), "it got %v", err)
+	})
+}
