@@ -22,4 +22,20 @@ The tester of that change found that the records behind a cut one got its date t
 that the network held back whole. Receive timestamps were tried, with a peek at the first byte: for heads of 100 to 30,000 bytes Linux gave the tail's time, as it merges the buffers. Dating such a request by the
 beginning of the pause would drop every write that was sent later in it, whenever another gateway had taken an earlier one. `TestAHeadThatLayUnreadIsNotDatedByItsTail` is marked.
 
-A third tester needed no pause. The upload was pipelined behind a write that waited for its shard, and a connection is not read meanwhile. **This is left to try:** that gateway runs, and could note how many bytes had come by when.
+`TCP_INFO` was compared too, for a head that came a second before its tail and one that came with it. Beyond noise, only the count of acknowledgements differed, and that says nothing of when.
+
+## Behind a request that waits (fixed)
+
+**How it showed.** A third tester needed no pause. The upload was pipelined behind a write that waited for its shard. A whole put there was dated by the next one behind it, and undid a later write as well.
+
+**Cause.** A connection is not read while a request on it is served, so its bytes piled up under one date. And a watch for a hang-up read on, which gave a head in the buffer the date of its tail.
+
+**Fix.** The gateway asks the kernel every 40 ms how many bytes such a connection has, and when the last came (`tcp/unread.go`). A read ends where those bytes did, and a head in them gets their date.
+The end of a body is dated as before. The watch for a hang-up does not read behind a request that has begun.
+
+**Tests.** `TestAHeadBehindAWaitingRequestHasItsOwnDate`, `TestALongGapStaysKnownAmongManyBatches`, `TestWatchedBytesArriveWholeAndTheWatcherThenRests`. On real processes, with the first put waiting for paused stores,
+the later write was undone in six tries of six over HTTP and HTTPS, and now in none. A put that was sent after that write is still carried out.
+
+**Cost.** One or two system calls every 40 ms for each connection that is not being read, and none on an idle gateway. With over 4,000 such connections the looks are further apart, and the dates as much less exact.
+So are those of a connection on which over 128 looks have found bytes that are still unread, though its long gaps stay known. A pipelined request with a key now has its 115 s from its own arrival, as documented,
+and not from that of the last one behind it. A hang-up behind a pipelined request is noticed up to a second later.

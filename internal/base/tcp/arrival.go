@@ -11,36 +11,67 @@ type Arrival struct {
 	At     time.Time
 	Waited time.Duration
 	Bytes  int
-	// After is when the socket was last found empty, or zero.
+	// After is when the socket was last found without them, or zero.
 	After time.Time
 	// PeerLeft says that the peer had closed its side while they waited.
 	PeerLeft bool
+	// Seen is set if a Watcher has found them. At and PeerLeft go by the last of all that lay unread.
+	Seen Sighting
 }
 
+// Sighting is an Arrival as it was known before more bytes came behind it.
+type Sighting struct {
+	At       time.Time
+	PeerLeft bool
+}
+
+// Exact returns the arrival of just these bytes, as far as it is known.
+func (a Arrival) Exact() Arrival {
+	if !a.Seen.At.IsZero() {
+		a.At, a.Waited, a.PeerLeft = a.Seen.At, a.Waited+a.At.Sub(a.Seen.At), a.Seen.PeerLeft
+	}
+	return a
+}
+
+// queue is what the kernel knows of a socket's unread bytes.
+type queue struct {
+	bytes int
+	// waited is how long ago the last of them came.
+	waited   time.Duration
+	peerLeft bool
+}
+
+// at returns when the last byte came, if the kernel was asked at now.
+func (q queue) at(now time.Time) time.Time { return now.Add(min(ArrivalError/2-q.waited, 0)) }
+
 // NoteArrivals has each read that returns bytes call note first. It must precede all reads.
-func (c *Conn) NoteArrivals(note func(Arrival)) {
-	var last Arrival
+func (c *Conn) NoteArrivals(watcher *Watcher, note func(Arrival)) {
+	var waited time.Duration
 	var triedAt time.Time
+	seen := &sightings{watcher: watcher}
+	c.sightings = seen
 	c.read.step = func(descriptor uintptr) bool {
 		now := time.Now()
-		next := Arrival{At: now, After: last.After}
+		next := Arrival{At: now, After: seen.lookedAt}
 		// The kernel is asked before the read, which may make room for newer bytes.
-		if last.Waited > ArrivalError || now.Sub(triedAt) > ArrivalError/2 {
-			if waited, left := unread(descriptor); waited > ArrivalError/2 {
-				next.At, next.PeerLeft = now.Add(ArrivalError/2-waited), left
+		if waited > ArrivalError || now.Sub(triedAt) > ArrivalError/2 {
+			if found, _ := unread(descriptor); found.waited > ArrivalError/2 {
+				next.At, next.PeerLeft = found.at(now), found.peerLeft
 			}
 		}
-		triedAt = now
-		if !c.read.readSome(descriptor) {
-			last = Arrival{After: now}
-			return false
+		if triedAt = now; len(seen.batches) > 0 {
+			first := seen.batches[0]
+			next.Seen, next.After, c.read.data = first.Sighting, first.after, c.read.data[:min(len(c.read.data), first.bytes)]
 		}
-		if c.read.count > 0 {
-			next.Waited, next.Bytes = time.Since(next.At), c.read.count
-			last = next
+		done := c.read.readSome(descriptor)
+		if seen.take(c.read.count); !done {
+			waited, seen.lookedAt = 0, now
+		} else if c.read.count > 0 {
+			waited = time.Since(next.At)
+			next.Waited, next.Bytes = waited, c.read.count
 			note(next)
 		}
-		return true
+		return done
 	}
 }
 

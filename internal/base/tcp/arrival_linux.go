@@ -6,16 +6,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// unread returns how long ago the last of a socket's unread bytes came, or zero if it has none.
-func unread(descriptor uintptr) (waited time.Duration, left bool) {
-	if count, err := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ); err != nil || count == 0 {
-		return 0, false
+// unread describes a socket's unread bytes, and reports whether the kernel could tell.
+func unread(descriptor uintptr) (queue, bool) {
+	count, err := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ)
+	if err != nil || count == 0 {
+		return queue{}, err == nil
 	}
 	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0, false
+		return queue{}, false
 	}
-	return time.Duration(info.Last_data_recv) * time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED
+	return queue{count, time.Duration(info.Last_data_recv) * time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED}, true
 }
 
 // sinceSent returns how long ago bytes were last sent, or else the connection was made.

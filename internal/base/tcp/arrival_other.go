@@ -9,7 +9,7 @@ import (
 )
 
 // unread cannot tell on this system, so bytes count as arriving when they are read.
-func unread(uintptr) (waited time.Duration, left bool) { return 0, false }
+func unread(uintptr) (queue, bool) { return queue{}, false }
 
 func sinceSent(uintptr) time.Duration { return 0 }
 

@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/tcp"
 )
 
 const (
@@ -48,6 +49,8 @@ type Admission struct {
 	longHeads *flow.Limit
 	// largestReserve is what a request that is alone can surely get.
 	largestReserve int64
+	// unread dates the requests that come behind one that is being served.
+	unread tcp.Watcher
 }
 
 // NewAdmission returns room for a number of ordinary connections.

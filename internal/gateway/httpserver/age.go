@@ -56,7 +56,8 @@ func (a *age) note(read tcp.Arrival) {
 		a.heldUp -= a.lapsing
 		a.lapsing, a.count = a.heldUp, 0
 	}
-	if a.latest = read; !read.PeerLeft {
+	a.latest = read
+	if read = read.Exact(); !read.PeerLeft {
 		a.seenAt = read.At.Add(-tcp.ArrivalError)
 	}
 }
@@ -73,32 +74,33 @@ func (a *age) noteBytes(data []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.secured {
-		a.records.note(data, a.latest.At)
+		a.records.note(data, a.latest.Exact().At)
 	}
 }
 
-// hidden reports whether the last read's bytes may be much older than they seem. The kernel
+// hidden reports whether a read's bytes may be much older than they seem. The kernel
 // dates only the last bytes, and a client that gives up a TLS connection sends some as it does.
-func (a *age) hidden() bool { return a.secured && a.latest.PeerLeft }
+func (a *age) hidden(read tcp.Arrival) bool { return a.secured && read.PeerLeft }
 
 // begin is called when the first bytes of a request have been read.
 func (a *age) begin() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.began, a.heldUp, a.lapsing = a.latest.At.Add(-tcp.ArrivalError), 0, 0
-	if a.hidden() {
-		a.began = earlier(a.began, later(a.latest.After, a.seenAt))
+	head := a.latest.Exact()
+	a.began, a.heldUp, a.lapsing = head.At.Add(-tcp.ArrivalError), 0, 0
+	if a.hidden(head) {
+		a.began = earlier(a.began, later(head.After, a.seenAt))
 	}
 	var delayed time.Time
-	if from := a.records.resumedFrom; !from.IsZero() && a.latest.After.After(from) { // The gateway had to wait for the record's end.
+	if from := a.records.resumedFrom; !from.IsZero() && head.After.After(from) { // The gateway had to wait for the record's end.
 		delayed, a.began = from, earlier(a.began, from.Add(-tcp.ArrivalError))
 	}
 	a.placed, a.floor = a.began, later(a.floor, a.began)
-	a.headSent = later(earlier(a.sent(), delayed), a.floor)
-	if a.hidden() {
+	a.headSent = later(earlier(a.sent(head), delayed), a.floor)
+	if a.hidden(head) {
 		// It may have only just come, from a client that has closed its half and waits. If it
 		// were placed as early as it may have come, a write that was given up before it could undo it.
-		a.placed = later(a.began, earlier(a.headSent, a.latest.At.Add(-tcp.ArrivalError)))
+		a.placed = later(a.began, earlier(a.headSent, head.At.Add(-tcp.ArrivalError)))
 		a.floor = later(a.floor, a.placed)
 	}
 }
@@ -114,7 +116,7 @@ func (a *age) keepOrder() {
 func (a *age) Ages() (first, last time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return time.Since(a.began), time.Since(a.sent())
+	return time.Since(a.began), time.Since(a.sent(a.latest))
 }
 
 func (a *age) HeadAge() time.Duration {
@@ -129,12 +131,12 @@ func (a *age) Leeway() time.Duration {
 	return a.placed.Sub(a.began)
 }
 
-// sent dates the bytes of the last read.
-func (a *age) sent() time.Time {
-	sent := a.latest.At.Add(-a.heldUp)
-	if a.hidden() {
+// sent dates the bytes of a read.
+func (a *age) sent(read tcp.Arrival) time.Time {
+	sent := read.At.Add(-a.heldUp)
+	if a.hidden(read) {
 		// They are taken to be older than what its client has sent elsewhere since.
-		sent = earlier(sent, later(sent.Add(-longWait), a.latest.After))
+		sent = earlier(sent, later(sent.Add(-longWait), read.After))
 	}
 	return later(sent, a.floor)
 }

@@ -63,7 +63,7 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	dated := &age{socket: accepted, connected: accepted.Connected()}
-	accepted.NoteArrivals(dated.note)
+	accepted.NoteArrivals(&l.admission.unread, dated.note)
 	// Should this fail, so does the first read.
 	_ = accepted.SetDeadline(time.Now().Add(l.check))
 	address := flow.AddressKey(accepted.RemoteAddr().String())

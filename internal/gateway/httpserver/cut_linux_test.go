@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -94,6 +95,75 @@ func TestAHeadThatLayUnreadIsNotDatedByItsTail(t *testing.T) {
 	}
 	if age := <-serveHeadAges(t, l); age < cutLasts/2 {
 		t.Errorf("its head is %v old", age)
+	}
+}
+
+// behindAWaitingRequest sends a deletion that is served until rest has returned, and returns the age of the put's head behind it.
+func behindAWaitingRequest(t *testing.T, secured bool, first string, rest func(client io.Writer, link *cutConn)) time.Duration {
+	l, plain := listen(t)
+	link := &cutConn{Conn: plain}
+	var port net.Listener = l
+	var client io.Writer = link
+	if secured {
+		certified := httptest.NewTLSServer(nil)
+		defer certified.Close()
+		port = tls.NewListener(l, certified.TLS)
+		client = tls.Client(link, &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"})
+	}
+	begun, sent, ages := make(chan struct{}), make(chan struct{}), make(chan time.Duration, 2)
+	serve(t, port, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			ages <- sender.From(r.Context()).HeadAge()
+			return
+		}
+		if r.URL.Path == "/watched" {
+			Connection(r)
+		}
+		close(begun)
+		<-sent
+	}))
+	_, _ = io.WriteString(client, "DELETE "+first)
+	<-begun
+	rest(client, link)
+	close(sent)
+	return <-ages
+}
+
+func TestAHeadBehindAWaitingRequestHasItsOwnDate(t *testing.T) {
+	const head = " HTTP/1.1\r\nHost: h\r\n\r\n"
+	for name, c := range map[string]struct {
+		first, early, late string
+		cut                bool
+	}{
+		"its end is held back":              {first: "/" + head, early: wholePut, cut: true},
+		"another follows later":             {first: "/" + head, early: wholePut, late: wholePut},
+		"a hang-up is watched for":          {first: "/watched" + head + wholePut[:len(wholePut)-2], late: "dy"},
+		"it is sent at the end of the wait": {first: "/" + head, late: wholePut},
+	} {
+		for _, secured := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, TLS %v", name, secured), func(t *testing.T) {
+				t.Parallel()
+				var resumed time.Time
+				age := behindAWaitingRequest(t, secured, c.first, func(client io.Writer, link *cutConn) {
+					link.cut = c.cut
+					_, _ = io.WriteString(client, c.early)
+					link.cut = false
+					time.Sleep(cutLasts)
+					resumed = time.Now()
+					_, _ = io.WriteString(client, c.late)
+					time.Sleep(cutLasts / 10)
+				})
+				least, most := cutLasts*3/4, forever
+				if c.cut {
+					least += cutLasts
+				} else if c.early == "" && c.late == wholePut {
+					least, most = 0, time.Since(resumed)+cutLasts/2
+				}
+				if age < least || age > most {
+					t.Errorf("its head is %v old", age)
+				}
+			})
+		}
 	}
 }
 

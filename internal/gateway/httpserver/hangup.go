@@ -1,9 +1,7 @@
 package httpserver
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
@@ -64,7 +62,8 @@ func (w *hangUpWatch) begin(s *session) {
 			}
 		}
 	}
-	if !s.body.ended() {
+	// And a request that has begun in the buffer would get the date of a further read.
+	if !s.body.ended() || s.in.Buffered() > 0 {
 		go poll()
 		return
 	}
@@ -73,7 +72,7 @@ func (w *hangUpWatch) begin(s *session) {
 	go func() {
 		defer close(w.done)
 		// A byte that comes instead is the next request's, and stays in the buffer.
-		if _, err := s.in.Peek(s.in.Buffered() + 1); err != nil && !errors.Is(err, bufio.ErrBufferFull) {
+		if _, err := s.in.Peek(1); err != nil {
 			cancel()
 		}
 		poll()
