@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync/atomic"
@@ -18,6 +19,8 @@ const (
 	maxLastBytes = 1 << 20
 )
 
+var errEndlessLine = fmt.Errorf("%w in the middle of a line that went on for over %d MiB", errInterrupted, maxPortionBytes>>20)
+
 // stoppableInput reads a file or a pipe, and can be made to end early. It reads only
 // when there is something to read, so that no call is left waiting to take bytes that nobody would store.
 type stoppableInput struct {
@@ -30,11 +33,13 @@ type stoppableInput struct {
 	finishedAt atomic.Pointer[time.Time]
 	aborted    atomic.Bool
 
-	// listened is how long Read has watched the input since finish, and lastBytes what it has read.
+	// listened is how long Read has waited for the input since finish, and lastBytes what it has read.
 	// Time in which it could not read, as when the cluster was slow, takes nothing from the producer's.
 	listened  time.Duration
 	lastBytes int
 	midLine   bool
+	// lineBytes is how much it has read beyond that, only to end a line.
+	lineBytes int
 }
 
 // finish ends the input once the pipe has been emptied, at the end of a line if one comes.
@@ -64,42 +69,62 @@ func (in *stoppableInput) abort() { in.aborted.Store(true) }
 func (in *stoppableInput) Read(buffer []byte) (int, error) {
 	for {
 		finishing, began := in.finishedAt.Load() != nil, time.Now()
-		allowed := in.allowance(len(buffer))
-		if allowed == 0 {
+		lineOnly := finishing && (in.listened >= lastWords || in.lastBytes >= maxLastBytes || in.local)
+		switch {
+		case in.aborted.Load(), lineOnly && !in.midLine:
+			return 0, io.EOF
+		case lineOnly && in.isReady():
+			return in.readToLineEnd(buffer)
+		case lineOnly && in.listened >= 2*lastWords:
 			return 0, io.EOF
 		}
-		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(in.file.Fd()), Events: unix.POLLIN}}, int(pollPause.Milliseconds()))
+		ready, err := in.poll(pollPause)
 		if finishing {
 			in.listened += min(time.Since(began), pollPause)
 		}
-		if errors.Is(err, unix.EINTR) || err == nil && ready == 0 {
+		if lineOnly || errors.Is(err, unix.EINTR) || err == nil && ready == 0 {
 			continue
 		}
-		n, err := in.file.Read(buffer[:allowed])
-		if n > 0 {
-			in.midLine = buffer[n-1] != '\n'
-		}
+		n, err := in.read(buffer)
 		if finishing {
 			in.lastBytes += n
 		}
-		in.exhausted = errors.Is(err, io.EOF)
 		return n, err
 	}
 }
 
-// allowance is how much of what was asked for may be read.
-func (in *stoppableInput) allowance(asked int) int {
-	if in.aborted.Load() {
-		return 0
-	} else if in.finishedAt.Load() == nil {
-		return asked
+// readToLineEnd reads what is waiting of a line. It takes single bytes, so that the next line stays whole for the next reader of the pipe.
+func (in *stoppableInput) readToLineEnd(buffer []byte) (n int, err error) {
+	if in.lineBytes >= maxPortionBytes {
+		return 0, errEndlessLine
 	}
-	switch {
-	case in.listened < lastWords && in.lastBytes < maxLastBytes && !in.local:
-		return asked
-	case in.listened < 2*lastWords && in.midLine:
-		return 1 // The next line stays whole, for the next reader of the pipe.
-	default:
-		return 0
+	for more := true; more && n < len(buffer); more = err == nil && in.midLine && in.isReady() {
+		var count int
+		count, err = in.read(buffer[n : n+1])
+		n += count
+	}
+	in.lineBytes += n
+	return n, err
+}
+
+func (in *stoppableInput) read(buffer []byte) (int, error) {
+	n, err := in.file.Read(buffer)
+	if n > 0 {
+		in.midLine = buffer[n-1] != '\n'
+	}
+	in.exhausted = errors.Is(err, io.EOF)
+	return n, err
+}
+
+func (in *stoppableInput) poll(wait time.Duration) (ready int, _ error) {
+	return unix.Poll([]unix.PollFd{{Fd: int32(in.file.Fd()), Events: unix.POLLIN}}, int(wait.Milliseconds()))
+}
+
+// isReady reports whether a read would return at once.
+func (in *stoppableInput) isReady() bool {
+	for {
+		if ready, err := in.poll(0); !errors.Is(err, unix.EINTR) {
+			return ready > 0
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -85,5 +86,27 @@ func TestASlowClusterDoesNotShortenAProducersLastWords(t *testing.T) {
 	time.Sleep(2 * lastWords) // All that was read ahead waits for the cluster.
 	if rest, err := io.ReadAll(in); string(rest) != "two\n" || err != nil {
 		t.Errorf("read %q and %v", rest, err)
+	}
+}
+
+// A regular file stands for a pipe whose producer is never behind.
+func TestASignalEndsNoLongLineWhoseRestIsWaiting(t *testing.T) {
+	for _, length := range []int{maxPortionBytes, maxLastBytes + 2*maxPortionBytes} {
+		path, line := filepath.Join(t.TempDir(), "input"), strings.Repeat("x", length-1)+"\n"
+		if err := os.WriteFile(path, []byte(line+"next\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		in := &stoppableInput{file: file}
+		_, _ = in.Read(make([]byte, 1))
+		in.finish()
+		rest, err := io.ReadAll(in)
+		if whole := length <= maxPortionBytes; whole && (string(rest) != line[1:] || err != nil) || !whole && !errors.Is(err, errEndlessLine) {
+			t.Errorf("of a line of %d bytes it read %d, and then got %v", length, 1+len(rest), err)
+		}
 	}
 }
