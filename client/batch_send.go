@@ -82,13 +82,12 @@ func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outc
 			oldest = e.doubt
 		}
 	}
-	gateway, began := c.balancer.Pick(), time.Now()
 	body, sending := slices.Concat(encoded...), c.now()
 	r := &request{
 		method: http.MethodPost, path: batchPath, token: c.cluster.Token, header: http.Header{}, body: bytesPayload(body),
 		doubt: oldest, stalls: entries[0].stalls,
 	}
-	whole := c.attempt(ctx, gateway, r)
+	gateway, began, whole := c.pickAndAttempt(ctx, r)
 	var results []batchResult
 	if whole.err == nil {
 		c.paceBatches(int64(len(body)), c.now().Sub(sending))

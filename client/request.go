@@ -95,6 +95,26 @@ func (r *request) idempotent() bool {
 	return r.method == http.MethodGet || r.method == http.MethodHead || r.writes()
 }
 
+// pickAndAttempt makes an attempt at the best gateway, and returns when it began. The caller reports the outcome.
+// It passes over gateways whose certificates are refused, which have been sent nothing. If all are, no repeat helps.
+func (c *Client) pickAndAttempt(ctx context.Context, r *request) (*balance.Gateway, time.Time, outcome) {
+	const mostRounds = 8 // Concurrent requests take turns too, so this one may meet a gateway again.
+	untrusted := map[int]bool{}
+	for try := 1; ; try++ {
+		gateway, began := c.balancer.Pick(), time.Now()
+		result := c.attempt(ctx, gateway, r)
+		if _, refused := errors.AsType[*tls.CertificateVerificationError](result.err); !refused || !result.transient {
+			return gateway, began, result
+		}
+		untrusted[gateway.Number] = true
+		result.transient = c.repeats && len(untrusted) < len(c.gateways)
+		if !result.transient || result.inDoubt || try == mostRounds*len(c.gateways) {
+			return gateway, began, result
+		}
+		result.report(gateway, time.Since(began))
+	}
+}
+
 func (c *Client) attempt(parent context.Context, gateway *balance.Gateway, r *request) outcome {
 	if r.doubt.olderThan(maxRetryFor, c.now()) {
 		return outcome{err: errKeyTooOld}
@@ -202,6 +222,5 @@ func (r *request) headers() (http.Header, error) {
 // isLocalFailure reports whether a failure lies on this side, where no repeat helps.
 func isLocalFailure(err error) bool {
 	_, unreadable := errors.AsType[*sourceError](err)
-	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return unreadable || untrusted
+	return unreadable
 }

@@ -22,8 +22,7 @@ func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
 		r.body = own
 	}()
 	for {
-		gateway, began := c.balancer.Pick(), time.Now()
-		attempt := c.attempt(ctx, gateway, r)
+		gateway, began, attempt := c.pickAndAttempt(ctx, r)
 		attempt.report(gateway, time.Since(began))
 		if attempt.err == nil && r.small() && r.doubt.olderThan(keyLifetime, c.now()) {
 			_ = attempt.response.Body.Close() // The program stood still, perhaps before this repeat had left.

@@ -110,6 +110,9 @@ Four leads about the root group and recoveries were run in the simulation.
 - Waiting calls on buckets and keys get 503 at round trips of a second. True, and a limit of the timeouts, which guarantees.md now names. A throwaway test made 15 such calls and 15 writes at each round trip.
   None failed at 600 and 690 ms. At 800 and 950 ms, which is longer than a heartbeat waits, three calls and one failed, and no write. At one second all failed, as the gateway could no longer confirm which meta nodes are members.
 
+Three leads about clients were real, and are fixed: [signal-cuts-a-long-line](bugs/signal-cuts-a-long-line.md), [untrusted-gateway-is-never-left](bugs/untrusted-gateway-is-never-left.md)
+and [frozen-witness-keeps-a-frozen-gateway](bugs/frozen-witness-keeps-a-frozen-gateway.md).
+
 ## Testers' leads that nobody has followed
 
 All come from reading, and none was reproduced or refuted.
@@ -120,5 +123,3 @@ All come from reading, and none was reproduced or refuted.
 - Stores whose disks are missing at their very first start are trusted, so rebalancing may give them old data. A mount point that has an old `slabs` folder under it hides an unmount.
 - A disk that is mounted over a running store's folder hides what was written meanwhile.
 - Under `--insecure-http`, a removed gateway's answer to `quarry init` cannot be told from a member's.
-- The Go client never leaves out a gateway whose certificate is bad, and may take over 1.5 s to leave one of two frozen ones.
-- After SIGTERM, `quarry append` exited with 0 in the middle of lines of megabytes. This one was seen, twice.

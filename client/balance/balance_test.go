@@ -142,3 +142,22 @@ func TestARefusingGatewayIsPreferredToASilentOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayIsFoundFrozenThoughOthersAreToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for range 50 {
+			b := New(4, func(ctx context.Context, gateway int) bool {
+				if gateway != 0 {
+					<-ctx.Done()
+				}
+				return gateway == 0
+			})
+			for _, g := range b.gateways {
+				if began := time.Now(); g.Number != 0 && (!g.Frozen() || time.Since(began) > probeTimeout) {
+					t.Fatalf("it was not found frozen within %v", probeTimeout)
+				}
+			}
+		}
+		time.Sleep(probeTimeout) // The last probes end.
+	})
+}

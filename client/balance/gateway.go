@@ -131,8 +131,10 @@ func (g *Gateway) Frozen() bool {
 		return false
 	}
 	result, _, _ := g.checks.Do("", func() (any, error) {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
 		witness := make(chan bool, 1)
-		go func() { witness <- g.soundestOther().answersProbe() }()
+		go func() { witness <- g.anotherAnswers(ctx) }()
 		if g.answersAnyProbe() {
 			g.probedAt.Store(int64(g.now()))
 			return false, nil
@@ -151,8 +153,28 @@ func (g *Gateway) heardLately() bool {
 	return heard > 0 && g.now()-heard < SuspectAfter
 }
 
-func (g *Gateway) soundestOther() *Gateway {
+// anotherAnswers probes the soundest of the other gateways. That may be frozen too, so after each pause it adds the next, until ctx ends.
+func (g *Gateway) anotherAnswers(ctx context.Context) bool {
 	others := slices.DeleteFunc(slices.Clone(g.balancer.gateways), func(other *Gateway) bool { return other == g })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return slices.MinFunc(others, func(a, b *Gateway) int { return int(a.health.Load() - b.health.Load()) })
+	slices.SortStableFunc(others, func(a, b *Gateway) int { return int(a.health.Load() - b.health.Load()) })
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	answered := make(chan struct{}, len(others))
+	for i := 0; ctx.Err() == nil; i++ {
+		if i < len(others) {
+			go func() {
+				if others[i].answersProbe() {
+					answered <- struct{}{}
+				}
+			}()
+		}
+		select {
+		case <-answered:
+			return true
+		case <-time.After(probePause):
+		case <-ctx.Done():
+		}
+	}
+	return false
 }
