@@ -14,7 +14,4 @@ a node counts once however many addresses it has, a store that a seal or a meta 
 
 **Cost.** One field in the protocol, and a lookup for each heartbeat.
 
-**What remains** (`recover-cannot-open-later-seals`). Each ended meta certificate changes the seals' salt, and machines from before that cannot open them. If no gateway that knows is up either, ended keys come back.
-Three ways out were weighed, and none was built. The ended identity knows all that the backup knows, so a second seal under the old salt would show the salts of the newest tokens to its thief, given one store.
-Without those salts, the seal could not bring the operator's token back. And to refuse a recovery for a seal that does not open would let any one store prevent it.
-`TestARecoveryOpensSealsFromAfterAMetaCertificateHasEnded` is expected to fail.
+**What remains** is [a bug of its own](recover-cannot-open-later-seals.md): machines from before the end of a meta certificate cannot open the later seals.

@@ -23,7 +23,7 @@ A store that was removed since stays listed, as down and draining, though no nod
 Each roster that a store is sent grows by 24 bytes for each key (48 KB at most), and has the removed nodes twice. Three fields in the protocol, and data format 8.
 
 **What remains.** A change is undone if no node that knows of it answers, which no fix can help: to wait for every node would let a lost one block the recovery. Nodes that joined since the backup [are now asked too](recover-asks-only-the-backups-nodes.md).
-Whole machines from before a meta node's removal or revival, which the runbook does not allow to be started, cannot open the later seals. For those it takes a gateway, or for a removal two stores, as before.
+Whole machines from before a meta node's removal or revival, which the runbook does not allow to be started, cannot open the later seals. For those it takes a gateway, or [two stores](recover-cannot-open-later-seals.md).
 If old metadata has run unnoticed and the right folders are then recovered, the keys that it lacked are dropped too.
 
 **Review.** The reproduction passes, and one lying store changes nothing. Any one gateway was believed in everything, which made two new holes. After whole machines had gone back,

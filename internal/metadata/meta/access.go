@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -35,6 +36,8 @@ type accessReport struct {
 	name   string
 	role   config.Role
 	access *roster.Roster
+	// keyIDs is set if the node has a seal with a salt that this one lacks.
+	keyIDs *roster.Roster
 }
 
 func (r accessReport) fromGateway() bool  { return r.role == config.Gateway }
@@ -97,17 +100,34 @@ func (s *Server) keepOutCommand(ctx context.Context, named []string) []byte {
 	task.Each(s.rt, len(reports), len(reports), func(i int) {
 		node, access := targets[i], &roster.Roster{}
 		if s.client.network.Call(ctx, node.String(), accessRoute, &AccessRequest{}, access) == nil && rosterSchema.Check(rpc.Marshal(access)) == nil {
-			if reports[i] = (accessReport{node.Name, config.Role(node.Role), access}); reports[i].fromGateway() {
+			if reports[i] = (accessReport{name: node.Name, role: config.Role(node.Role), access: access}); reports[i].fromGateway() {
 				spareMetaNodes(access, known)
 			}
 			// Whoever hands it back, a meta node has said it.
 			sealed[i] = accessReport{role: config.Meta, access: known.OpenAccess(s.sealSecret, access.SealedAccess)}
-			access.SealedAccess = nil
+			if sealed[i].access == nil {
+				reports[i].keyIDs = roster.OpenKeyIDs(s.sealSecret, access.SealedKeyIds)
+			}
+			access.SealedAccess, access.SealedKeyIds = nil, nil
 		}
 	})
-	reports = append(slices.Concat(oneForEachNode(reports), sealed), accessReport{role: config.Meta, access: known.Access()})
+	reports = withoutRemovedNodes(append(slices.Concat(oneForEachNode(reports), sealed), accessReport{role: config.Meta, access: known.Access()}))
+	lost := credible(slices.Clone(reports))
+	withSalts := append(slices.Clone(lost.Rosters), known)
+	for _, later := range agreedKeyIDs(reports) { // They come last, so that an answer with salts wins.
+		lost.Rosters = append(lost.Rosters, later.WithSaltsFrom(withSalts, fmt.Sprintf("%016x%016x", s.rt.Random(), s.rt.Random())))
+	}
 	// The old folders may have a salt that a meta node knew before its certificate ended.
-	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: credible(withoutRemovedNodes(reports))}, SealSalt: known.SealSalt})
+	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: lost}, SealSalt: known.SealSalt})
+}
+
+// agreedKeyIDs returns the ids that two nodes have handed back. An ended meta node can seal those too, so they count only as a store's own word.
+func agreedKeyIDs(reports []accessReport) []*roster.Roster {
+	var said []accessReport
+	for _, r := range reports {
+		said = append(said, accessReport{role: config.Store, access: r.keyIDs})
+	}
+	return credible(said).WithoutKeys
 }
 
 // oneForEachNode keeps a store that answers at two addresses from counting as two.

@@ -1,6 +1,7 @@
 package meta_test
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/knownbug"
@@ -91,12 +93,86 @@ func TestThievesGainNothingByBeingNamedInARecovery(t *testing.T) {
 
 // Only the stores know, and no gateway.
 func TestARecoveryOpensSealsFromAfterAMetaCertificateHasEnded(t *testing.T) {
-	knownbug.Open(t, "recover-cannot-open-later-seals")
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		addBareKey(c, "revoked")
 		backup := quietBackup(c)
 		endKeyAndSalt(c)
 		restartMachines(c, allMetas, backup)
 		c.Check(!recoverOnce(c).HasKey("revoked"), "the revoked key is back")
+	})
+}
+
+func TestARecoveryWithAnEarlierSaltEndsTheVersionsOfATokenThatHadEnded(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		ctx := context.Background()
+		begin := func(name string) *keyring.Key {
+			next, err := c.Keys.BeginRotation(ctx, name)
+			c.Must(err)
+			return next
+		}
+		addBareKey(c, "kept")
+		oldUser, oldAdmin, admin, s3 := begin(config.UserKey), begin(config.AdminKey), begin(config.AdminKey), begin(config.S3Key)
+		backup := quietBackup(c)
+		user := begin(config.UserKey)
+		begin(config.S3Key)
+		c.Must(c.Keys.FinishRotation(ctx, config.UserKey, user.Token()))
+		c.Must(c.Keys.FinishRotation(ctx, config.AdminKey, admin.Token()))
+		endKeyAndSalt(c)
+		salt := c.Meta.Roster().ClusterKeySalt(config.UserKey, user.ID())
+		stolen := roster.OpenKeyIDs("", c.Assembled("store-1").Meta.Roster().SealedKeyIds) // The rig's meta nodes have the empty secret.
+		c.Check(stolen.HasKey("kept") && !bytes.Contains(rpc.Marshal(stolen), []byte(salt)), "an ended meta node reads %v", stolen)
+
+		restartMachines(c, allMetas, backup)
+		current := recoverOnce(c)
+		tokens := c.Keys.ClusterTokens(current)
+		c.Check(current.HasKey("kept"), "a valid key is gone")
+		c.Check(len(tokens[config.UserKey]) == 1 && tokens[config.UserKey][0] != oldUser.Token(), "the user's tokens are %v", tokens[config.UserKey])
+		c.Check(slices.Equal(tokens[config.AdminKey], []string{admin.Token()}), "the admin's tokens are %v, and %s had ended", tokens[config.AdminKey], oldAdmin.Token())
+		c.Check(len(tokens[config.S3Key]) == 2 && tokens[config.S3Key][1] == s3.Token(), "the S3 keys are %v", tokens[config.S3Key])
+		c.Must(c.Keys.FinishRotation(ctx, config.UserKey, begin(config.UserKey).Token()))
+	})
+}
+
+// recoverAdminKey ends the backup's only admin token and its salt, and returns the versions that a recovery leaves.
+func recoverAdminKey(c *rig.Cluster) []string {
+	rotateAdminKey(c, "ended", "the old salt")
+	backup := quietBackup(c)
+	rotateAdminKey(c, "present", "the new salt")
+	endKeyAndSalt(c)
+	restartMachines(c, allMetas, backup)
+	return recoverOnce(c).ClusterKeyIDs(config.AdminKey)
+}
+
+func TestARecoveryWithAnEarlierSaltLeavesAnAdminTokenThatSomebodyHas(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		ids := recoverAdminKey(c)
+		salt := c.Meta.Roster().ClusterKeySalt(config.AdminKey, ids[0])
+		c.Check(salt == "the old salt" || salt == "the new salt", "the operator is locked out")
+	})
+}
+
+func TestARecoveryWithAnEarlierSaltBringsNoAdminTokenBack(t *testing.T) {
+	knownbug.Open(t, "recover-cannot-open-later-seals")
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		c.Check(!slices.Contains(recoverAdminKey(c), "ended"), "the ended token is back")
+	})
+}
+
+func TestOneStoreAndAnEndedMetaNodeEndNoKeyInARecovery(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
+		addBareKey(c, "kept")
+		backup, liar, asked := quietBackup(c), rpc.Mux{}, false
+		endKeyAndSalt(c)
+		rpc.Handle(liar, rpc.Route{Name: "node.access"}, func(context.Context, *meta.AccessRequest) (*roster.Roster, error) {
+			asked = true
+			return &roster.Roster{SealedKeyIds: (&roster.Roster{Version: 1 << 60, SealSalt: "any"}).SealKeyIDs("")}, nil
+		})
+		c.Impersonate("store-4", liar, "store-4")
+		restartMachines(c, allMetas, backup)
+		c.Check(recoverOnce(c).HasKey("kept") && asked, "the lie was believed, or not heard")
 	})
 }

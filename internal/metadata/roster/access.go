@@ -8,7 +8,7 @@ import (
 
 // Access returns the part of the roster that says who is let in: the ids of the keys, and the nodes that were removed or revived.
 func (r *Roster) Access() *Roster {
-	access := &Roster{Version: r.Version, Removed: r.Removed, ClusterKeys: r.ClusterKeys, SealedAccess: r.SealedAccess}
+	access := &Roster{Version: r.Version, Removed: r.Removed, ClusterKeys: r.ClusterKeys, SealedAccess: r.SealedAccess, SealedKeyIds: r.SealedKeyIds}
 	for _, key := range r.Keys {
 		access.Keys = append(access.Keys, &Key{Id: key.Id})
 	}

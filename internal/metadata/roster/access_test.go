@@ -43,3 +43,11 @@ func TestOnlyTheSecretAndTheSaltTogetherOpenASeal(t *testing.T) {
 		t.Error("one of the two opens it")
 	}
 }
+
+func TestForgedKeyIDsMakeNoVersionValid(t *testing.T) {
+	backup, later := withAdminKey(&Roster{}, "ended"), withAdminKey(withAdminKey(&Roster{}, "ended"), "valid")
+	forged := &Roster{ClusterKeys: []*ClusterKey{{Name: "admin", Ids: []string{"founding", "ended", "valid"}, Changes: 9}}}
+	if ids := forged.WithSaltsFrom([]*Roster{backup, later}, "random").ClusterKeyIDs("admin"); !slices.Equal(ids, []string{"valid"}) {
+		t.Errorf("the versions are %v", ids)
+	}
+}

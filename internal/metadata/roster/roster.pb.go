@@ -230,7 +230,9 @@ type Roster struct {
 	// Goes into the key of sealed_access. It changes whenever a meta node's certificate ends, and only meta nodes are sent it.
 	SealSalt string `protobuf:"bytes,90,opt,name=seal_salt,json=sealSalt,proto3" json:"seal_salt,omitempty"`
 	// In the copy of a store or a repacker: who this roster lets in, in a form that only meta nodes can read or make.
-	SealedAccess  []byte `protobuf:"bytes,91,opt,name=sealed_access,json=sealedAccess,proto3" json:"sealed_access,omitempty"`
+	SealedAccess []byte `protobuf:"bytes,91,opt,name=sealed_access,json=sealedAccess,proto3" json:"sealed_access,omitempty"`
+	// Beside it, once there is a salt: the ids of the keys, sealed without the salt, for meta nodes that have gone back to an earlier one.
+	SealedKeyIds  []byte `protobuf:"bytes,92,opt,name=sealed_key_ids,json=sealedKeyIds,proto3" json:"sealed_key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +410,13 @@ func (x *Roster) GetSealSalt() string {
 func (x *Roster) GetSealedAccess() []byte {
 	if x != nil {
 		return x.SealedAccess
+	}
+	return nil
+}
+
+func (x *Roster) GetSealedKeyIds() []byte {
+	if x != nil {
+		return x.SealedKeyIds
 	}
 	return nil
 }
@@ -2077,7 +2086,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xe9\x06\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\x8f\a\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -2103,7 +2112,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\vheld_proofs\x18o \x03(\fR\n" +
 	"heldProofs\x12\x1b\n" +
 	"\tseal_salt\x18Z \x01(\tR\bsealSalt\x12#\n" +
-	"\rsealed_access\x18[ \x01(\fR\fsealedAccess\"a\n" +
+	"\rsealed_access\x18[ \x01(\fR\fsealedAccess\x12$\n" +
+	"\x0esealed_key_ids\x18\\ \x01(\fR\fsealedKeyIds\"a\n" +
 	"\fDeleteIntent\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +

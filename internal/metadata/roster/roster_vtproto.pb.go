@@ -128,6 +128,11 @@ func (m *Roster) CloneVT() *Roster {
 		copy(tmpBytes, rhs)
 		r.SealedAccess = tmpBytes
 	}
+	if rhs := m.SealedKeyIds; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SealedKeyIds = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -947,6 +952,9 @@ func (this *Roster) EqualVT(that *Roster) bool {
 		return false
 	}
 	if string(this.SealedAccess) != string(that.SealedAccess) {
+		return false
+	}
+	if string(this.SealedKeyIds) != string(that.SealedKeyIds) {
 		return false
 	}
 	if len(this.ToldFirst) != len(that.ToldFirst) {
@@ -2116,6 +2124,15 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if len(m.SealedKeyIds) > 0 {
+		i -= len(m.SealedKeyIds)
+		copy(dAtA[i:], m.SealedKeyIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SealedKeyIds)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.SealedAccess) > 0 {
 		i -= len(m.SealedAccess)
@@ -4078,6 +4095,10 @@ func (m *Roster) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.SealedKeyIds)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.ToldFirst) > 0 {
 		for _, s := range m.ToldFirst {
 			l = len(s)
@@ -5433,6 +5454,40 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 			m.SealedAccess = append(m.SealedAccess[:0], dAtA[iNdEx:postIndex]...)
 			if m.SealedAccess == nil {
 				m.SealedAccess = []byte{}
+			}
+			iNdEx = postIndex
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedKeyIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedKeyIds = append(m.SealedKeyIds[:0], dAtA[iNdEx:postIndex]...)
+			if m.SealedKeyIds == nil {
+				m.SealedKeyIds = []byte{}
 			}
 			iNdEx = postIndex
 		case 110:
@@ -9940,6 +9995,37 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SealedAccess = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 92:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedKeyIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedKeyIds = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 110:
 			if wireType != 2 {

@@ -155,6 +155,7 @@ func (c *call) withholdKeys(message rpc.Message) {
 	if response.Roster.SealSalt = ""; c.role&(stores|repackers) != 0 {
 		response.Roster.Keys, response.Roster.ClusterKeys = nil, nil
 		response.Roster.SealedAccess = whole.WithNodes(c.Members.Roster().Nodes).SealAccess(c.self.WitnessKey) // An answer may lack nodes.
+		response.Roster.SealedKeyIds = whole.SealKeyIDs(c.self.WitnessKey)
 	}
 }
 

@@ -1,0 +1,69 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/config"
+)
+
+// Meta nodes that go back to before the end of a meta certificate cannot open the later seals. They know no secret
+// that the ended node lacks. So what is sealed for them says only which keys are left, and helps to make no token.
+
+const (
+	// keyIDsSalt is public, and keeps the two kinds of seal apart.
+	keyIDsSalt = "key ids"
+	// withheldSalt stands for the salt of a version of a key of cluster.json. A founding version has none.
+	withheldSalt = "withheld"
+)
+
+// SealKeyIDs encrypts and signs the ids of the keys. It returns nil while no meta certificate has ended.
+func (r *Roster) SealKeyIDs(secret string) []byte {
+	if r.SealSalt == "" {
+		return nil
+	}
+	ids := &Roster{Version: r.Version, Keys: r.Keys, SealSalt: keyIDsSalt}
+	for _, key := range r.ClusterKeys {
+		key = key.CloneVT()
+		for i, salt := range key.Salts {
+			if salt != "" {
+				key.Salts[i] = withheldSalt
+			}
+		}
+		ids.ClusterKeys = append(ids.ClusterKeys, key)
+	}
+	return ids.SealAccess(secret)
+}
+
+// OpenKeyIDs returns what SealKeyIDs has sealed, or nil. Any meta node that there ever was may have made it.
+func OpenKeyIDs(secret string, sealed []byte) *Roster {
+	if opened := (&Roster{SealSalt: keyIDsSalt}).OpenAccess(secret, sealed); opened != nil {
+		return &Roster{Version: opened.Version, Keys: opened.Keys, ClusterKeys: opened.ClusterKeys}
+	}
+	return nil
+}
+
+// WithSaltsFrom makes what OpenKeyIDs has returned fit for a recovery. As it may be forged, it only ends versions of the keys of
+// cluster.json: it keeps those that are valid in the latest of some other rosters too. A key that has none left gets
+// a random one, which nobody has. But the admin's key then stays as it was, or nobody could rotate anything.
+func (r *Roster) WithSaltsFrom(others []*Roster, random string) *Roster {
+	usable := &Roster{Version: r.Version, Keys: r.Keys}
+	for _, key := range r.ClusterKeys {
+		latest := slices.MaxFunc(others, func(a, b *Roster) int {
+			return cmp.Compare(a.clusterKey(key.Name).GetChanges(), b.clusterKey(key.Name).GetChanges())
+		})
+		kept, valid := &ClusterKey{Name: key.Name, Changes: key.Changes}, latest.ClusterKeyIDs(key.Name)
+		for _, id := range key.Ids {
+			if isFounding := len(valid) == 0 && r.ClusterKeySalt(key.Name, id) == ""; isFounding || slices.Contains(valid, id) {
+				kept.Ids, kept.Salts = append(kept.Ids, id), append(kept.Salts, latest.ClusterKeySalt(key.Name, id))
+			}
+		}
+		if len(kept.Ids) == 0 && key.Name != config.AdminKey {
+			kept.Ids, kept.Salts = []string{key.Name + "-to-be-rotated"}, []string{random}
+		}
+		if len(kept.Ids) > 0 {
+			usable.ClusterKeys = append(usable.ClusterKeys, kept)
+		}
+	}
+	return usable
+}

@@ -1,0 +1,23 @@
+# A recovery could not open the seals from after a meta certificate had ended (partly fixed)
+
+**Found by** a tester of the operator's tools, with [recover-asks-only-the-backups-nodes](recover-asks-only-the-backups-nodes.md).
+
+**How it showed.** A meta identity was taken back, and a key revoked. The meta nodes' whole machines then went back to before both. With no gateway up that knew, `quarry recover` let the key in again, though every store knew better.
+
+**Cause.** The stores keep the keys [under a seal](recover-revives-revoked-access.md), whose salt changes with each ended meta certificate. The old machines lack that salt.
+
+**Fix.** Once there is a salt, stores and repackers get a second seal, which needs none (`roster/sealed_ids.go`). The ended node can read and make that one too. So it has only the ids of the keys, from which no token follows,
+and it counts only if two nodes hand back the same. Two stolen stores could already have every node removed in a recovery. The recovery drops each key, and each version of a key of `cluster.json`, that the seal lacks.
+If no version of `token` or `s3` is left whose salt it knows, none passes until the operator rotates that key.
+
+**Tests.** `TestARecoveryOpensSealsFromAfterAMetaCertificateHasEnded`, `TestARecoveryWithAnEarlierSaltEndsTheVersionsOfATokenThatHadEnded`, `TestARecoveryWithAnEarlierSaltLeavesAnAdminTokenThatSomebodyHas`,
+`TestOneStoreAndAnEndedMetaNodeEndNoKeyInARecovery`, `TestForgedKeyIDsMakeNoVersionValid`.
+
+**Cost.** One field in the protocol, which is now 6. Once a meta certificate has ended, each roster that a store is sent has the keys' ids twice (48 KB more at most). With a store's identity, the ended node's thief can read those ids.
+
+**What remains.** If no version of `admin_token` from the backup is still valid, the backup's comes back, as the operator would otherwise have none. `TestARecoveryWithAnEarlierSaltBringsNoAdminTokenBack` is expected to fail.
+And one store alone is not enough. These ways out were weighed, and not built:
+
+- The new token's salt in the second seal. The ended identity knows all that the backup's folders and a revived identity know, so its thief could read that too.
+- The seals' salt under a key of each meta node's own. That key is lost with the machine, and a backup is then started under a revived identity.
+- To refuse a recovery for a seal that does not open. Any one store could then prevent it.
