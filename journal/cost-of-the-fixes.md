@@ -121,7 +121,7 @@ The earlier steps had cost reads 2 to 4 % each. So most of their loss is new, an
 
 ## The testers' finds
 
-Each entry in [bugs](bugs) has its own cost. The protocol is now 6 and the format 9, and older nodes and folders are refused. These cost the most:
+Each entry in [bugs](bugs) has its own cost. The protocol is now 6 and the format 10, and older nodes and folders are refused. These cost the most:
 
 - [The order of requests](bugs/slow-round-trips-blur-the-order.md): a change to a name that another gateway has just written takes two or three commits, and one busy file takes fewer writes.
 - [Large clusters](bugs/running-root-shifts-the-nine-stores.md): with over ten stores, a group that restarts waits for about five minutes if five of the nine that are told first are down. It did not wait before.

@@ -11,7 +11,7 @@ import (
 
 // FormatVersion numbers the layout of everything that a node keeps in its directory:
 // slabs, the commands in the Raft log, and the records in the key-value store.
-const FormatVersion = 9
+const FormatVersion = 10
 
 const (
 	formatName     = "FORMAT"

@@ -14,14 +14,14 @@ import (
 
 func TestClaimRefusesWhatIsNotItsOwn(t *testing.T) {
 	for format, want := range map[string]error{
-		`{"version":9,"kind":"store","cluster":"c","node":"n"}`: nil,
-		`{"version":9,"kind":"meta","cluster":"c","node":"n"}`:  disk.ErrForeign,
-		`{"version":9,"kind":"store","cluster":"x","node":"n"}`: disk.ErrForeign,
-		`{"version":9,"kind":"store","cluster":"c","node":"x"}`: disk.ErrForeign,
-		`{"version":5,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
+		`{"version":10,"kind":"store","cluster":"c","node":"n"}`: nil,
+		`{"version":10,"kind":"meta","cluster":"c","node":"n"}`:  disk.ErrForeign,
+		`{"version":10,"kind":"store","cluster":"x","node":"n"}`: disk.ErrForeign,
+		`{"version":10,"kind":"store","cluster":"c","node":"x"}`: disk.ErrForeign,
+		`{"version":5,"kind":"store","cluster":"c","node":"n"}`:  disk.ErrOlderFormat,
 		`{"some":"thing"}`: disk.ErrForeign,
-		`{"version":8,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
-		`{"version":10,"novelty":true}`:                         disk.ErrNewerFormat,
+		`{"version":9,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
+		`{"version":11,"novelty":true}`:                         disk.ErrNewerFormat,
 	} {
 		path := t.TempDir()
 		dir, err := disk.Open(path)
