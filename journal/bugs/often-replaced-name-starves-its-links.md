@@ -1,14 +1,35 @@
-# A name that is often replaced cannot be linked or renamed from afar (open)
+# A name that is often replaced could not be linked or renamed from afar (partly open)
 
 **Found by** a tester of [the mended barriers](barrier-outlives-a-refused-rename.md), on real processes.
 
 **How it showed.** One client published a name by put and rename, 13 times a second. Another, whose gateway was 20 ms from the meta nodes, got 503 after 20 s for each of 8 links and renames of that name. Before that mend all 43 were served, the slowest in 5 s.
 
-**Cause.** By reading: only a transaction's decision now sets a barrier, and only while the source's link still exists. If the source has been replaced since the beginning, the request starts over without one.
-A request that loses the race between its name's shard and its file's never asks for one either. So at 400 ms each way even a put or an append starves, before that mend too.
+**Cause.** Only a transaction's decision set a barrier, and only while the source's link still existed. If the source had been replaced since the beginning, the request started over without one.
+A request that lost the race between its name's shard and its file's never asked for one either. With an idempotency key it also asked the name's previous shards one after another,
+and the name had changed again by then. So from further away even a put or an append starved, before that mend too.
 
-**Fix.** None yet. The mend stays, as the bug before it let any key stall a file. **Left to try:** a beginning that follows such a start-over could set a barrier on the name, which the decision ends.
+**Fix.** A write that has lost two such races, and has tried for a second, **steadies** its names (`files/race.go`). That is a barrier in each name's own shard, which ends with the request or after four seconds.
+The previous shards are asked all at once. These rules keep [the bug before](barrier-outlives-a-refused-rename.md) from coming back:
 
-**Tests.** `TestANameThatIsOftenReplacedCanStillBeLinked` is expected to fail.
+- It holds off only newer deletes and renames of that name, and links and renames onto it. No append, put or read waits, nor anything under another name of the file.
+- So a key delays only names that it may write, and could as well delete. A guest link gives it no hold on another bucket.
+- Nobody waits for a barrier that was made after they began, so for four seconds in all. A name has at most four, which leaves room in the table.
 
-**Cost.** None.
+In simulation, beside 15 replacements a second with files of other shards, the longest of three requests with a key took:
+
+| from gateway to meta nodes | a link | a put |
+|---|---|---|
+| 20 ms | 1.7 s (before: 503) | 1.5 s |
+| 100 ms | 3.4 s | 2.8 s (before: 503) |
+| 300 ms | 14.8 s | 8.0 s |
+| 400 ms | two got 503 | 21.3 s |
+| 600 ms | 503 | 503 |
+
+**Tests.** `TestANameThatIsOftenReplacedCanStillBeLinked`, `TestANameThatIsOftenReplacedCanStillBeWritten`, `TestASteadiedNameHoldsOffOnlyNewerRequestsThatWouldTakeIt`,
+`TestTheManyWritersOfOneNameLeaveRoomForOtherBarriers`. The tester's run on real processes was not repeated.
+
+**Cost.** A new command and a field of the summary, so protocol 6 and format 10. A starving write makes two more commits for each of its names. The publisher waits for that write,
+up to a second at 20 ms, and four if its gateway is very far or fails. A repeat of a request waits for all previous shards that are not known to be down, also if one has its receipt.
+
+**What remains.** From about 400 ms a write's round trips no longer fit into the four seconds (`TestANameThatIsOftenReplacedCanBeLinkedFromVeryFar`). A longer barrier would hold others up for longer when a gateway fails.
+A read loses the same race from about 100 ms, which is not new (`TestANameThatIsOftenReplacedCanBeReadFromFar`). It steadies nothing, or a key that may only read could hold up a bucket's writers. Both tests are expected to fail.

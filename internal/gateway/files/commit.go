@@ -113,17 +113,24 @@ func (c *committer) attempt(ctx context.Context, w *write) (*catalog.Result, err
 }
 
 func (c *committer) commit(ctx context.Context, w *write) (_ *catalog.Info, err error) {
+	race := c.newRace()
 	defer func() {
-		if err != nil {
+		if race.end(); err != nil {
 			w.term.GiveUp(ctx)
 		}
 	}()
 	for {
 		result, err := c.attempt(ctx, w)
+		w.route.backoff.First, w.route.backoff.Longest = firstPause, longestPause // It gives way for one pause only.
+		lost := lostAtName(w.route.target, result)
 		if err == nil && result.Transaction != nil {
 			began, id := c.rt.Elapsed(), result.Transaction.Id
 			result, err = c.transact(ctx, w, result)
 			w.giveWay(id, result.GetBlocker(), c.rt.Elapsed()-began)
+			lost = result.GetOutcome() == catalog.Outcome_OUTCOME_ABORTED || result.GetOutcome() == catalog.Outcome_OUTCOME_BLOCKED
+		}
+		if err == nil && lost {
+			race.lose(ctx, w.request.Name, w.request.Destination)
 		}
 		if err == nil && result.Outcome == catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS {
 			var replayed []*catalog.Result
@@ -167,13 +174,15 @@ func (c *committer) commit(ctx context.Context, w *write) (_ *catalog.Info, err 
 // giveWay sets the pause after a transaction that took so long. Of two that have blocked each other, the one
 // with the lower id tries again at once. The other pauses for an attempt's length, or they would meet again.
 // The pauses of either still grow, as the blocker may have stalled, or be one of many.
+// Only a frozen file can make two block each other. After any other loss, a long pause would just let newer requests ahead.
 func (w *write) giveWay(id uint64, blocker *catalog.Blocker, took time.Duration) {
-	backoff := &w.route.backoff
-	if backoff.First, backoff.Longest = firstPause, longestPause; id < blocker.GetTransaction() {
+	if blocker == nil || id < blocker.Transaction {
 		return
 	}
-	backoff.First, backoff.Longest = took, max(took, longestPause)
-	if blocker != nil && !w.gaveWay { // Its lost attempt and the other's turn must not use up its time.
+	if blocker.Pointer != nil {
+		w.route.backoff.First, w.route.backoff.Longest = took, max(took, longestPause)
+	}
+	if !w.gaveWay { // Its lost attempt and the other's turn must not use up its time.
 		w.gaveWay, w.route.deadline = true, w.route.deadline+min(2*took, retryTimeout)
 	}
 }
@@ -189,26 +198,30 @@ func (c *committer) checkPreviousShards(ctx context.Context, r *route, binding *
 	for i, w := range writes {
 		commands[i] = &catalog.Command{Kind: &catalog.Command_Replay{Replay: &catalog.Replay{Key: w.key, Fingerprint: w.fingerprint}}}
 	}
-	mayBeRepeat := slices.ContainsFunc(writes, (*write).mayBeRepeat)
-	for _, previous := range binding.PreviousShards {
-		if !mayBeRepeat {
-			break
+	var asked []meta.ShardCommands
+	var unanswered error
+	if slices.ContainsFunc(writes, (*write).mayBeRepeat) {
+		for _, previous := range binding.PreviousShards {
+			if down := c.meta.CheckUp(previous.Shard); down != nil {
+				unanswered = down
+			} else {
+				asked = append(asked, meta.ShardCommands{Shard: previous.Shard, Commands: commands})
+			}
 		}
-		if err := c.meta.CheckUp(previous.Shard); err != nil {
-			return replayed, err
+	}
+	for _, reply := range c.meta.CommitAll(ctx, asked) { // All at once, or the name could change again before the last has answered.
+		if reply.Err != nil {
+			unanswered = reply.Err
+			continue
 		}
-		results, err := c.meta.DoAll(ctx, previous.Shard, commands)
-		if err != nil {
-			return replayed, err
-		}
-		for i, result := range results {
+		for i, result := range reply.Each {
 			if replayed[i] == nil && result.Outcome != catalog.Outcome_OUTCOME_NOT_FOUND {
 				replayed[i] = result
 			}
 		}
-		if !slices.Contains(replayed, nil) {
-			break
-		}
+	}
+	if unanswered != nil && slices.Contains(replayed, nil) {
+		return replayed, unanswered
 	}
 	r.target = c.stampVersions(&catalog.Target{Name: r.target.Name, CheckedRevision: binding.Revision})
 	return replayed, nil

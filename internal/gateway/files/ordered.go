@@ -56,7 +56,12 @@ func (group *orderedAppends) takeReplies() {
 
 // commitInOrder follows the redirects of a group of appends, until all are decided.
 func (c *committer) commitInOrder(ctx context.Context, group *orderedAppends) {
+	race := c.newRace()
+	defer race.end()
 	for len(group.appends) > 0 {
+		if lostAtName(group.route.target, group.redirect) {
+			race.lose(ctx, group.route.target.Name)
+		}
 		var err error
 		if group.redirect.Outcome == catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS {
 			err = c.dropReplayed(ctx, group)

@@ -16,10 +16,16 @@ import (
 //   - It is never lengthened. So a write waits only for barriers that were made before it began, and for LongestBarrier in all.
 //
 // The steps of a transaction before its decision need none (transaction.go).
+//
+// A request also takes several round trips from a name to its file, and starts over if the name changes hands meanwhile. One that
+// keeps losing that race steadies the name, with a barrier in the name's shard. That holds off only what would give the name to
+// another file or to none, so the file's content and its other names stay free. It stands until the request is over, or runs out.
 
 const (
 	// mostBarriers bounds a shard's summary. A request that finds no room tries again without one.
 	mostBarriers = 256
+	// mostSteadying keeps the many writers of one name from filling the table. The oldest barrier serves them all while it stands.
+	mostSteadying = 4
 	// LongestBarrier is well within the time for which a write that is turned away keeps trying.
 	LongestBarrier = 4 * time.Second
 	// repackSwitch stands for a name in the barriers of pauses and resumptions. No bucket is called so.
@@ -34,24 +40,56 @@ type contender interface {
 }
 
 func (c *Barrier) covers(name string, file uint64) bool {
-	return name != "" && c.Name == name || file != 0 && c.File == file
+	return !c.SteadiesName && (name != "" && c.Name == name || file != 0 && c.File == file)
 }
+
+func (c *Barrier) steadies(name string) bool { return c.SteadiesName && c.Name == name }
 
 // mustWait reports whether a command began after a barrier on its name or file. The file may be zero.
 func (c *core) mustWait(command contender, name string, file uint64) bool {
+	return c.beganAfter(command, func(barrier *Barrier) bool { return barrier.covers(name, file) })
+}
+
+// mustLeaveName is mustWait for a command that would change what a name leads to.
+func (c *core) mustLeaveName(command contender, name string) bool {
+	return c.beganAfter(command, func(barrier *Barrier) bool { return barrier.steadies(name) })
+}
+
+func (c *core) beganAfter(command contender, concerns func(*Barrier) bool) bool {
 	s := c.summary
-	if s.Barriers = slices.DeleteFunc(s.Barriers, func(barrier *Barrier) bool { return s.since(barrier.From) > barrier.Length }); len(s.Barriers) == 0 {
+	if s.dropSpentBarriers(); len(s.Barriers) == 0 {
 		return false
 	}
 	began := c.dated(command.GetBeganAt(), command.GetAge())
-	return slices.ContainsFunc(s.Barriers, func(barrier *Barrier) bool { return barrier.covers(name, file) && barrier.From < began })
+	return slices.ContainsFunc(s.Barriers, func(barrier *Barrier) bool { return concerns(barrier) && barrier.From < began })
+}
+
+func (s *Summary) dropSpentBarriers() {
+	s.Barriers = slices.DeleteFunc(s.Barriers, func(barrier *Barrier) bool { return s.since(barrier.From) > barrier.Length })
 }
 
 // setBarrier makes the barrier that a superseded command asks for.
 func (c *core) setBarrier(t *Timing, name string, file uint64) {
-	if s := c.summary; t.GetBarrier() > 0 && s.makeRoomForBarrier(entry.BucketOf(name)) {
-		length := min(t.Barrier, int64(LongestBarrier))
-		s.Barriers = append(s.Barriers, &Barrier{Name: name, File: file, Process: t.Process, Began: t.Began, From: s.Now, Length: length})
+	c.summary.addBarrier(t, &Barrier{Name: name, File: file})
+}
+
+func (c *core) steadyName(command *SteadyName) {
+	s, standing := c.summary, 0
+	s.dropSpentBarriers()
+	for _, barrier := range s.Barriers {
+		if barrier.steadies(command.GetName()) {
+			standing++
+		}
+	}
+	if standing < mostSteadying {
+		s.addBarrier(command.GetTiming(), &Barrier{Name: command.GetName(), SteadiesName: true})
+	}
+}
+
+func (s *Summary) addBarrier(t *Timing, barrier *Barrier) {
+	if t.GetBarrier() > 0 && s.makeRoomForBarrier(entry.BucketOf(barrier.Name)) {
+		barrier.Process, barrier.Began, barrier.From, barrier.Length = t.Process, t.Began, s.Now, min(t.Barrier, int64(LongestBarrier))
+		s.Barriers = append(s.Barriers, barrier)
 	}
 }
 

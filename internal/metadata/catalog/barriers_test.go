@@ -98,3 +98,52 @@ func TestOneBucketsBarriersLeaveRoomForAnothers(t *testing.T) {
 	}
 	h.wantWrite("b/log", Outcome_OUTCOME_ABORTED)
 }
+
+func (h contest) steady(name string, request uint64) *Timing {
+	timing := &Timing{Process: request, Barrier: int64(time.Hour)}
+	h.do(&Command_SteadyName{&SteadyName{Name: name, Timing: timing}})
+	h.restart()
+	h.now = h.now.Add(time.Millisecond)
+	return timing
+}
+
+func TestASteadiedNameHoldsOffOnlyNewerRequestsThatWouldTakeIt(t *testing.T) {
+	h := contest{newHarness(time.Minute), t}
+	want := func(verb Verb, name string, began time.Time, outcome Outcome) {
+		t.Helper()
+		c := &Change{Verb: verb, Target: &Target{Name: name}, Key: h.key(""), Destination: "b/new", BeganAt: began.UnixNano()}
+		if got := h.do(&Command_Change{c}).Outcome; got != outcome {
+			t.Fatalf("a %v of %s got %v", verb, name, got)
+		}
+	}
+	h.write("b/log")
+	h.transact(h.do(&Command_Change{&Change{Verb: Verb_VERB_LINK, Target: &Target{Name: "b/log"}, Key: h.key(""), Destination: "other/guest"}}).Transaction, nil)
+	before := h.now
+	timing := h.steady("other/guest", 1)
+	want(Verb_VERB_DELETE, "other/guest", h.now, Outcome_OUTCOME_ABORTED)
+	want(Verb_VERB_RENAME, "other/guest", h.now, Outcome_OUTCOME_ABORTED)
+	if got := h.do(&Command_Lock{&Lock{Transaction: 1, Name: "other/guest", BeganAt: h.now.UnixNano()}}).Outcome; got != Outcome_OUTCOME_ABORTED {
+		t.Fatalf("a rename onto the name got %v", got)
+	}
+	want(Verb_VERB_RENAME, "other/guest", before, Outcome_OUTCOME_DONE)
+	want(Verb_VERB_RENAME, "b/log", h.now, Outcome_OUTCOME_DONE)
+	for _, verb := range []Verb{Verb_VERB_APPEND, Verb_VERB_PUT, Verb_VERB_LINK} {
+		want(verb, "other/guest", h.now, Outcome_OUTCOME_DONE)
+	}
+	h.do(&Command_EndBarrier{timing})
+	want(Verb_VERB_RENAME, "other/guest", h.now, Outcome_OUTCOME_DONE)
+
+	h.steady("other/guest", 2)
+	h.now = h.now.Add(LongestBarrier)
+	want(Verb_VERB_DELETE, "other/guest", h.now, Outcome_OUTCOME_DONE)
+}
+
+func TestTheManyWritersOfOneNameLeaveRoomForOtherBarriers(t *testing.T) {
+	h := contest{newHarness(time.Minute), t}
+	h.write("b/log")
+	for i := range uint64(mostBarriers) {
+		h.steady("b/name", 2+i)
+	}
+	h.contend(&Change{Verb: Verb_VERB_PUT}, "b/log", 1, Outcome_OUTCOME_SUPERSEDED)
+	h.wantWrite("b/log", Outcome_OUTCOME_ABORTED)
+}

@@ -22,6 +22,9 @@ func (s *Shard) change(c *Change) *Result {
 	if redirect := s.names.checkPreviousShards(c.Target); redirect != nil {
 		return redirect
 	}
+	if (c.Verb == Verb_VERB_RENAME || c.Verb == Verb_VERB_DELETE) && s.mustLeaveName(c, c.Target.Name) {
+		return s.receipts.issueRefusal(c, Outcome_OUTCOME_ABORTED)
+	}
 	if !s.entries.afford(s.names.fileOf(c.Target)) {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_BUSY)
 	}

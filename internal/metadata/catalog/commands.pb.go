@@ -313,6 +313,7 @@ type Command struct {
 	//	*Command_Remember
 	//	*Command_Recall
 	//	*Command_EndBarrier
+	//	*Command_SteadyName
 	//	*Command_Lock
 	//	*Command_Freeze
 	//	*Command_Decide
@@ -437,6 +438,15 @@ func (x *Command) GetEndBarrier() *Timing {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_EndBarrier); ok {
 			return x.EndBarrier
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSteadyName() *SteadyName {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SteadyName); ok {
+			return x.SteadyName
 		}
 	}
 	return nil
@@ -846,6 +856,10 @@ type Command_EndBarrier struct {
 	EndBarrier *Timing `protobuf:"bytes,170,opt,name=end_barrier,json=endBarrier,proto3,oneof"`
 }
 
+type Command_SteadyName struct {
+	SteadyName *SteadyName `protobuf:"bytes,171,opt,name=steady_name,json=steadyName,proto3,oneof"`
+}
+
 type Command_Lock struct {
 	// Links and renames.
 	Lock *Lock `protobuf:"bytes,4,opt,name=lock,proto3,oneof"`
@@ -1035,6 +1049,8 @@ func (*Command_Remember) isCommand_Kind() {}
 func (*Command_Recall) isCommand_Kind() {}
 
 func (*Command_EndBarrier) isCommand_Kind() {}
+
+func (*Command_SteadyName) isCommand_Kind() {}
 
 func (*Command_Lock) isCommand_Kind() {}
 
@@ -1569,6 +1585,60 @@ func (x *Timing) GetBarrier() int64 {
 	return 0
 }
 
+// SteadyName sets a barrier against newer requests that would take a name from its file (barriers.go).
+type SteadyName struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It has the barrier's length, and as its process a number by which end_barrier finds it.
+	Timing        *Timing `protobuf:"bytes,2,opt,name=timing,proto3" json:"timing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SteadyName) Reset() {
+	*x = SteadyName{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SteadyName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SteadyName) ProtoMessage() {}
+
+func (x *SteadyName) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SteadyName.ProtoReflect.Descriptor instead.
+func (*SteadyName) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SteadyName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SteadyName) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 // Replay returns the answer that a change got in this shard, or NOT_FOUND. It changes nothing.
 type Replay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1580,7 +1650,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1662,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1675,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Replay) GetKey() []byte {
@@ -1635,7 +1705,7 @@ type Remember struct {
 
 func (x *Remember) Reset() {
 	*x = Remember{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1717,7 @@ func (x *Remember) String() string {
 func (*Remember) ProtoMessage() {}
 
 func (x *Remember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1730,7 @@ func (x *Remember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remember.ProtoReflect.Descriptor instead.
 func (*Remember) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Remember) GetKey() []byte {
@@ -1697,7 +1767,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1779,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1792,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recall) GetKey() []byte {
@@ -1763,7 +1833,7 @@ type SwitchRepack struct {
 
 func (x *SwitchRepack) Reset() {
 	*x = SwitchRepack{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1845,7 @@ func (x *SwitchRepack) String() string {
 func (*SwitchRepack) ProtoMessage() {}
 
 func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1858,7 @@ func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRepack.ProtoReflect.Descriptor instead.
 func (*SwitchRepack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SwitchRepack) GetPaused() bool {
@@ -1866,7 +1936,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1948,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1961,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -1973,7 +2043,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2055,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2068,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -2104,7 +2174,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2186,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2199,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -2236,7 +2306,7 @@ type Assembly struct {
 
 func (x *Assembly) Reset() {
 	*x = Assembly{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2318,7 @@ func (x *Assembly) String() string {
 func (*Assembly) ProtoMessage() {}
 
 func (x *Assembly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2331,7 @@ func (x *Assembly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
 func (*Assembly) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Assembly) GetParts() []*ChosenPart {
@@ -2326,7 +2396,7 @@ type Lifespan struct {
 
 func (x *Lifespan) Reset() {
 	*x = Lifespan{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2408,7 @@ func (x *Lifespan) String() string {
 func (*Lifespan) ProtoMessage() {}
 
 func (x *Lifespan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2421,7 @@ func (x *Lifespan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifespan.ProtoReflect.Descriptor instead.
 func (*Lifespan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lifespan) GetExpiry() *entry.Expiry {
@@ -2420,7 +2490,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2502,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2515,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -2474,7 +2544,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2556,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2569,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -2529,7 +2599,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2611,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2624,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -2599,7 +2669,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2681,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2694,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -2668,7 +2738,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2750,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2763,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Unbind) GetName() string {
@@ -2738,7 +2808,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2820,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2833,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -2857,7 +2927,7 @@ type RepackReport struct {
 
 func (x *RepackReport) Reset() {
 	*x = RepackReport{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2939,7 @@ func (x *RepackReport) String() string {
 func (*RepackReport) ProtoMessage() {}
 
 func (x *RepackReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2952,7 @@ func (x *RepackReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepackReport.ProtoReflect.Descriptor instead.
 func (*RepackReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepackReport) GetFile() uint64 {
@@ -2975,7 +3045,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3057,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3070,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -3034,7 +3104,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3116,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3129,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -3091,7 +3161,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3173,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3186,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -3160,7 +3230,7 @@ type DemandCheck struct {
 
 func (x *DemandCheck) Reset() {
 	*x = DemandCheck{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3242,7 @@ func (x *DemandCheck) String() string {
 func (*DemandCheck) ProtoMessage() {}
 
 func (x *DemandCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3255,7 @@ func (x *DemandCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandCheck.ProtoReflect.Descriptor instead.
 func (*DemandCheck) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DemandCheck) GetWriter() uint64 {
@@ -3224,7 +3294,7 @@ type LeaveSlab struct {
 
 func (x *LeaveSlab) Reset() {
 	*x = LeaveSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3306,7 @@ func (x *LeaveSlab) String() string {
 func (*LeaveSlab) ProtoMessage() {}
 
 func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3319,7 @@ func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
 func (*LeaveSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaveSlab) GetSlab() uint64 {
@@ -3295,7 +3365,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3377,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3390,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -3367,7 +3437,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3449,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3462,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -3412,7 +3482,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3494,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3507,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -3466,7 +3536,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3548,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3561,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -3528,7 +3598,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3610,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3623,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -3595,7 +3665,7 @@ type KeptCopy struct {
 
 func (x *KeptCopy) Reset() {
 	*x = KeptCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3677,7 @@ func (x *KeptCopy) String() string {
 func (*KeptCopy) ProtoMessage() {}
 
 func (x *KeptCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3690,7 @@ func (x *KeptCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
 func (*KeptCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeptCopy) GetSlab() uint64 {
@@ -3648,7 +3718,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3730,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3743,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -3699,7 +3769,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3781,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3794,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 // RecheckRules has a file checked against the rules, once they have reached this revision.
@@ -3738,7 +3808,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3820,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3833,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -3792,7 +3862,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +3874,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +3887,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -3853,7 +3923,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3935,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +3948,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -3946,7 +4016,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4028,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4041,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -4138,7 +4208,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4150,7 +4220,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4163,7 +4233,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Rival) GetAge() int64 {
@@ -4200,14 +4270,16 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xbb\x13\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xfb\x13\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
 	"\bremember\x18\x03 \x01(\v2\x18.quarry.catalog.RememberH\x00R\bremember\x120\n" +
 	"\x06recall\x18F \x01(\v2\x16.quarry.catalog.RecallH\x00R\x06recall\x12:\n" +
 	"\vend_barrier\x18\xaa\x01 \x01(\v2\x16.quarry.catalog.TimingH\x00R\n" +
-	"endBarrier\x12*\n" +
+	"endBarrier\x12>\n" +
+	"\vsteady_name\x18\xab\x01 \x01(\v2\x1a.quarry.catalog.SteadyNameH\x00R\n" +
+	"steadyName\x12*\n" +
 	"\x04lock\x18\x04 \x01(\v2\x14.quarry.catalog.LockH\x00R\x04lock\x120\n" +
 	"\x06freeze\x18\x05 \x01(\v2\x16.quarry.catalog.FreezeH\x00R\x06freeze\x120\n" +
 	"\x06decide\x18\x06 \x01(\v2\x16.quarry.catalog.DecideH\x00R\x06decide\x123\n" +
@@ -4309,7 +4381,11 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
 	"\aawaited\x18\x03 \x01(\x03R\aawaited\x12!\n" +
 	"\fcounted_from\x18\x04 \x01(\x10R\vcountedFrom\x12\x18\n" +
-	"\abarrier\x18\x05 \x01(\x03R\abarrier\"<\n" +
+	"\abarrier\x18\x05 \x01(\x03R\abarrier\"P\n" +
+	"\n" +
+	"SteadyName\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x06timing\x18\x02 \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"R\n" +
@@ -4597,7 +4673,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                // 0: quarry.catalog.Verb
 	(Outcome)(0),             // 1: quarry.catalog.Outcome
@@ -4606,147 +4682,150 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Target)(nil),           // 4: quarry.catalog.Target
 	(*Change)(nil),           // 5: quarry.catalog.Change
 	(*Timing)(nil),           // 6: quarry.catalog.Timing
-	(*Replay)(nil),           // 7: quarry.catalog.Replay
-	(*Remember)(nil),         // 8: quarry.catalog.Remember
-	(*Recall)(nil),           // 9: quarry.catalog.Recall
-	(*SwitchRepack)(nil),     // 10: quarry.catalog.SwitchRepack
-	(*Lock)(nil),             // 11: quarry.catalog.Lock
-	(*Freeze)(nil),           // 12: quarry.catalog.Freeze
-	(*Decide)(nil),           // 13: quarry.catalog.Decide
-	(*Assembly)(nil),         // 14: quarry.catalog.Assembly
-	(*Lifespan)(nil),         // 15: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),       // 16: quarry.catalog.ChosenPart
-	(*Resolve)(nil),          // 17: quarry.catalog.Resolve
-	(*Thaw)(nil),             // 18: quarry.catalog.Thaw
-	(*Unlock)(nil),           // 19: quarry.catalog.Unlock
-	(*Unbind)(nil),           // 20: quarry.catalog.Unbind
-	(*Swap)(nil),             // 21: quarry.catalog.Swap
-	(*RepackReport)(nil),     // 22: quarry.catalog.RepackReport
-	(*Renew)(nil),            // 23: quarry.catalog.Renew
-	(*ExpireLease)(nil),      // 24: quarry.catalog.ExpireLease
-	(*Fence)(nil),            // 25: quarry.catalog.Fence
-	(*DemandCheck)(nil),      // 26: quarry.catalog.DemandCheck
-	(*LeaveSlab)(nil),        // 27: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),        // 28: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),       // 29: quarry.catalog.MarkSealed
-	(*Released)(nil),         // 30: quarry.catalog.Released
-	(*ReserveCopy)(nil),      // 31: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),      // 32: quarry.catalog.ReplaceCopy
-	(*KeptCopy)(nil),         // 33: quarry.catalog.KeptCopy
-	(*AbandonCopy)(nil),      // 34: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),            // 35: quarry.catalog.Sweep
-	(*RecheckRules)(nil),     // 36: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),    // 37: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),          // 38: quarry.catalog.Blocker
-	(*Result)(nil),           // 39: quarry.catalog.Result
-	(*Rival)(nil),            // 40: quarry.catalog.Rival
-	(entry.Code)(0),          // 41: quarry.entry.Code
-	(*Slab)(nil),             // 42: quarry.catalog.Slab
-	(*CordonedStores)(nil),   // 43: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),    // 44: quarry.entry.RuleSet
-	(*Pointer)(nil),          // 45: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),   // 46: quarry.entry.Arrivals
-	(*Conditions)(nil),       // 47: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 48: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 49: quarry.entry.Expiry
-	(entry.Tier)(0),          // 50: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 51: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 52: quarry.entry.Field
-	(*Info)(nil),             // 53: quarry.catalog.Info
-	(*Relabel)(nil),          // 54: quarry.catalog.Relabel
-	(*Lease)(nil),            // 55: quarry.catalog.Lease
-	(*Binding)(nil),          // 56: quarry.catalog.Binding
-	(*Transaction)(nil),      // 57: quarry.catalog.Transaction
-	(*Hold)(nil),             // 58: quarry.catalog.Hold
-	(*Receipt)(nil),          // 59: quarry.catalog.Receipt
+	(*SteadyName)(nil),       // 7: quarry.catalog.SteadyName
+	(*Replay)(nil),           // 8: quarry.catalog.Replay
+	(*Remember)(nil),         // 9: quarry.catalog.Remember
+	(*Recall)(nil),           // 10: quarry.catalog.Recall
+	(*SwitchRepack)(nil),     // 11: quarry.catalog.SwitchRepack
+	(*Lock)(nil),             // 12: quarry.catalog.Lock
+	(*Freeze)(nil),           // 13: quarry.catalog.Freeze
+	(*Decide)(nil),           // 14: quarry.catalog.Decide
+	(*Assembly)(nil),         // 15: quarry.catalog.Assembly
+	(*Lifespan)(nil),         // 16: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),       // 17: quarry.catalog.ChosenPart
+	(*Resolve)(nil),          // 18: quarry.catalog.Resolve
+	(*Thaw)(nil),             // 19: quarry.catalog.Thaw
+	(*Unlock)(nil),           // 20: quarry.catalog.Unlock
+	(*Unbind)(nil),           // 21: quarry.catalog.Unbind
+	(*Swap)(nil),             // 22: quarry.catalog.Swap
+	(*RepackReport)(nil),     // 23: quarry.catalog.RepackReport
+	(*Renew)(nil),            // 24: quarry.catalog.Renew
+	(*ExpireLease)(nil),      // 25: quarry.catalog.ExpireLease
+	(*Fence)(nil),            // 26: quarry.catalog.Fence
+	(*DemandCheck)(nil),      // 27: quarry.catalog.DemandCheck
+	(*LeaveSlab)(nil),        // 28: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),        // 29: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),       // 30: quarry.catalog.MarkSealed
+	(*Released)(nil),         // 31: quarry.catalog.Released
+	(*ReserveCopy)(nil),      // 32: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),      // 33: quarry.catalog.ReplaceCopy
+	(*KeptCopy)(nil),         // 34: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),      // 35: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),            // 36: quarry.catalog.Sweep
+	(*RecheckRules)(nil),     // 37: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),    // 38: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),          // 39: quarry.catalog.Blocker
+	(*Result)(nil),           // 40: quarry.catalog.Result
+	(*Rival)(nil),            // 41: quarry.catalog.Rival
+	(entry.Code)(0),          // 42: quarry.entry.Code
+	(*Slab)(nil),             // 43: quarry.catalog.Slab
+	(*CordonedStores)(nil),   // 44: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),    // 45: quarry.entry.RuleSet
+	(*Pointer)(nil),          // 46: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),   // 47: quarry.entry.Arrivals
+	(*Conditions)(nil),       // 48: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 49: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 50: quarry.entry.Expiry
+	(entry.Tier)(0),          // 51: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 52: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 53: quarry.entry.Field
+	(*Info)(nil),             // 54: quarry.catalog.Info
+	(*Relabel)(nil),          // 55: quarry.catalog.Relabel
+	(*Lease)(nil),            // 56: quarry.catalog.Lease
+	(*Binding)(nil),          // 57: quarry.catalog.Binding
+	(*Transaction)(nil),      // 58: quarry.catalog.Transaction
+	(*Hold)(nil),             // 59: quarry.catalog.Hold
+	(*Receipt)(nil),          // 60: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
 	5,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
-	7,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
-	8,  // 3: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
-	9,  // 4: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
+	8,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
+	9,  // 3: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
+	10, // 4: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
 	6,  // 5: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
-	11, // 6: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	12, // 7: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	13, // 8: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	17, // 9: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	18, // 10: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	19, // 11: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	20, // 12: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	21, // 13: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	22, // 14: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	41, // 15: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	10, // 16: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	23, // 17: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	24, // 18: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	25, // 19: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	26, // 20: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	42, // 21: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	27, // 22: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	28, // 23: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	29, // 24: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	30, // 25: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	31, // 26: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	32, // 27: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	34, // 28: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	33, // 29: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	33, // 30: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	33, // 31: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	43, // 32: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	35, // 33: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	44, // 34: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	36, // 35: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	45, // 36: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	46, // 37: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	0,  // 38: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 39: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	47, // 40: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	48, // 41: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	49, // 42: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	50, // 43: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	51, // 44: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	52, // 45: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	6,  // 46: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	6,  // 47: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	6,  // 48: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	45, // 49: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	47, // 50: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	6,  // 51: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	45, // 52: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	14, // 53: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	6,  // 54: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	16, // 55: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	51, // 56: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	15, // 57: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	53, // 58: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	49, // 59: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	45, // 60: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	54, // 61: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	46, // 62: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	48, // 63: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	41, // 64: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	55, // 65: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	42, // 66: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 67: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	45, // 68: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 69: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	53, // 70: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	45, // 71: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	38, // 72: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	56, // 73: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	57, // 74: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	42, // 75: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	58, // 76: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	15, // 77: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	59, // 78: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	46, // 79: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	40, // 80: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	7,  // 6: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
+	12, // 7: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	13, // 8: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	14, // 9: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	18, // 10: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	19, // 11: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	20, // 12: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	21, // 13: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	22, // 14: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	23, // 15: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	42, // 16: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	11, // 17: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	24, // 18: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	25, // 19: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	26, // 20: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	27, // 21: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	43, // 22: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	28, // 23: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	29, // 24: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	30, // 25: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	31, // 26: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	32, // 27: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	33, // 28: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	35, // 29: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	34, // 30: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	34, // 31: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	34, // 32: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	44, // 33: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	36, // 34: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	45, // 35: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	37, // 36: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	46, // 37: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	47, // 38: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	0,  // 39: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	4,  // 40: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	48, // 41: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	49, // 42: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	50, // 43: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	51, // 44: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	52, // 45: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	53, // 46: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	6,  // 47: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	6,  // 48: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	6,  // 49: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	6,  // 50: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	46, // 51: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	48, // 52: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	6,  // 53: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	46, // 54: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	15, // 55: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	6,  // 56: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	17, // 57: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	52, // 58: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	16, // 59: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	54, // 60: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	50, // 61: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	46, // 62: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	55, // 63: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	47, // 64: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	49, // 65: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	42, // 66: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	56, // 67: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	43, // 68: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 69: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	46, // 70: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 71: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	54, // 72: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	46, // 73: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	39, // 74: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	57, // 75: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	58, // 76: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	43, // 77: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	59, // 78: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	16, // 79: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	60, // 80: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	47, // 81: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	41, // 82: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -4761,6 +4840,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_Remember)(nil),
 		(*Command_Recall)(nil),
 		(*Command_EndBarrier)(nil),
+		(*Command_SteadyName)(nil),
 		(*Command_Lock)(nil),
 		(*Command_Freeze)(nil),
 		(*Command_Decide)(nil),
@@ -4804,15 +4884,15 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_GiveUpRules)(nil),
 		(*Command_ContinueEdit)(nil),
 	}
-	file_internal_metadata_catalog_commands_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_metadata_catalog_commands_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -420,8 +420,10 @@ type Barrier struct {
 	Process uint64 `protobuf:"fixed64,3,opt,name=process,proto3" json:"process,omitempty"`
 	Began   int64  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
 	// It holds off the writes that began after from, for length.
-	From          int64 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
-	Length        int64 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
+	From   int64 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	Length int64 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
+	// It holds off only the deletes and renames of the name, and the links and renames onto it.
+	SteadiesName  bool `protobuf:"varint,7,opt,name=steadies_name,json=steadiesName,proto3" json:"steadies_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +498,13 @@ func (x *Barrier) GetLength() int64 {
 		return x.Length
 	}
 	return 0
+}
+
+func (x *Barrier) GetSteadiesName() bool {
+	if x != nil {
+		return x.SteadiesName
+	}
+	return false
 }
 
 // Pointer leads from a name to one link of a file.
@@ -2515,14 +2524,15 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x0frepack_switches\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x0erepackSwitches\x12\x14\n" +
 	"\x05floor\x18\x1f \x01(\x04R\x05floor\x122\n" +
 	"\bset_back\x18x \x01(\v2\x17.quarry.catalog.SetBackR\asetBack\x123\n" +
-	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\"\x8d\x01\n" +
+	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\"\xb2\x01\n" +
 	"\aBarrier\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x18\n" +
 	"\aprocess\x18\x03 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\x03R\x04from\x12\x16\n" +
-	"\x06length\x18\x06 \x01(\x03R\x06length\"=\n" +
+	"\x06length\x18\x06 \x01(\x03R\x06length\x12#\n" +
+	"\rsteadies_name\x18\a \x01(\bR\fsteadiesName\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +

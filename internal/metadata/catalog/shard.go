@@ -128,6 +128,8 @@ func (s *Shard) apply(command *Command) *Result {
 		return s.recall(c.Recall)
 	case *Command_EndBarrier:
 		s.endBarrier(c.EndBarrier)
+	case *Command_SteadyName:
+		s.steadyName(c.SteadyName)
 	case *Command_Lock:
 		return s.lock(c.Lock)
 	case *Command_Freeze:

@@ -74,7 +74,7 @@ func (r *Result) despite(refused *Result) *Result {
 }
 
 func (s *Shard) lock(c *Lock) *Result {
-	if s.mustWait(c, c.Name, 0) {
+	if s.mustWait(c, c.Name, 0) || s.mustLeaveName(c, c.Name) {
 		return ended(Outcome_OUTCOME_ABORTED)
 	}
 	return s.names.lock(c).despite(s.superseded(c, s.tombstone(c.Name, concernedSince(c))))

@@ -72,6 +72,7 @@ var shardCommands = kindsOf(&catalog.Command{}, map[string]rule{
 	"remember":       by(gateways),
 	"recall":         by(gateways),
 	"end_barrier":    by(gateways),
+	"steady_name":    by(gateways),
 	"lock":           by(gateways, isID("transaction")),
 	"freeze":         by(gateways, isID("transaction")),
 	"decide":         by(gateways, ifPresent("replaced", isID("file"))),
