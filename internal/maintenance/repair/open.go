@@ -56,17 +56,19 @@ func (s *scan) refuseLateCommits(ctx context.Context, doubted []*catalog.Slab) b
 	isUpload := func(slab *catalog.Slab) bool { return slab.Kind == catalog.SlabKind_SLAB_KIND_UPLOAD }
 	s.stopWriters(ctx, slices.DeleteFunc(slices.Clone(doubted), isUpload))
 	version := s.Meta.Roster().Version
-	return s.tellShards(ctx, doubted, func(slab *catalog.Slab) *catalog.Command {
+	return s.tellShards(ctx, doubted, func(slab *catalog.Slab) []*catalog.Command {
 		if !isUpload(slab) {
 			return forcedFence(slab)
 		}
+		// Where the writer has no lease to note the demand in, a fence voids any request for one that is under way.
+		fence := &catalog.Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial}
 		demand := &catalog.DemandCheck{Writer: slab.Writer, Serial: slab.Serial, RosterVersion: version}
-		return &catalog.Command{Kind: &catalog.Command_DemandCheck{DemandCheck: demand}}
+		return []*catalog.Command{{Kind: &catalog.Command_Fence{Fence: fence}}, {Kind: &catalog.Command_DemandCheck{DemandCheck: demand}}}
 	})
 }
 
-func forcedFence(slab *catalog.Slab) *catalog.Command {
-	return &catalog.Command{Kind: &catalog.Command_Fence{Fence: &catalog.Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial, Forced: true}}}
+func forcedFence(slab *catalog.Slab) []*catalog.Command {
+	return []*catalog.Command{{Kind: &catalog.Command_Fence{Fence: &catalog.Fence{Slab: slab.Id, Writer: slab.Writer, Serial: slab.Serial, Forced: true}}}}
 }
 
 // stopWriters has a gateway that is alive move on, so that it does not have one write after another refused.
@@ -74,20 +76,29 @@ func (s *scan) stopWriters(ctx context.Context, slabs []*catalog.Slab) {
 	s.Stop(ctx, slices.DeleteFunc(slices.Clone(slabs), func(slab *catalog.Slab) bool { return slab.Kind == catalog.SlabKind_SLAB_KIND_PACK }))
 }
 
-// tellShards commits a command about each slab in every shard that may name it, and reports whether all were carried out.
-func (s *scan) tellShards(ctx context.Context, slabs []*catalog.Slab, about func(*catalog.Slab) *catalog.Command) bool {
+// tellShards commits commands about each slab in every shard that may name it, and reports whether all were carried out.
+func (s *scan) tellShards(ctx context.Context, slabs []*catalog.Slab, about func(*catalog.Slab) []*catalog.Command) bool {
 	all := make([]meta.ShardCommands, s.Meta.Shards())
 	for _, slab := range slabs {
 		for _, shard := range slab.ReferringShards(len(all)) {
 			to := &all[shard-1]
-			to.Shard, to.Commands = shard, append(to.Commands, about(slab))
+			to.Shard, to.Commands = shard, append(to.Commands, about(slab)...)
 		}
 	}
 	ctx, cancel := s.Runtime.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
-	replies := s.Meta.CommitAll(ctx, slices.DeleteFunc(all, func(to meta.ShardCommands) bool { return to.Commands == nil }))
-	refused := func(result *catalog.Result) bool { return result.Outcome != catalog.Outcome_OUTCOME_DONE }
-	return !slices.ContainsFunc(replies, func(reply meta.Reply[*catalog.Result]) bool {
-		return reply.Err != nil || slices.ContainsFunc(reply.Each, refused)
-	})
+	all = slices.DeleteFunc(all, func(to meta.ShardCommands) bool { return to.Commands == nil })
+	for i, reply := range s.Meta.CommitAll(ctx, all) {
+		if reply.Err != nil {
+			return false
+		}
+		for j, result := range reply.Each {
+			fence := all[i].Commands[j].GetFence()
+			mayStayOpen := fence != nil && !fence.Forced && result.Outcome == catalog.Outcome_OUTCOME_STILL_OPEN
+			if result.Outcome != catalog.Outcome_OUTCOME_DONE && !mayStayOpen {
+				return false
+			}
+		}
+	}
+	return true
 }

@@ -10,6 +10,9 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
+// passedOverAtOnce bounds one call to a store, and one commit.
+const passedOverAtOnce = 256
+
 // scan is one comparison of a shard with the stores. Its work grows with the copies
 // that are in doubt or have to move, and not with the others.
 type scan struct {
@@ -20,6 +23,8 @@ type scan struct {
 	restripes restripePlan
 	// shardSilent says that open slabs cannot be examined. Each further try would wait for the shard again.
 	shardSilent bool
+	// passedOver are the open slabs that were met since.
+	passedOver []*catalog.Slab
 
 	underReplicated, unreadable int64
 	rackBound                   int64
@@ -49,6 +54,7 @@ func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64)
 		}
 	}
 	err = s.rackScan(ctx, rackScannedTo)
+	s.visitPassedOver(ctx)
 	s.waiting.order()
 	plan.order()
 	return s, err
@@ -73,8 +79,35 @@ func (s *scan) wasExamined(slab *catalog.Slab) bool {
 func (s *scan) visit(ctx context.Context, slabs []*catalog.Slab) {
 	s.abandonUnfinished(ctx, s.shard, slabs)
 	if s.shardSilent {
+		s.passedOver = append(s.passedOver, slices.DeleteFunc(slices.Clone(slabs), (*catalog.Slab).Final)...)
 		slabs = slices.DeleteFunc(slabs, func(slab *catalog.Slab) bool { return !slab.Final() })
 	}
+	s.check(ctx, slabs)
+}
+
+// visitPassedOver does for open slabs what takes no answer from other shards. Those that only this shard
+// may name are examined as ever. The others are doubted, so that the running shards refuse late commits.
+func (s *scan) visitPassedOver(ctx context.Context) {
+	var own, doubted []*catalog.Slab
+	for slabs := range slices.Chunk(s.passedOver, passedOverAtOnce) {
+		for i, infos := range s.Copies(ctx, slabs) {
+			if slab := slabs[i]; slices.Equal(slab.ReferringShards(s.Meta.Shards()), []uint32{s.shard}) {
+				own = append(own, slab)
+			} else if slab.State == catalog.SlabState_SLAB_STATE_OPEN && s.mayHaveLostChunks(slab, infos) {
+				doubted = append(doubted, slab)
+			}
+		}
+	}
+	for slabs := range slices.Chunk(own, passedOverAtOnce) {
+		s.check(ctx, slabs)
+	}
+	for slabs := range slices.Chunk(doubted, passedOverAtOnce) {
+		s.refuseLateCommits(ctx, slabs) // The silence already counts against the shard's health.
+	}
+}
+
+// check counts what slabs lack, and plans their repairs and moves.
+func (s *scan) check(ctx context.Context, slabs []*catalog.Slab) {
 	checked, open, err := s.examine(ctx, slabs)
 	s.underReplicated += open.unanswered
 	if len(open.slabs) > 0 && !s.refuseLateCommits(ctx, open.slabs) {

@@ -21,11 +21,13 @@ type suspectQueue struct {
 	left, leftBefore int64
 	// lost and lostBefore count those of them that have too few sound copies.
 	lost, lostBefore int64
+	// backlog is one while there are more than the last turn got to, and zero otherwise.
+	backlog int64
 	// pausedUntil keeps those from being read again faster than the scrub reads a store.
 	pausedUntil time.Duration
 }
 
-func (q *suspectQueue) unrepaired() int64 { return max(q.left, q.leftBefore) }
+func (q *suspectQueue) unrepaired() int64 { return max(q.left, q.leftBefore, q.backlog) }
 
 func (q *suspectQueue) unreadable() int64 { return max(q.lost, q.lostBefore) }
 
@@ -65,6 +67,8 @@ func (r *Repairer) examineSuspects(ctx context.Context, shard uint32, queue *sus
 	}
 	if len(page) == 0 && !answer.More {
 		*queue = suspectQueue{leftBefore: queue.left, lostBefore: queue.lost}
+	} else {
+		queue.backlog = 1
 	}
 	queue.pausedUntil = r.Runtime.Elapsed() + pause
 	return queue.unrepaired() != before.unrepaired() || queue.unreadable() != before.unreadable()
