@@ -61,7 +61,11 @@ func assembleMeta(w World, identity *config.Identity, path string, registry prom
 }
 
 func assembleStore(w World, path string, registry prometheus.Registerer) (*Node, error) {
-	slabs, err := openPart(w.Config, path, "slabs")
+	if _, err := openPart(w.Config, path, "slabs"); err != nil {
+		return nil, err
+	}
+	// Only a start tells whether a folder can be trusted, and what it holds.
+	slabs, err := disk.OpenPinned(filepath.Join(path, "slabs"))
 	if err != nil {
 		return nil, err
 	}

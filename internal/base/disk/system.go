@@ -11,14 +11,19 @@ import (
 // Open returns the operating system's directory at path, which it first
 // creates, durably and with its parents, if need be.
 func Open(path string) (Dir, error) {
-	if err := makeDirectory(filepath.Clean(path)); err != nil {
-		return nil, err
-	}
-	spare, err := os.Open(path)
+	dir, err := open(path)
 	if err != nil {
 		return nil, err
 	}
-	return openDir{systemDir(path), spare}, nil
+	return dir, nil
+}
+
+func open(path string) (openDir, error) {
+	if err := makeDirectory(filepath.Clean(path)); err != nil {
+		return openDir{}, err
+	}
+	spare, err := os.Open(path)
+	return openDir{systemDir(path), spare}, err
 }
 
 // openDir keeps a descriptor of its directory, so that Sync needs no free one.
