@@ -783,3 +783,7 @@ That precondition is gone. The test now asks for the loan itself, where it used 
 
 While it was expected to fail, it looked at a request's greatest possible age, which was also its place in the order of writes. [The fix](bugs/half-closed-put-on-an-idle-connection-is-backdated.md) parts the two,
 and the test now looks at the place. Its input and its limit are unchanged. `TestAWriteOfUncertainAgeIsNotUndoneByAnEarlierOne` shows that the shards go by that place.
+
+## The operator of `TestReshaping`, among emptied stores
+
+[No store is removed while all are emptied](bugs/drain-of-an-emptied-anchor-loses-old-files.md). On that refusal alone, the operator now deletes the marks, as it advises. Its faults, limits and checks are unchanged.

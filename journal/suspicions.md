@@ -113,13 +113,19 @@ Four leads about the root group and recoveries were run in the simulation.
 Three leads about clients were real, and are fixed: [signal-cuts-a-long-line](bugs/signal-cuts-a-long-line.md), [untrusted-gateway-is-never-left](bugs/untrusted-gateway-is-never-left.md)
 and [frozen-witness-keeps-a-frozen-gateway](bugs/frozen-witness-keeps-a-frozen-gateway.md).
 
+## Testers' leads about stores and slabs
+
+- After a silent shard, a scan skips all later open slabs. Real, and [fixed](bugs/silent-shard-leaves-open-slabs-unfenced.md).
+- A demand to check a long body's copies raises no ticket without a lease. Real, and [fixed](bugs/late-lease-escapes-a-demanded-check.md).
+- A restart that the roster has not recorded may go undoubted. Only until it is recorded, and the status is not healthy before the slab is fenced: `TestTheStatusWaitsUntilARestartIsRecordedAndDoubted`.
+- Thousands of doubted uploads may outlast a scan's two seconds. By reading, nothing is lost: the shard then counts as under-replicated, and the next scan demands again. Not run.
+- Suspect slabs that await their examination do not count against `healthy`. Real, and [fixed](bugs/healthy-with-a-backlog-of-suspects.md).
+- Stores whose disks are missing at their very first start are trusted. Real, and open under [wrong-folders-hours-apart](bugs/wrong-folders-hours-apart.md#new-stores).
+- A disk that is mounted over a running store's folder, or unmounted from over an old one, goes unnoticed. Real, and [fixed](bugs/disk-mounted-over-a-running-store.md).
+
 ## Testers' leads that nobody has followed
 
 All come from reading, and none was reproduced or refuted.
 
-- After a shard has been silent, a scan skips all later open slabs, also those of its own shard, which then stay unfenced.
-- A demand to check a long body's copies raises no ticket if its writer has no lease yet. A restart that the roster has not recorded may go undoubted. Thousands of doubted uploads may outlast a scan's two seconds.
-- Suspect slabs that await their examination do not count against `healthy`. Nor do two of four replicas in one rack, in the middle of a move.
-- Stores whose disks are missing at their very first start are trusted, so rebalancing may give them old data. A mount point that has an old `slabs` folder under it hides an unmount.
-- A disk that is mounted over a running store's folder hides what was written meanwhile.
+- Two of four replicas in one rack, in the middle of a move, do not count against `healthy`.
 - Under `--insecure-http`, a removed gateway's answer to `quarry init` cannot be told from a member's.

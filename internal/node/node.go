@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -47,7 +48,7 @@ type Node struct {
 	incarnation uint64
 	emptied     func() bool
 	// emptiedFolder is as in roster.Node.
-	emptiedFolder uint64
+	emptiedFolder atomic.Uint64
 	// jobs run for the node's life. One that returns an error ends the node.
 	jobs []func(context.Context) error
 	// disk, slabLimit, slow and reporters add what a role has to say about itself.
@@ -104,7 +105,7 @@ func (n *Node) describe() *roster.Node {
 	return &roster.Node{
 		Id: c.ID, Name: c.Name, Serial: c.Serial, RevivedAt: c.RevivedAt, Role: string(c.Role), Rack: c.Rack, Address: c.Address,
 		HttpListen: c.HTTPListen, Incarnation: n.incarnation, Disk: n.disk(), Slow: n.slow(), Emptied: n.emptied != nil && n.emptied(),
-		EmptiedFolder:  n.emptiedFolder,
+		EmptiedFolder:  n.emptiedFolder.Load(),
 		SlabLimitBytes: n.slabLimit(),
 	}
 }

@@ -15,6 +15,17 @@ save what users wrote to those folders, since empty stores must take writes. No 
 
 **Cost.** None.
 
+## New stores
+
+**How it showed.** Three stores were added without their disks, and the old ones drained. With the disks mounted and the wrong folders dropped, an old file was lost.
+One such store is enough if it replaces the last trusted one beside three emptied ones. `TestOldFilesOutliveDrainsOntoNewStoresWithoutTheirDisks` is marked.
+
+**Cause.** Every first folder is empty. A new store [marks its own](new-store-without-its-disk-anchors-old-files.md) only beside three marked ones, and only until a trusted store is drained.
+
+**Attempts that were not kept.** With every added store marked, and no drain to end that, the test passes. But a lost store could then not be replaced without the operator's word (`TestADeadStoreCanBeRemovedWhileOthersAreEmptied`).
+If a drain does end the marks, a cluster that grew from three stores to six on the right disks was still unhealthy after 70 minutes, and had a cold file as three copies in place of a stripe.
+Until the disks are mounted, the right history and the wrong one are the same.
+
 ## Backups (partly fixed)
 
 **How it showed.** An independent review found the same loss with three stores that start on backups of their own folders. Any repack then moved old files onto those, and so did

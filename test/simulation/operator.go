@@ -98,11 +98,24 @@ func (o *operator) command(work func(members.Operator, context.Context) error) e
 }
 
 func (o *operator) retry(work func(members.Operator, context.Context) error) {
-	for o.command(work) != nil {
+	for err := o.command(work); err != nil; err = o.command(work) {
+		if errors.Is(err, members.ErrAllEmptied) {
+			o.vouchForFolders()
+		}
 		o.sleep(time.Second)
 		o.replaceLostStores()
 		if o.world.Elapsed() > o.end+2*time.Minute {
 			_ = o.resumeIfStranded()
+		}
+	}
+}
+
+// vouchForFolders does what a refused removal advises. No disk that was replaced ever returns here.
+func (o *operator) vouchForFolders() {
+	o.note("the operator vouches for the stores' folders")
+	for _, m := range o.with(config.Store) {
+		if m.running() {
+			m.process.Go(func() { _ = m.disk.Mount(m.process).Remove("WITNESS.emptied") }) // Or the removal is refused again.
 		}
 	}
 }

@@ -119,7 +119,7 @@ func writeIdentity(dir string, node Node, own credentials, ca []byte) error {
 		return err
 	}
 	files := map[string][]byte{caFile: ca, certificateFile: own.certificate, keyFile: own.key}
-	if node.Role == Meta && node.isFounder() && node.RevivedAt == 0 {
+	if node.Role == Meta && node.IsFounder() && node.RevivedAt == 0 {
 		files[foundingFile] = nil
 	}
 	for name, content := range files {
@@ -137,6 +137,7 @@ func writeIdentity(dir string, node Node, own credentials, ca []byte) error {
 	return syncDir(filepath.Dir(dir))
 }
 
-func (n Node) isFounder() bool {
+// IsFounder reports whether the node was in the cluster from its start.
+func (n Node) IsFounder() bool {
 	return slices.ContainsFunc(n.Cluster.Founders, func(f Founder) bool { return f.ID == n.ID })
 }

@@ -14,12 +14,15 @@ import (
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // The errors of an Operator that mean that nothing has changed.
 var (
 	ErrNoSuchNode = roster.ErrNoSuchNode
 	ErrRefused    = roster.ErrRefused
+	// ErrAllEmptied is the refusal to remove a store before the operator has vouched for any folder.
+	ErrAllEmptied = fmt.Errorf("%w: all stores started on empty folders or old copies", ErrRefused)
 )
 
 var errOvertaken = errors.New("the roster changed meanwhile: try again")
@@ -58,7 +61,7 @@ func (o Operator) Undrain(ctx context.Context, name string) error {
 }
 
 // Remove takes a drained node out of the cluster for good. It refuses one that may still
-// hold something, and a store or a gateway that has become needed since its drain began.
+// hold something, if only on a disk that is not mounted, and a store or a gateway that has become needed since its drain began.
 func (o Operator) Remove(ctx context.Context, name string) error {
 	current, err := o.Meta.RefreshRoster(ctx)
 	if err != nil || isGone(current, name) {
@@ -78,6 +81,10 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	isOtherAndUp := func(n *roster.Node) bool { return n != node && !n.Down }
 	if node.Role == string(config.Gateway) && !node.Down && !slices.ContainsFunc(current.WithRole(config.Gateway), isOtherAndUp) {
 		return fmt.Errorf("%w: no other gateway is up, and the cluster takes no request without one: add one, or undrain %s", ErrRefused, name)
+	}
+	if node.Role == string(config.Store) && placement.AllEmptiedAt(current) != 0 {
+		return fmt.Errorf(`%w, so the real disk of %s may have the last true copies of some files: mount all disks that are missing, `+
+			`delete "slabs/WITNESS.emptied" in each folder that is the right one, and try again`, ErrAllEmptied, name)
 	}
 	remove := &roster.Remove{Name: name, DrainedAt: node.DrainedAt}
 	current, _, err = o.change(ctx, "remove", "node "+name, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}, SealSalt: roster.SealSaltFor(node, o.Runtime.Random)})

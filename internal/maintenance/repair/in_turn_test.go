@@ -160,7 +160,7 @@ func TestOldFilesOutliveASecondRoundOfEmptyFolders(t *testing.T) {
 }
 
 func TestOldFilesOutliveANewStoreOnAWrongFolder(t *testing.T) {
-	knownbug.Open(t, "wrong-folders-hours-apart")
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {
 		const old, other = "default/old", "default/other"
 		content := noise(10_000)
@@ -178,7 +178,7 @@ func TestOldFilesOutliveANewStoreOnAWrongFolder(t *testing.T) {
 }
 
 func TestOldFilesOutliveTheRemovalOfTheirEmptiedAnchor(t *testing.T) {
-	knownbug.Open(t, "wrong-folders-hours-apart")
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
 		const name = "default/old"
 		content := noise(10_000)

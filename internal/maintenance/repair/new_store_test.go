@@ -1,0 +1,132 @@
+package repair_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/maintenance/members"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/rig"
+)
+
+func (m mounts) removeWithin(span time.Duration, store string) {
+	m.Must(m.Operator().Drain(context.Background(), store))
+	m.Until("the removal of "+store, span, func() bool { return m.Operator().Remove(context.Background(), store) == nil })
+}
+
+// One store has its disk, but is away while the old file's slab is compacted. The new store restarts meanwhile.
+func TestANewStoreAnchorsNothingWhileThreeOthersAreEmptied(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+		const old, other = "default/old", "default/other"
+		content := noise(10_000)
+		mounts{Cluster: c}.pack(old, content)
+		mounts{Cluster: c}.pack(other, noise(200_000))
+		m := unmountInTurn(c, 3)
+		c.CutPower("store-4")
+		c.AddStore("store-5", "rack-5")
+		c.Sleep(5 * time.Second)
+		c.CutPower("store-5")
+		c.Start("store-5")
+		c.Must(c.Write(catalog.Verb_VERB_DELETE, other, 0, nil))
+		c.Sleep(4 * time.Minute)
+		c.CutPower("store-5")
+		c.Wipe("store-5")
+		m.mountUpTo(3)
+		c.Start("store-4")
+		c.Start("store-5")
+		c.Sleep(time.Minute)
+		c.Check(bytes.Equal(c.Read(old), content), "the file has changed")
+		c.Check(placement.Emptied(c.Meta.Roster()) == nil, "the real disks of %v are distrusted", placement.Emptied(c.Meta.Roster()))
+	})
+}
+
+func TestNewStoresAreTrustedAtOnceBesideTwoEmptiedOnes(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {
+		unmountInTurn(c, 2)
+		added := []string{"store-4", "store-5", "store-6", "store-7"}
+		for _, name := range added {
+			c.Runtime.Go(func() { c.AddStore(name, name) })
+		}
+		c.Sleep(5 * time.Second)
+		emptied := placement.Emptied(c.Meta.Roster())
+		c.Check(c.Healthy() && slices.Equal(emptied, []string{"store-1", "store-2"}), "%v are emptied", emptied)
+	})
+}
+
+func TestTheLastTrustedStoreCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+		m := unmountInTurn(c, 3)
+		m.pack("default/old", noise(1000))
+		c.AddStore("store-5", "store-4")
+		c.Sleep(10 * time.Second)
+		c.CutPower("store-5")
+		c.Start("store-5")
+		c.Sleep(10 * time.Second)
+		c.Check(c.Meta.Roster().Node("store-5").Emptied, "the new store is trusted before the drain")
+		m.removeWithin(3*time.Minute, "store-4")
+	})
+}
+
+// All disks have really been replaced, and then one of the stores is lost for good.
+func TestALostStoreAmongEmptiedOnesIsRemovedOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/old"
+		ctx, content := context.Background(), noise(1000)
+		mounts{Cluster: c}.pack(name, content)
+		m := unmountInTurn(c, 3)
+		c.CutPower("store-3")
+		c.AddStore("store-4", "store-3")
+		c.Sleep(10 * time.Second)
+		c.Must(c.Operator().Drain(ctx, "store-3"))
+		c.Until("a refusal that names the way out", 3*time.Minute, func() bool {
+			err := c.Operator().Remove(ctx, "store-3")
+			return errors.Is(err, members.ErrRefused) && strings.Contains(err.Error(), "WITNESS.emptied")
+		})
+		m.vouchFor("store-4")
+		m.removeWithin(time.Minute, "store-3")
+		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
+	})
+}
+
+// The disks of the new stores are missing from their first start, and the folders that they ran on are dropped in the end.
+func TestOldFilesOutliveDrainsOntoNewStoresWithoutTheirDisks(t *testing.T) {
+	knownbug.Open(t, "wrong-folders-hours-apart")
+	for name, emptied := range map[string]int{"three new stores": 0, "one beside three emptied ones": 3} {
+		t.Run(name, func(t *testing.T) {
+			rig.Play(t, rig.Shape{Stores: max(3, emptied+1), Shards: 1}, func(c *rig.Cluster) {
+				const name = "default/old"
+				ctx, content, old := context.Background(), noise(1000), c.Meta.Roster().WithRole(config.Store)[emptied:]
+				c.Must(c.Repacker.Pause(ctx))
+				c.Must(c.Append(name, content))
+				m := unmountInTurn(c, emptied)
+				c.Must(c.Repacker.File(ctx, c.Stat(name)))
+				for _, store := range old {
+					c.AddStore("new-"+store.Name, store.Rack)
+					c.Sleep(10 * time.Second)
+					c.Must(c.Operator().Drain(ctx, store.Name))
+				}
+				c.Sleep(5 * time.Minute)
+				for _, store := range old {
+					c.CutPower("new-" + store.Name)
+					c.Wipe("new-" + store.Name)
+					c.Start("new-" + store.Name)
+				}
+				m.mountUpTo(emptied)
+				c.Sleep(time.Minute)
+				c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
+			})
+		})
+	}
+}
