@@ -14,4 +14,5 @@ Now `quarry node remove` ends with the refusal, and succeeds once the disks are 
 
 **Cost.** After all disks of a cluster were replaced within an hour of each other, a removal or replacement of a store waits for the operator's word.
 
-**What remains.** One trusted folder ends the refusal. An operator who mounts only some of the disks against its advice, removes the store, and then drops three wrong folders with their `.slab` files, can still lose files.
+**What remains.** One trusted folder ends the refusal. An operator who mounts only some of the disks against its advice, removes the store, and then drops three wrong folders with their `.slab` files, can still lose files:
+`TestOldFilesOutliveARemovalWithOneDiskBack` is marked, under [wrong-folders-hours-apart](wrong-folders-hours-apart.md). To the cluster, that is a new disk that was vouched for and then three lost at once.

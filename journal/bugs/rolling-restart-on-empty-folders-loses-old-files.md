@@ -9,8 +9,8 @@ With the real disks back, all ten were lost.
 But repair had copied that onto each wrong folder in turn. The repacker moved it into slabs that no real disk had, and the old slabs were condemned.
 
 **Fix.** The roster notes the version at which each store became emptied. A chunk that is written while all are emptied carries the latest of those. While all are emptied,
-no swap takes bytes out of a packed or uploaded chunk with an earlier version, or with none (`placement.MustStay`). That covers merges, compaction, tiers, rescues and `?repack`. Plans go round such extents,
-so staged bytes still move, and logs are merged behind their old parts. Letting all repacks wait was tried before: staging space then never returned to a small cluster whose disks had really been replaced.
+no swap takes bytes out of a chunk with an earlier version, or with none (`placement.MustStay`). That covers merges, compaction, tiers, rescues and `?repack`. Plans go round such extents,
+so later writes still move, and logs are merged behind their old parts. Letting all repacks wait was tried before: staging space then never returned to a small cluster whose disks had really been replaced.
 
 Two relatives are fixed too:
 
@@ -24,5 +24,9 @@ Two relatives are fixed too:
 until the operator vouches for a folder. The status asks for that only after an hour. Until then their dead space does not return, even to a full cluster, their files stay in the backlog,
 and a `?repack` that would move them does the rest and answers 503.
 
-**What remains.** Staged bytes move whatever their age. So small writes from before the mistake are lost with the wrong folders, if no repack took them before the last store was emptied.
-That takes a quick restart, or a paused or late repacker. `TestStagedBytesOutliveARollingRestartWithoutTheStoresDisks` is marked, under [wrong-folders-hours-apart](wrong-folders-hours-apart.md).
+**Staged bytes.** At first those moved whatever their age. So small writes from before the mistake were lost with the wrong folders, if no repack had taken them before the last store was emptied.
+Now staged chunks carry the version too, and older ones stay. Those are a fixed amount, so staging space still returns from all later writes.
+A file with enough of them counts as urgent for good, so the repacker puts it off for 30 s after each pass that finds nothing else to do.
+Tests: `TestStagedBytesOutliveARollingRestartWithoutTheStoresDisks`, `TestAFileRestsWhileItsOldStagedBytesMustStay`.
+Cost: after all disks were replaced, the small writes of the last half minute before, or of a pause of repacking, stay unmerged, and keep their slabs and reserved room until the operator vouches for a folder.
+Nor are they rescued from a stopped home shard meanwhile.

@@ -45,7 +45,7 @@ A real disk that returns after another folder was trusted in its place is marked
 **What remains.** `TestOldFilesOutliveStoresThatRanOnBackups` stays marked. It has the first two of these.
 
 - A backup of the last generation is not noticed. One that was taken after its store had stopped is the same as the real disk, byte for byte. One from the minute before a crash has the same count too.
-- If all stores are marked, repacks of staged bytes go on, and [only those of older packed ones wait](rolling-restart-on-empty-folders-loses-old-files.md). Stopping all would leave a cluster of three stores without repacks once each had been restored or replaced within an hour, until an operator came.
+- If all stores are marked, repacks of later writes go on, and [only those of older bytes wait](rolling-restart-on-empty-folders-loses-old-files.md). Stopping all would leave a cluster of three stores without repacks once each had been restored or replaced within an hour, until an operator came.
 - A backup is not noticed if the identity went back with it, or could not be written since.
 - Backups that come into use hours apart are trusted one after the other, like the empty folders above.
 

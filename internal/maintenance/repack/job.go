@@ -13,10 +13,12 @@ import (
 
 // job is one window of one file, from its plan to its report.
 type job struct {
-	entry *entry.Entry
-	code  entry.Code
-	plan  Plan
-	swaps []*swap
+	// restsUntil is set at the end of a pass that leaves staged extents which must stay. They may be enough to make the file due again at once.
+	restsUntil int64
+	entry      *entry.Entry
+	code       entry.Code
+	plan       Plan
+	swaps      []*swap
 	// extents is how many the window had.
 	extents int
 	// postponed is set for a file that is about to expire.
@@ -108,6 +110,9 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 		window.Sparse[hold.Slab] = hold.Sparse
 	}
 	j.plan = NewPlan(window, effort)
+	if window.AllEmptiedAt != 0 && len(j.plan.Ranges) == 0 && j.plan.Cursor == 0 && e.Progress.StagedExtents > 0 {
+		j.restsUntil = answer.Now + int64(catalog.RepackDelay)
+	}
 	narrow := func(extents Range, from, to int64) *swap {
 		if effort == Thorough || !slices.ContainsFunc(extents, window.mustMove) {
 			return nil

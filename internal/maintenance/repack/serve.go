@@ -179,6 +179,9 @@ func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, 
 		if !j.starved() { // It keeps its place in the queue, so that staging slabs are emptied one after another.
 			reports = append(reports, j.report())
 		}
+		if j.restsUntil != 0 { // One report cannot both end a pass and put off the next.
+			reports = append(reports, &catalog.RepackReport{File: j.entry.Id, Round: j.entry.Progress.Round + 1, PostponeUntil: j.restsUntil})
+		}
 	}
 	commands := make([]*catalog.Command, len(reports))
 	for i, report := range reports {

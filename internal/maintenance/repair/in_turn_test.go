@@ -15,7 +15,6 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -127,7 +126,7 @@ func TestAKeptCopyStaysUntilATrustedStoreHasItsSuccessor(t *testing.T) {
 }
 
 func TestStagedBytesOutliveARollingRestartWithoutTheStoresDisks(t *testing.T) {
-	knownbug.Open(t, "wrong-folders-hours-apart")
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {
 		const name = "default/old"
 		content := noise(1000)
@@ -140,6 +139,33 @@ func TestStagedBytesOutliveARollingRestartWithoutTheStoresDisks(t *testing.T) {
 		c.Sleep(time.Minute)
 		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
 	})
+}
+
+// So many staged pieces make the file urgent, and they must stay. The repacker must neither spin on it, nor forget it.
+func TestAFileRestsWhileItsOldStagedBytesMustStay(t *testing.T) {
+	for _, pieces := range []int{600, 2*catalog.MaxPage + 1} {
+		t.Run(fmt.Sprint(pieces), func(t *testing.T) {
+			t.Parallel()
+			rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {
+				const name = "default/log"
+				c.Must(c.Repacker.Pause(context.Background()))
+				c.Scatter(name, pieces)
+				m, proposals := unmountInTurn(c, 3), 0
+				c.Scatter(name, 100)
+				c.Must(c.Repacker.Resume(context.Background()))
+				c.Until("the new pieces to be merged", 2*time.Minute, func() bool { return int(c.Stat(name).Extents) < pieces+10 })
+				c.Overhear = func(from string, request, _ rpc.Message) {
+					if _, proposes := request.(*meta.ProposeRequest); proposes && from == "repacker-1" {
+						proposals++
+					}
+				}
+				c.Sleep(time.Minute)
+				c.Check(proposals < 100 && int(c.Stat(name).Extents) > pieces, "%d proposals in a minute, and %d extents", proposals, c.Stat(name).Extents)
+				m.vouchFor("store-1")
+				c.Until("all pieces to be merged", 2*time.Minute, func() bool { return c.Stat(name).Extents <= 32 })
+			})
+		})
+	}
 }
 
 // All disks have lately been replaced, and it is the new ones that then go missing.

@@ -130,3 +130,34 @@ func TestOldFilesOutliveDrainsOntoNewStoresWithoutTheirDisks(t *testing.T) {
 		})
 	}
 }
+
+// The refusal asks for all missing disks. The operator mounts one, whose store has no copy of the file.
+func TestOldFilesOutliveARemovalWithOneDiskBack(t *testing.T) {
+	knownbug.Open(t, "wrong-folders-hours-apart")
+	rig.Play(t, rig.Shape{Stores: 5, Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/old"
+		ctx, content := context.Background(), noise(1000)
+		c.Must(c.Repacker.Pause(ctx))
+		c.Must(c.Append(name, content))
+		m := unmountInTurn(c, 4)
+		c.Must(c.Repacker.File(ctx, c.Stat(name))) // Of the real disks, only that of store-5 has it now.
+		c.Sleep(2 * time.Minute)
+		m.unmountUpTo(5)
+		c.Sleep(time.Minute)
+		c.Must(c.Operator().Drain(ctx, "store-5"))
+		c.Sleep(2 * time.Minute)
+		other := slices.DeleteFunc([]string{"store-1", "store-2", "store-3", "store-4"}, func(store string) bool { return slices.Contains(c.Stores(name), store) })[0]
+		c.CutPower(other)
+		c.Restore(other, m.hidden[other])
+		c.Start(other)
+		m.unmounted[other] = false
+		c.Sleep(time.Minute)
+		if c.CutPower("store-5"); c.Operator().Remove(ctx, "store-5") == nil {
+			m.mountUpTo(4)
+		} else {
+			m.mountUpTo(5)
+		}
+		c.Sleep(time.Minute)
+		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
+	})
+}

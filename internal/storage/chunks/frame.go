@@ -13,13 +13,11 @@ import (
 func (c *Client) layOut(record *catalog.Slab, offset int64, payloads [][]byte) []*catalog.NewChunk {
 	chunks := make([]*catalog.NewChunk, len(payloads))
 	places, additions := make([]entry.Chunk, len(payloads)), make([]catalog.NewChunk, len(payloads)) // Two allocations for all.
+	allEmptiedAt := placement.AllEmptiedAt(c.meta.Roster())
 	for i, payload := range payloads {
 		places[i] = entry.Chunk{
 			Slab: record.Id, Code: record.Code, Offset: offset, Length: int64(len(payload)),
-			Checksum: slab.Checksum(0, payload), Staged: record.Kind == catalog.SlabKind_SLAB_KIND_STAGING,
-		}
-		if !places[i].Staged {
-			places[i].AllEmptiedAt = placement.AllEmptiedAt(c.meta.Roster())
+			Checksum: slab.Checksum(0, payload), Staged: record.Kind == catalog.SlabKind_SLAB_KIND_STAGING, AllEmptiedAt: allEmptiedAt,
 		}
 		places[i].Macs = macsOf(&places[i], c.rt.Random(), payload)
 		offset += slab.StoredLength(record.Code.Share(places[i].Length))

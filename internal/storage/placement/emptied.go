@@ -38,9 +38,9 @@ func AllEmptiedAt(current *roster.Roster) (version uint64) {
 }
 
 // MustStay reports whether no repack may take bytes out of a chunk, given AllEmptiedAt. The real disks may hold
-// an older chunk, and would not hold its successor. Staged bytes move even so, or the stores would fill up.
+// an older chunk, and would not hold its successor. What was written since does move, or the stores would fill up.
 func MustStay(chunk *entry.Chunk, allEmptiedAt uint64) bool {
-	return !chunk.Staged && chunk.AllEmptiedAt < allEmptiedAt
+	return chunk.AllEmptiedAt < allEmptiedAt
 }
 
 // RepackCode is ColdCode for a repack: the widest for which Anchor can find enough other stores.
