@@ -12,6 +12,9 @@ If the whole machines then went back to before the edit, nothing objected. The e
 **Fix.** A replica tells the stores before it writes a roster to its identity, as it does before a loan (`RosterCache.Lender`). Whatever it has kept, it still lends, so a recovery finds what it did before.
 Like a client's change, this does not wait for stores that are down. To keep the point with the roster would not have been enough: on an old folder, a replica cannot check the store's own point, and so may not move it.
 
-**Tests.** `TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt`, for a leader and a follower, each on its own and on an old folder. `TestAGatewayThatMissedARotationLearnsItBeforeARecovery` still passes.
+**Its relative.** A follower may move no store to another timeline. So an edit was still lent and kept unnoticed if the leader died just after a restart, before the stores had heard of the new timeline.
+While most stores answer from an earlier timeline, a replica now keeps nothing new, and lends only what it had kept. A recovery's timeline is exempt.
+
+**Tests.** `TestNoEditIsLentFromATimelineThatTheStoresDoNotKnow`. `TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt`, for a leader and a follower, each on its own and on an old folder. `TestAGatewayThatMissedARotationLearnsItBeforeARecovery` still passes.
 
 **Cost.** After an edit, each follower of the root group makes two calls to most stores (five at most), at most once a second. While stores are silent, its identity gets the roster up to two seconds later.

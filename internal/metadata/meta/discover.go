@@ -34,10 +34,14 @@ func (s *Server) knownRoster(ctx context.Context, request *RosterRequest) (*Resp
 	if current.Version <= request.Version {
 		return &Response{}, nil
 	}
-	if !isWitness(rpc.CallerOf(ctx).Role) && !s.awaitLoan(ctx, current.Version) {
-		return nil, ErrUnavailable
+	if isWitness(rpc.CallerOf(ctx).Role) || s.awaitLoan(ctx, current.Version) {
+		return &Response{Roster: current}, nil
 	}
-	return &Response{Roster: current}, nil
+	// That one has waited before it was kept, and a gateway may need its keys to take the operator's word for a recovery.
+	if kept := s.client.CachedRoster(); kept.GetVersion() > request.Version && kept.Version <= current.Version {
+		return &Response{Roster: kept}, nil
+	}
+	return nil, ErrUnavailable
 }
 
 // GiveMetaAddresses lets any node ask this one where the meta nodes are.

@@ -31,6 +31,7 @@ const (
 	abstains         // It has answered, but knows too little or could not save it.
 	agrees
 	doubts // It has seen what this node's replica lacks.
+	trails // It is in an earlier timeline, and only a leader may move it. So many as are enough to agree count as a doubt.
 )
 
 // polls hold requests until a majority of the stores has agreed. Each store has one call at a time, which serves all who
@@ -59,10 +60,11 @@ type polls struct {
 }
 
 type heldRequest struct {
-	ticket uint64
-	point  *timeline.Point
-	began  time.Duration
-	agreed int
+	ticket  uint64
+	point   *timeline.Point
+	began   time.Duration
+	agreed  int
+	trailed int
 	// outcome is what the stores together make of it.
 	outcome verdict
 	done    []func(verdict)
@@ -164,6 +166,8 @@ func (p *polls) takeDecided() (ended []*heldRequest) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(w *heldRequest) bool {
 		if w.agreed >= p.enough {
 			w.outcome = agrees // Whether that store stops the groups is decided elsewhere.
+		} else if w.trailed >= p.enough {
+			w.outcome = doubts
 		} else if w.ticket > settled && p.waited(w) < longestPoll {
 			return false
 		}
@@ -239,6 +243,8 @@ func (p *polls) send(store *polledStore, points *timeline.Points, last uint64) {
 				if w.ticket > store.settled && w.ticket <= last {
 					if v := verdicts[slices.Index(points.Points, points.Of(w.point.Group))]; v == agrees {
 						w.agreed++
+					} else if v == trails {
+						w.trailed++
 					} else if v == doubts {
 						w.outcome = doubts
 					}

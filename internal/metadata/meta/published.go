@@ -136,11 +136,15 @@ func (s *Server) awaitLoan(ctx context.Context, version uint64) bool {
 	if point.Index < editedAt {
 		return false // It is being applied at this moment.
 	}
-	polled := make(chan struct{})
-	if done := func(verdict) { close(polled) }; !s.loanPolls.join(roster.RootGroup, point.Term, editedAt, done) {
+	polled, stores := make(chan struct{}), silent
+	done := func(v verdict) {
+		stores = v
+		close(polled)
+	}
+	if !s.loanPolls.join(roster.RootGroup, point.Term, editedAt, done) {
 		s.loanPolls.add(point, done)
 	}
-	return s.rt.Wait(ctx, polled, task.Forever) && s.lifetime.Err() == nil
+	return s.rt.Wait(ctx, polled, task.Forever) && stores != doubts
 }
 
 // tellBeforeLoan is tellChanges for a replica that may lag, or be on a wrong folder.
@@ -157,11 +161,15 @@ func (s *Server) tellBeforeLoan(ctx context.Context, w *witness, points []*timel
 		// A store that is ahead is told too, since only this answer waits for its fsync.
 		seen, err = s.witnesses.Witness(ctx, w.store.Target(), &timeline.Updates{Updates: []*timeline.Update{update}, Urgent: true})
 	}
-	switch {
+	switch own, latest := seen.Of(roster.RootGroup), update.Latest; {
 	case err != nil:
 		return []verdict{silent}
-	case seen.Of(roster.RootGroup) != nil && precedes(update.Latest, seen.Of(roster.RootGroup)) && !seen.Unsaved:
+	case own == nil:
+		return []verdict{abstains}
+	case precedes(latest, own) && !seen.Unsaved:
 		return []verdict{agrees}
+	case own.Timeline != latest.Timeline && own.Index < latest.Index && own.Recoveries == latest.Recoveries && s.host.Holds(own):
+		return []verdict{trails}
 	default:
 		return []verdict{abstains}
 	}

@@ -283,3 +283,49 @@ func TestAKeyEndsEverywhereThoughItsProofStaysHeld(t *testing.T) {
 		c.Until("the key to end", 5*time.Second, func() bool { return errors.Is(old.Check(ctx), keyring.ErrUnknown) })
 	})
 }
+
+// The groups have just restarted, and the stores have yet to hear of their new timelines. The leader then dies, or all do.
+func TestNoEditIsLentFromATimelineThatTheStoresDoNotKnow(t *testing.T) {
+	t.Parallel()
+	for _, follower := range []string{"runs on", "restarts"} {
+		t.Run(follower, func(t *testing.T) {
+			rig.Play(t, replicated, func(c *rig.Cluster) {
+				changeRosterTo(c, putRules("kept"))
+				backup := quietBackup(c)
+				c.GatewayForgets = true
+				delayUpdates(c)
+				late, leaders := c.Carry, map[string]bool{}
+				c.Carry = func(ctx context.Context, from string, message rpc.Message) error {
+					if _, ok := message.(*timeline.Updates); ok {
+						leaders[from] = true
+					}
+					return late(ctx, from, message)
+				}
+				forEachNode(allMetas, c.CutPower)
+				forEachNode(allMetas, c.Start)
+				c.Runtime.Go(func() { _, _ = c.Meta.ChangeRoster(context.Background(), putRules("new")) })
+				for slices.ContainsFunc(allMetas, func(name string) bool { return !c.Assembled(name).Meta.Roster().HasBucket("new") }) {
+					c.Sleep(time.Millisecond)
+				}
+				keeper := allMetas[slices.IndexFunc(allMetas, func(name string) bool { return !leaders[name] })]
+				others := slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == keeper })
+				forEachNode(others, c.CutPower)
+				if c.Carry = nil; follower == "restarts" {
+					c.Sleep(3 * time.Second)
+					c.CutPower(keeper)
+					c.Start(keeper)
+				}
+				c.Sleep(3 * time.Second)
+				lent := &meta.Response{}
+				err := c.As(c.Identity("gateway-1")).Call(context.Background(), keeper, rpc.Route{Name: "meta.known_roster"}, &meta.RosterRequest{}, lent)
+				c.Check(err == nil && lent.Roster.HasBucket("kept"), "not even the kept roster is lent: %v", err)
+				if lent.Roster.HasBucket("new") {
+					wantRollbackNoticed(c, backup, func() bool { return true })
+					return
+				}
+				forEachNode(others, c.Start)
+				c.Until("the bucket", time.Minute, func() bool { return c.Assembled(keeper).Meta.CachedRoster().HasBucket("new") })
+			})
+		})
+	}
+}
