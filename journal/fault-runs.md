@@ -973,7 +973,7 @@ Those two passed too. The failed `faultload` also broke "heals" and "no orphans"
 - `faultload`, seed 583311 again, passed. It met other faults, with only one emptied store, so it says nothing about the mend.
 - `.ci/run` ran beside both, at a load average of over 200, and **FAILED** two tests in `make test-long`. `TestALongPipelinedUploadKeepsItsTail/6000` took over a minute for one MiB.
   In `TestPromisesHoldWhileTheClusterChanges`, a link and a rename of contended names waited out a dead rack ("keeps serving"). Both tests have failed on starved machines before.
-  For the second, [the new barriers](bugs/often-replaced-name-starves-its-links.md) have not been ruled out.
+  For the second, the new barriers were suspected, and [later ruled out](bugs/contended-renames-wait-out-a-dead-rack.md), where seven more runs are listed.
 
 ## ccc43f8
 

@@ -29,7 +29,7 @@ In simulation, beside 15 replacements a second with files of other shards, the l
 `TestTheManyWritersOfOneNameLeaveRoomForOtherBarriers`. The tester's run on real processes was not repeated.
 
 **Cost.** A new command and a field of the summary, so protocol 6 and format 10. A starving write makes two more commits for each of its names. The publisher waits for that write,
-up to a second at 20 ms, and four if its gateway is very far or fails. A repeat of a request waits for all previous shards that are not known to be down, also if one has its receipt.
+about a second at most at 20 ms, and four if its gateway is very far or fails. A repeat of a request waits for all previous shards that are not known to be down, also if one has its receipt.
 
 **What remains.** From about 400 ms a write's round trips no longer fit into the four seconds (`TestANameThatIsOftenReplacedCanBeLinkedFromVeryFar`). A longer barrier would hold others up for longer when a gateway fails.
 A read loses the same race from about 100 ms, which is not new (`TestANameThatIsOftenReplacedCanBeReadFromFar`). It steadies nothing, or a key that may only read could hold up a bucket's writers. Both tests are expected to fail.

@@ -122,3 +122,5 @@ could swallow a panic in a staged batch. Seed 15 of `TestSeeds` and of `TestResh
 
 Announcing a commit only with the next append or idle heartbeat would save about 1.5 %, but `TestFollowersHearOfACommitAtTheNextTick` demands the opposite. A caller that sends its own command or query
 would save about 2 %, but the call would end when that caller leaves, and with it the search for a leader and the bound on batches under way. Starting the goroutines for the calls to the stores takes 6 %, which only a network with callbacks would save.
+
+On a11b1cd the seeds of the marked test no longer showed it. Of 800 new seeds of `TestReshaping` from 31600000 one did (31600618, with 121,330 steps for 838 requests), and was added.

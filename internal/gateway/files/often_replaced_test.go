@@ -71,7 +71,7 @@ func TestANameThatIsOftenReplacedCanStillBeLinked(t *testing.T) {
 }
 
 func TestANameThatIsOftenReplacedCanStillBeWritten(t *testing.T) {
-	playPublisher(t, 250*time.Millisecond, 2*catalog.LongestBarrier, func(c *rig.Cluster) {
+	playPublisher(t, 300*time.Millisecond, 2*catalog.LongestBarrier, func(c *rig.Cluster) {
 		c.Must(changeIn(context.Background(), c, textRequest(catalog.Verb_VERB_PUT, published, "put", "key")))
 		c.Sleep(time.Second)
 		appended, err := c.Files.AppendBatch(context.Background(), strings.NewReader("x"), 1, func(data []byte) ([]files.Append, error) {

@@ -1,0 +1,34 @@
+# A link and a rename of contended names waited out a dead rack
+
+**Found by** `TestPromisesHoldWhileTheClusterChanges` on 2d9e483, at a load average of over 200. Its record was not kept.
+
+**How it showed.** "Keeps serving" was broken: two requests from the first five seconds of the fault had not ended after twenty.
+
+**Cause.** By experiment, slow commits. A rename of a contended name takes about ten commits in a row, and over 50 if it loses several races. No wait for the dead rack was found, and no loop.
+The test's three clients and three names were played in simulation, with its retries and no fault, in two runs of about 26,500 writes for each row and column:
+
+| writes that took over 15 s | commits of 200 ms | of 300 ms |
+|---|---|---|
+| before the barriers (the parent of c540aaa) | 67 | 375 |
+| with them (e3ffada) | 9 | 92 |
+| now | 3 | 39 |
+
+So the barriers did not cause it. But the traces showed needless pauses: a request waited as long as its attempt had taken also if its source had been replaced, or a lock was in its way,
+and went on pausing that long at each later obstacle. Newer requests got ahead meanwhile.
+
+**Fix.** It gives way only to a transaction that has frozen a file, as only those can block each other, and for one pause (`files/commit.go`).
+A write that keeps losing [steadies its names](often-replaced-name-starves-its-links.md), and a name's previous shards are asked all at once.
+
+**Tests.** `TestARenameWhoseSourceWasReplacedStartsOverAtOnce`. The fault test is unchanged.
+
+**Cost.** None beyond that of steadying.
+
+**What remains.** The test still bounds a time, so a machine that is slow enough fails it. On real processes the fix's gain was too small to show in these runs, each with the test's load and ten dead racks, and a sleep in every `fdatasync`:
+
+| the sleep | the median append | racks that a write waited out, before | with the fix |
+|---|---|---|---|
+| 30 to 90 ms | 0.6 s | 0, and the longest took 16 s | 1, by the last two of a batch's seven appends, which were sent again singly |
+| 80 to 240 ms | 1.9 s | 4, by 16 writes | 5, by 6 writes |
+
+The last of these four ran before the previous shards were asked at once. No other promise was broken in them, and a few were never put to the test.
+Without the sleep, with its folders in memory and at a load average of 100 to 240, the test passed twice before the fix and once with it. The median append took 30 to 45 ms there, and the slowest write beside a dead rack 1.2 s.
