@@ -134,6 +134,7 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 	defer func() {
 		if errors.Is(context.Cause(ctx), errStalled) {
 			r.stalls++
+			c.stalledAt.Store(c.now().UnixNano())
 		}
 	}()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -159,7 +160,10 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 	}
 	if r.body.size != 0 {
 		message.ContentLength = r.body.size
-		message.Body = &sentBody{ctx: ctx, source: r.body.open(), size: r.body.size, watch: watch, progress: r.progress, departure: d}
+		message.Body = &sentBody{
+			ctx: ctx, source: r.body.open(), size: r.body.size, watch: watch, progress: r.progress, departure: d,
+			afterStall: c.now().Sub(time.Unix(0, c.stalledAt.Load())) < rememberStallFor,
+		}
 	}
 
 	response, err := c.options.Transport.RoundTrip(message)

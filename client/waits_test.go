@@ -124,3 +124,30 @@ func TestAPutEndsWithItsContextWhileASourceThatSeeksBlocks(t *testing.T) {
 		t.Error("the put outlives its context")
 	}
 }
+
+// A relay's buffers take a body at once, and hide from the client that its bytes are still on their way.
+func TestABodyThatIsSlowBehindARelayGetsThrough(t *testing.T) {
+	t.Parallel()
+	const stall = time.Second
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/healthz" {
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		select {
+		case <-time.After(3 * stall):
+			w.WriteHeader(http.StatusTeapot)
+		case <-r.Context().Done():
+		}
+	}))
+	defer gateway.Close()
+	// Like a Shipper, it makes each attempt as a request of its own.
+	c := connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{RetryFor: -1, StallTimeout: stall})
+	var err error = client.ErrUnavailable
+	for try := 0; try < 5 && errors.Is(err, client.ErrUnavailable); try++ {
+		_, err = c.File("default", "slow").Put(t.Context(), bytes.NewReader(make([]byte, 3<<20)))
+	}
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusTeapot {
+		t.Errorf("the gateway's answer was not waited for: %v", err)
+	}
+}

@@ -18,6 +18,13 @@ const suspectAgainAfter = 3 * time.Second
 // are then more likely starved than frozen, and a slow request that left at each hiccup would never end.
 const restlessAfter = 2
 
+// The buffers of sockets and relays hide up to mostBuffered bytes of a body that are still on their way.
+// A link that is merely slow passes on at least leastProgress of them within a timeout.
+const mostBuffered, leastProgress = 8 << 20, 128 << 10
+
+// rememberStallFor is how long after a stall the client allows for such a link.
+const rememberStallFor = 5 * time.Minute
+
 var errStalled = errors.New("the gateway stalled")
 
 // watchdog ends an attempt on a gateway that is frozen or cut off. It runs only
@@ -32,21 +39,25 @@ type watchdog struct {
 	waiting   atomic.Bool
 	// patient is set while the gateway may rightly be silent. It must then answer probes instead.
 	patient atomic.Bool
+	// extensions is how many more timeouts the gateway has for the body's buffered bytes, if it answers probes.
+	extensions atomic.Int64
+	pauses     atomic.Int64
 }
 
 func startWatchdog(ctx context.Context, timeout time.Duration, probe func(context.Context) bool) (context.Context, *watchdog) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	w := &watchdog{timeout: timeout, cancel: cancel}
 	w.timer = time.AfterFunc(math.MaxInt64, func() {
-		if !w.patient.Load() {
+		if !w.patient.Load() && w.extensions.Add(-1) < 0 {
 			cancel(errStalled)
 			return
 		}
+		pauses := w.pauses.Load()
 		probeCtx, endProbe := context.WithTimeout(ctx, timeout)
 		defer endProbe()
 		// Only silence counts: a gateway that is stopping refuses a probe, and still finishes its work.
 		switch silent := !probe(probeCtx) && probeCtx.Err() != nil; {
-		case !w.patient.Load():
+		case w.pauses.Load() != pauses || ctx.Err() != nil: // That wait is over.
 		case silent:
 			cancel(errStalled)
 		default:
@@ -89,6 +100,8 @@ func (w *watchdog) pause() {
 		w.suspicion.Stop()
 	}
 	w.patient.Store(false)
+	w.extensions.Store(0)
+	w.pauses.Add(1)
 }
 
 // watchPatiently begins a wait that may take any time, as long as the gateway is alive.
@@ -121,6 +134,8 @@ type sentBody struct {
 	watch      *watchdog
 	progress   func(sentBytes int64)
 	departure  *departure
+	// afterStall is set if an attempt has stalled lately, which may have been for a slow link.
+	afterStall bool
 }
 
 func (b *sentBody) Read(buffer []byte) (int, error) {
@@ -129,6 +144,9 @@ func (b *sentBody) Read(buffer []byte) (int, error) {
 	n, err := b.source.Read(buffer)
 	if b.sent += int64(n); b.progress != nil {
 		b.progress(b.sent)
+	}
+	if b.afterStall {
+		b.watch.extensions.Store(min(b.sent, mostBuffered) / leastProgress)
 	}
 	if b.sent == b.size || errors.Is(err, io.EOF) {
 		// The transport may read on after the attempt has ended, which by then passes for incomplete.
