@@ -23,8 +23,22 @@ type reply struct {
 	err error
 }
 
-func newHedgedRead(slab uint64, offsets, lengths []int64, copies int) hedgedRead {
-	return hedgedRead{slab, offsets, lengths, make(chan reply, copies), make(chan struct{}, copies)}
+func newHedgedRead(slab uint64, wanted spanList, copies int) hedgedRead {
+	return hedgedRead{slab, wanted.offsets, wanted.lengths, make(chan reply, copies), make(chan struct{}, copies)}
+}
+
+// spanList is what a read asks for. The pieces that overwrites have left of one frame all need that frame, and share it.
+type spanList struct {
+	offsets, lengths []int64
+	bytes            int
+}
+
+// add returns where in an answer the span will begin.
+func (s *spanList) add(offset, length int64) int64 {
+	if last := len(s.offsets) - 1; last < 0 || s.offsets[last] != offset || s.lengths[last] != length {
+		s.offsets, s.lengths, s.bytes = append(s.offsets, offset), append(s.lengths, length), s.bytes+int(length)
+	}
+	return int64(s.bytes) - length
 }
 
 func (c *Client) ask(ctx context.Context, q hedgedRead, held *catalog.Copy) {

@@ -251,10 +251,10 @@ func requestsFor(parts []Part) (requests [][]Part) {
 		return cmp.Or(compareChunks(a.Chunk, b.Chunk), cmp.Compare(a.Skip, b.Skip))
 	})
 	for len(parts) > 0 {
-		count, bytes := 0, int64(0)
-		for count < min(len(parts), requestParts) && bytes < requestBytes && parts[count].Chunk.Slab == parts[0].Chunk.Slab {
-			_, length, _ := parts[count].frames()
-			bytes += length
+		count, wanted := 0, spanList{}
+		for count < len(parts) && len(wanted.offsets) < requestParts && wanted.bytes < requestBytes && parts[count].Chunk.Slab == parts[0].Chunk.Slab {
+			offset, length, _ := parts[count].frames()
+			wanted.add(offset, length)
 			count++
 		}
 		requests, parts = append(requests, parts[:count:count]), parts[count:]

@@ -14,12 +14,13 @@ import (
 // readCopies is a hedged read: it asks one copy after another, the next as soon as the last
 // has failed or is slow. It returns the parts that none of them had intact.
 func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts []Part) (_ []Part, err error) {
-	id, bytes := parts[0].Chunk.Slab, 0
-	offsets, lengths := make([]int64, len(parts)), make([]int64, len(parts))
+	var wanted spanList
+	starts := make([]int64, len(parts))
 	for i, part := range parts {
-		offsets[i], lengths[i], _ = part.frames()
-		bytes += int(lengths[i])
+		offset, length, _ := part.frames()
+		starts[i] = wanted.add(offset, length)
 	}
+	id, bytes := parts[0].Chunk.Slab, wanted.bytes
 	ctx, cancel := c.rt.WithTimeout(ctx, silentAfter(bytes))
 	defer cancel()
 	first := warmCopy
@@ -27,7 +28,7 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 		first = int(c.rt.Random() % uint64(len(copies)))
 	}
 	copies = c.byPreference(copies, first)
-	q := newHedgedRead(id, offsets, lengths, len(copies))
+	q := newHedgedRead(id, wanted, len(copies))
 	filled := make([]bool, len(parts))
 	for asked, answered := 0, 0; answered < len(copies) && ctx.Err() == nil; {
 		timeout := task.Forever
@@ -43,7 +44,7 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 		}
 		answered++
 		r := <-q.replies
-		complete := r.err == nil && fillAll(parts, filled, r.Frames, lengths)
+		complete := r.err == nil && fillAll(parts, filled, r.Frames, starts)
 		if r.Release(); complete {
 			return nil, nil
 		}
@@ -61,10 +62,10 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 	return missing, cmp.Or(err, context.Cause(ctx))
 }
 
-func fillAll(parts []Part, filled []bool, frames []byte, lengths []int64) bool {
+func fillAll(parts []Part, filled []bool, frames []byte, starts []int64) bool {
 	for i, part := range parts {
-		filled[i] = filled[i] || part.fill(frames[:lengths[i]])
-		frames = frames[lengths[i]:]
+		_, length, _ := part.frames()
+		filled[i] = filled[i] || part.fill(frames[starts[i]:][:length])
 	}
 	return !slices.Contains(filled, false)
 }

@@ -29,9 +29,9 @@ type fragmentRead struct {
 	into [][]byte
 	// frames holds what each copy that has answered has in the cuts' spans.
 	frames [][]byte
-	// filled counts the cuts that are done, and start is where the next begins in each answer.
+	// filled counts the cuts that are done, and starts has where each begins in an answer.
 	filled int
-	start  int64
+	starts []int64
 }
 
 // readStripe fills parts of a striped slab. Each data fragment is a plain run of
@@ -70,16 +70,16 @@ func (c *Client) readStripe(ctx context.Context, copies []*catalog.Copy, parts [
 // many others as it takes to rebuild the fragment, and one more for each that
 // fails, is slow, or has damaged frames.
 func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) {
-	offsets, lengths, bytes := make([]int64, len(r.cuts)), make([]int64, len(r.cuts)), 0
-	for i, cut := range r.cuts {
-		offsets[i], lengths[i] = cut.Offset, cut.Length
-		bytes += int(cut.Length)
+	var wanted spanList
+	for _, cut := range r.cuts {
+		r.starts = append(r.starts, wanted.add(cut.Offset, cut.Length))
 	}
+	bytes := wanted.bytes
 	ctx, cancel := c.rt.WithTimeout(ctx, silentAfter(bytes))
 	defer cancel()
 	own := r.copies[r.cuts[0].Fragment]
 	order, count, timeout := c.fragmentOrder(r, own, 2*slowAfter(bytes))
-	q := newHedgedRead(r.slabID, offsets, lengths, len(order))
+	q := newHedgedRead(r.slabID, wanted, len(order))
 	var waiting []string
 	rebuilding := c.rebuilds.Claim(flow.NoKey)
 	defer rebuilding.Release()
@@ -155,13 +155,12 @@ func (r *fragmentRead) fill() bool {
 		cut := r.cuts[r.filled]
 		for i, sent := range r.frames {
 			if sent != nil {
-				spans[i] = sent[r.start : r.start+cut.Length]
+				spans[i] = sent[r.starts[r.filled]:][:cut.Length]
 			}
 		}
 		if !r.stripe.Fill(r.into[r.filled], cut, spans) {
 			return false
 		}
-		r.start += cut.Length
 	}
 	return true
 }
@@ -169,5 +168,5 @@ func (r *fragmentRead) fill() bool {
 // sound reports whether a copy's answer is undamaged in the cut that could not be filled.
 func (r *fragmentRead) sound(from int) bool {
 	cut, id := r.cuts[r.filled], slab.ID{Slab: r.slabID, Copy: r.copies[from].Id}
-	return int64(len(slab.SoundPrefix(id.Salt(), cut.Offset, r.frames[from][r.start:r.start+cut.Length]))) == cut.Length
+	return int64(len(slab.SoundPrefix(id.Salt(), cut.Offset, r.frames[from][r.starts[r.filled]:][:cut.Length]))) == cut.Length
 }

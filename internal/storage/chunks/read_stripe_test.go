@@ -81,3 +81,29 @@ func TestReadsStopRebuildingOnceTheFragmentHasANewStore(t *testing.T) {
 		c.Until("plain reads", time.Minute, func() bool { return cost() < 1.1 })
 	})
 }
+
+// Each piece between two overwrites is a part of its own, and all lie in the same two frames.
+func TestASmallReadOfAPatchedFileFetchesLittle(t *testing.T) {
+	for name, prepare := range map[string]func(c *rig.Cluster) coldFile{
+		"in stripes": func(c *rig.Cluster) coldFile { return newColdFile(c, 4<<20, 256) },
+		"in copies": func(c *rig.Cluster) coldFile {
+			f := coldFile{c, make([]byte, 4<<20)}
+			_, _ = rand.NewChaCha8([32]byte{}).Read(f.content)
+			c.Must(c.Append(coldName, f.content))
+			return f
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rig.Play(t, rig.Shape{Stores: 9}, func(c *rig.Cluster) {
+				const from, length = 100 << 10, 64 << 10
+				f := prepare(c)
+				for at := from; at < from+length; at += 320 {
+					f.content[at]++
+					c.Must(c.Write(catalog.Verb_VERB_OVERWRITE, coldName, int64(at), f.content[at:at+1]))
+				}
+				fetched := f.fetchedFor(from, length)
+				c.Check(fetched >= length && fetched <= 512<<10, "a read of 64 KiB fetched %d bytes", fetched)
+			})
+		})
+	}
+}
