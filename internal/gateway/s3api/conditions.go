@@ -43,7 +43,8 @@ func (x *exchange) judgeRead(prefix string, info *catalog.Info) (unchanged bool,
 		return !(&catalog.Conditions{NoneMatch: c.NoneMatch}).Met(info), nil
 	}
 	since, err := http.ParseTime(x.header(prefix + "if-modified-since"))
-	return err == nil && !at.After(since), nil
+	// The reader's copy may be an earlier content from the same second. In that doubt a read is answered, and a copy is refused.
+	return err == nil && (at.Before(since) || at.Equal(since) && x.r.Method == http.MethodPut), nil
 }
 
 // explainCondition follows S3, where an If-Match that finds no object is a missing key.
