@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"sync/atomic"
@@ -18,8 +17,6 @@ const (
 	// maxLastBytes bounds what is read after a signal. No pipe holds more.
 	maxLastBytes = 1 << 20
 )
-
-var errEndlessLine = fmt.Errorf("%w in the middle of a line that went on for over %d MiB", errInterrupted, maxPortionBytes>>20)
 
 // stoppableInput reads a file or a pipe, and can be made to end early. It reads only
 // when there is something to read, so that no call is left waiting to take bytes that nobody would store.
@@ -96,7 +93,7 @@ func (in *stoppableInput) Read(buffer []byte) (int, error) {
 // readToLineEnd reads what is waiting of a line. It takes single bytes, so that the next line stays whole for the next reader of the pipe.
 func (in *stoppableInput) readToLineEnd(buffer []byte) (n int, err error) {
 	if in.lineBytes >= maxPortionBytes {
-		return 0, errEndlessLine
+		return 0, io.EOF // The input may have no lines.
 	}
 	for more := true; more && n < len(buffer); more = err == nil && in.midLine && in.isReady() {
 		var count int

@@ -105,7 +105,7 @@ func TestASignalEndsNoLongLineWhoseRestIsWaiting(t *testing.T) {
 		_, _ = in.Read(make([]byte, 1))
 		in.finish()
 		rest, err := io.ReadAll(in)
-		if whole := length <= maxPortionBytes; whole && (string(rest) != line[1:] || err != nil) || !whole && !errors.Is(err, errEndlessLine) {
+		if whole := length <= maxPortionBytes; err != nil || (string(rest) == line[1:]) != whole || !strings.HasPrefix(line[1:], string(rest)) {
 			t.Errorf("of a line of %d bytes it read %d, and then got %v", length, 1+len(rest), err)
 		}
 	}

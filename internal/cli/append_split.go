@@ -113,13 +113,17 @@ func (s *splitter) report(lines []byte, resultOf func(client.File) client.Shippe
 		if err == nil {
 			result = resultOf(file)
 		}
-		if result.Repeated != run.Repeated || !errors.Is(result.Err, run.Err) {
+		if !sameFate(result, run) {
 			s.losses.record(lines[from:to], run)
 			from, run = to, result
 		}
 		to += len(line)
 	}
 	s.losses.record(lines[from:], run)
+}
+
+func sameFate(a, b client.Shipped) bool {
+	return a.Repeated == b.Repeated && errors.Is(a.Err, b.Err) && errors.Is(a.Err, client.ErrUnknownOutcome) == errors.Is(b.Err, client.ErrUnknownOutcome)
 }
 
 func (s *splitter) parse(line []byte) (file client.File, text []byte, err error) {

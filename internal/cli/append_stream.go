@@ -78,9 +78,6 @@ func (s *stream) run(send func([]byte), finish func()) error {
 	if s.input.local && !s.input.exhausted {
 		s.stopped = cmp.Or(s.stopped, readErr, errInterrupted)
 	}
-	if errors.Is(readErr, errEndlessLine) {
-		s.stopped, readErr = cmp.Or(s.stopped, readErr), nil
-	}
 	return errors.Join(s.losses.verdict(s.stopped, s.input.exhausted), readErr, s.printErr)
 }
 

@@ -52,7 +52,7 @@ func replaceLocal(path string, content io.Reader) error {
 	}
 	defer os.Remove(partial.Name())
 	if _, err = io.Copy(partial, content); err == nil && old != nil {
-		err = copyPermissions(partial, old)
+		err = copyPermissions(partial, path, old)
 	}
 	if err == nil {
 		err = partial.Sync() // Or a power cut could leave the name with neither content.
@@ -64,10 +64,14 @@ func replaceLocal(path string, content io.Reader) error {
 }
 
 // copyPermissions keeps the owner and the group where it may. Another group gets none of the old one's rights.
-func copyPermissions(file *os.File, old fs.FileInfo) error {
+func copyPermissions(file *os.File, oldPath string, old fs.FileInfo) error {
 	mode := old.Mode().Perm()
 	if stat, ok := old.Sys().(*syscall.Stat_t); ok && file.Chown(int(stat.Uid), int(stat.Gid)) != nil && file.Chown(-1, int(stat.Gid)) != nil {
 		mode &^= 0o070
+	}
+	// With an ACL, the mode's bits for the group are the most that any of its entries grants.
+	if err := copyACL(file, oldPath); err != nil {
+		return err
 	}
 	return file.Chmod(mode)
 }

@@ -6,7 +6,8 @@
 
 **Cause.** The end of the last line is read in single bytes, so that the next stays in the pipe. The second for which the command waits for its producer also counted the calls for bytes that were already there. It ran out after two or three megabytes.
 
-**Fix.** Only real waiting counts (`cli/append_input.go`). An input without lines must still end. So after a further 4 MiB, the longest line that is kept in one append, the command stops, says so, and exits with 9.
+**Fix.** Only real waiting counts (`cli/append_input.go`). An input without lines must still end. So after a further 4 MiB, the longest line that is kept in one append, the command stops.
+At first it exited with 9 then. A tester of the fix pointed out that it had stored all that it read, for which 0 is promised, so it exits with 0 again.
 
 **Tests.** `TestASignalEndsNoLongLineWhoseRestIsWaiting`. On real processes, with lines of 4 MB, five runs of six ended in mid-line, and now none of six.
 
