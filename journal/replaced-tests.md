@@ -787,3 +787,8 @@ and the test now looks at the place. Its input and its limit are unchanged. `Tes
 ## The operator of `TestReshaping`, among emptied stores
 
 [No store is removed while all are emptied](bugs/drain-of-an-emptied-anchor-loses-old-files.md). On that refusal alone, the operator now deletes the marks, as it advises. Its faults, limits and checks are unchanged.
+
+## `TestAnAbandonedRequestIsCarriedOutIfItIsTheLatest`
+
+Its abandoned puts came before an acknowledged change of the expiry, and it demanded that they are carried out. That undid the change, which is [a bug](bugs/abandoned-write-undoes-later-expiry-or-self-copy.md).
+They now come after it, and so are the latest. All its checks are unchanged. `TestAnAbandonedRequestUndoesNoLaterAdjustment` has the other order, and demands that an overwrite, a truncation and a link are still carried out.

@@ -40,7 +40,6 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination}
 		times = w.term.Times(entry.ShardOf(held.Pointer.File))
 		freeze.BeganAt, freeze.AwaitedAt, freeze.HeardAt, freeze.Age, freeze.Timing = times.BeganAt, times.AwaitedAt, times.HeardAt, times.Age, times.Timing
-		freeze.Adjusts = decide.Assembly.GetVerbatim() && decide.Assembly.CopyOf == held.Pointer.File
 		if t.KeepsSource {
 			freeze.Conditions = &catalog.Conditions{NoneMatch: []string{"*"}}
 		} else if decide.Assembly.GetCopyOf() != held.Pointer.File {

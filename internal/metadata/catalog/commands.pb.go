@@ -2030,8 +2030,6 @@ type Freeze struct {
 	AwaitedAt int64  `protobuf:"varint,71,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
 	BeganAt   int64  `protobuf:"varint,73,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	Age       int64  `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
-	// The transaction would leave the file's content as it is, and change only its attributes and tier.
-	Adjusts bool `protobuf:"varint,72,opt,name=adjusts,proto3" json:"adjusts,omitempty"`
 	// A link that does not meet these is not frozen, as the transaction will fail. Confined is as in a Change.
 	Conditions    *Conditions `protobuf:"bytes,170,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	Confined      bool        `protobuf:"varint,171,opt,name=confined,proto3" json:"confined,omitempty"`
@@ -2111,13 +2109,6 @@ func (x *Freeze) GetAge() int64 {
 		return x.Age
 	}
 	return 0
-}
-
-func (x *Freeze) GetAdjusts() bool {
-	if x != nil {
-		return x.Adjusts
-	}
-	return false
 }
 
 func (x *Freeze) GetConditions() *Conditions {
@@ -4416,7 +4407,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x10\n" +
 	"\x03age\x18y \x01(\x03R\x03age\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xfc\x02\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xe2\x02\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x12\n" +
@@ -4424,8 +4415,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"awaited_at\x18G \x01(\x03R\tawaitedAt\x12\x19\n" +
 	"\bbegan_at\x18I \x01(\x03R\abeganAt\x12\x10\n" +
-	"\x03age\x18y \x01(\x03R\x03age\x12\x18\n" +
-	"\aadjusts\x18H \x01(\bR\aadjusts\x12;\n" +
+	"\x03age\x18y \x01(\x03R\x03age\x12;\n" +
 	"\n" +
 	"conditions\x18\xaa\x01 \x01(\v2\x1a.quarry.catalog.ConditionsR\n" +
 	"conditions\x12\x1b\n" +

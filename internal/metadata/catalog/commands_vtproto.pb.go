@@ -781,7 +781,6 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.AwaitedAt = m.AwaitedAt
 	r.BeganAt = m.BeganAt
 	r.Age = m.Age
-	r.Adjusts = m.Adjusts
 	r.Conditions = m.Conditions.CloneVT()
 	r.Confined = m.Confined
 	r.HeardAt = m.HeardAt
@@ -2996,9 +2995,6 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 		return false
 	}
 	if this.AwaitedAt != that.AwaitedAt {
-		return false
-	}
-	if this.Adjusts != that.Adjusts {
 		return false
 	}
 	if this.BeganAt != that.BeganAt {
@@ -6023,18 +6019,6 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.Adjusts {
-		i--
-		if m.Adjusts {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.AwaitedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedAt))
 		i--
@@ -9030,9 +9014,6 @@ func (m *Freeze) SizeVT() (n int) {
 	}
 	if m.AwaitedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedAt))
-	}
-	if m.Adjusts {
-		n += 3
 	}
 	if m.BeganAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeganAt))
@@ -13803,26 +13784,6 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 72:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Adjusts", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Adjusts = bool(v != 0)
 		case 73:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BeganAt", wireType)
@@ -22627,26 +22588,6 @@ func (m *Freeze) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 72:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Adjusts", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Adjusts = bool(v != 0)
 		case 73:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BeganAt", wireType)

@@ -63,9 +63,9 @@ func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 	}
 	home := entry.ShardOfName(link.Name, s.Shards)
 	if home != s.Shard {
-		s.addTombstone(link.Name, e.Writes) // Requests come here until the name's shard has been told.
+		s.addTombstone(link.Name, changesOf(e)) // Requests come here until the name's shard has been told.
 	}
-	s.notify(home, &Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation, Writes: e.Writes}}})
+	s.notify(home, &Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation, Writes: changesOf(e)}}})
 	if len(e.Links) > 0 {
 		s.entries.put(e.Id, e)
 		return

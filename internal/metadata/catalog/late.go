@@ -100,6 +100,14 @@ func (c *Change) adjusts() bool {
 	return c.Verb == Verb_VERB_SET_EXPIRY || c.Verb == Verb_VERB_SET_TIER || c.Verb == Verb_VERB_SET_ATTRIBUTES
 }
 
+// keepsAdjustments is true of the changes that undo none that adjusts, and so are not dropped for a later one.
+func (c *Change) keepsAdjustments() bool {
+	return c.Verb == Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_TRUNCATE || c.Verb == Verb_VERB_LINK
+}
+
+// changesOf returns all the requests that have changed a file. What the rules or a repack do to it is no request.
+func changesOf(e *entry.Entry) *entry.Arrivals { return e.GetWrites().With(e.GetAdjustments()) }
+
 // changeSuperseded is superseded for a change to a file, which is nil if the name is free.
 func (s *Shard) changeSuperseded(c *Change, e *entry.Entry) *Result {
 	switch {
@@ -109,12 +117,10 @@ func (s *Shard) changeSuperseded(c *Change, e *entry.Entry) *Result {
 		return nil
 	case c.Verb == Verb_VERB_PUT_PART:
 		return s.superseded(c, load[Part](s.r, partKey(e, c.Offset)).GetWrites())
+	case c.keepsAdjustments() && e != nil:
+		return s.superseded(c, s.tombstone(c.Target.Name, concernedSince(c)).With(e.Writes))
 	}
-	writes := s.writesOf(c.Target.Name, s.pointerOf(c.Target), concernedSince(c)).With(e.GetWrites())
-	if c.adjusts() {
-		writes = writes.With(e.GetAdjustments())
-	}
-	return s.superseded(c, writes)
+	return s.superseded(c, s.writesOf(c.Target.Name, s.pointerOf(c.Target), concernedSince(c)).With(changesOf(e)))
 }
 
 // noteChange has a file remember a change that is being made. A part has a record of its own.
@@ -140,7 +146,7 @@ func (s *Shard) writesOf(name string, pointer *Pointer, since int64) *entry.Arri
 	writes := s.tombstone(name, since)
 	if pointer != nil && entry.ShardOf(pointer.File) == s.Shard {
 		if e := s.entries.get(pointer.File); e != nil && e.Link(pointer.Generation) != nil {
-			writes = writes.With(e.Writes)
+			writes = writes.With(changesOf(e))
 		}
 	}
 	return writes

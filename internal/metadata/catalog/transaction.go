@@ -95,9 +95,6 @@ func (t *nameTable) lock(c *Lock) *Result {
 
 func (s *Shard) freeze(c *Freeze) *Result {
 	e, writes := s.entries.live(c.Pointer.GetFile()), s.writesOf(c.Name, c.Pointer, concernedSince(c))
-	if c.Adjusts {
-		writes = writes.With(e.GetAdjustments())
-	}
 	if s.mustWait(c, c.Name, c.Pointer.GetFile()) {
 		return ended(Outcome_OUTCOME_ABORTED)
 	}
@@ -157,7 +154,11 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 	}
 	source, redirect := e.Link(t.Source.Generation), frozen(e, t.Id)
 	parts, hasParts := s.parts.chosen(e, c.Assembly)
-	switch superseded := s.superseded(c, e.Writes); {
+	writes := changesOf(e)
+	if t.KeepsSource {
+		writes = e.Writes
+	}
+	switch superseded := s.superseded(c, writes); {
 	case source == nil:
 		return nil
 	case redirect != nil:

@@ -1,0 +1,66 @@
+package files_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/test/rig"
+)
+
+func TestAnAbandonedRequestUndoesNoLaterAdjustment(t *testing.T) {
+	const name, other = "default/name", "default/other"
+	for later, adjustment := range map[string]files.Request{
+		"expiry":     {Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(time.Hour)}},
+		"tier":       {Verb: catalog.Verb_VERB_SET_TIER, Name: name, Tier: entry.Tier_TIER_COLD},
+		"attributes": {Verb: catalog.Verb_VERB_SET_ATTRIBUTES, Name: name, Attributes: &entry.Attributes{}},
+	} {
+		for where, put := range map[string]func(*rig.Cluster, string, string){"at home": putText, "elsewhere": putTextElsewhere} {
+			t.Run(later+" "+where, func(t *testing.T) {
+				rig.Play(t, rig.Shape{Shards: 3}, func(c *rig.Cluster) {
+					put(c, name, "first")
+					putText(c, other, "other")
+					abandoned, awaited := c.Abandoned(), c.Awaited()
+					c.Must(changeIn(context.Background(), c, new(adjustment)))
+					for _, late := range []*files.Request{
+						textRequest(catalog.Verb_VERB_PUT, name, "late", ""),
+						{Verb: catalog.Verb_VERB_DELETE, Name: name},
+						{Verb: catalog.Verb_VERB_RENAME, Name: name, Destination: other},
+						{Verb: catalog.Verb_VERB_RENAME, Name: other, Destination: name},
+					} {
+						err := changeIn(abandoned, c, late)
+						c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, name) == "first", "a late %v of %s got %v", late.Verb, late.Name, err)
+					}
+
+					// These leave the adjustment as it is.
+					c.Must(changeIn(abandoned, c, textRequest(catalog.Verb_VERB_OVERWRITE, name, "F", "")))
+					c.Must(changeIn(abandoned, c, &files.Request{Verb: catalog.Verb_VERB_TRUNCATE, Name: name, Offset: 3}))
+					c.Must(changeIn(abandoned, c, &files.Request{Verb: catalog.Verb_VERB_LINK, Name: name, Destination: "default/link"}))
+					c.Check(textOf(c, "default/link") == "Fir", "the file has %q", textOf(c, "default/link"))
+					c.Must(changeIn(awaited, c, textRequest(catalog.Verb_VERB_PUT, name, "awaited", "")))
+				})
+			})
+		}
+	}
+}
+
+func TestAnAbandonedPutBringsBackNoFileThatWasLaterMadeToExpire(t *testing.T) {
+	for _, put := range []func(*rig.Cluster, string, string){putText, putTextElsewhere} {
+		for _, gone := range []time.Duration{time.Millisecond, time.Minute} {
+			rig.Play(t, rig.Shape{Shards: 3}, func(c *rig.Cluster) {
+				const name, life = "default/name", 5 * time.Second
+				put(c, name, "first")
+				abandoned := c.Abandoned()
+				c.Must(changeIn(context.Background(), c, &files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(life)}}))
+				c.Sleep(life - 2*time.Second + gone)
+				err := changeIn(abandoned, c, textRequest(catalog.Verb_VERB_PUT, name, "late", ""))
+				c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, name) == "", "after %v a late put got %v", gone, err)
+			})
+		}
+	}
+}
