@@ -36,6 +36,8 @@ func (s scriptedSender) HeadAge() time.Duration { return s.rt.Elapsed() - s.sent
 
 func (scriptedSender) Leeway() time.Duration { return 0 }
 
+func (scriptedSender) HeadLeeway() time.Duration { return 0 }
+
 func (s scriptedSender) Left() bool { return s.left }
 
 // Freeze pauses the gateway, and with it the script, for a time.

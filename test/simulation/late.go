@@ -36,6 +36,8 @@ func (c *client) HeadAge() time.Duration { return c.world.Elapsed() - c.firstByt
 
 func (*client) Leeway() time.Duration { return 0 }
 
+func (*client) HeadLeeway() time.Duration { return 0 }
+
 func (c *client) Left() bool { return c.left }
 
 type readerFunc func([]byte) (int, error)

@@ -16,6 +16,9 @@ type Sender interface {
 	// Leeway returns how much later than Ages says the request counts as having begun, in the order of writes.
 	// It is zero unless the true moment is unknown. A request is then judged by the earliest only for being too old.
 	Leeway() time.Duration
+	// HeadLeeway returns how much of its head's age HeadAge leaves out, so that the request follows
+	// another that this gateway has taken. Against the writes of other gateways the whole age counts.
+	HeadLeeway() time.Duration
 	// Left reports whether the client has closed the connection, or its own half of it.
 	Left() bool
 }
@@ -41,4 +44,5 @@ type caller struct{}
 func (caller) Ages() (first, last time.Duration) { return 0, 0 }
 func (caller) HeadAge() time.Duration            { return 0 }
 func (caller) Leeway() time.Duration             { return 0 }
+func (caller) HeadLeeway() time.Duration         { return 0 }
 func (caller) Left() bool                        { return false }

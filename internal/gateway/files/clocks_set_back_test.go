@@ -40,6 +40,7 @@ type departed struct{ age func() time.Duration }
 func (d departed) HeadAge() time.Duration            { return d.age() }
 func (d departed) Ages() (first, last time.Duration) { return d.age(), d.age() }
 func (departed) Leeway() time.Duration               { return 0 }
+func (departed) HeadLeeway() time.Duration           { return 0 }
 func (departed) Left() bool                          { return true }
 
 func departingNow(c *rig.Cluster) context.Context {

@@ -43,6 +43,8 @@ type departedSender struct {
 
 func (departedSender) Leeway() time.Duration { return 0 }
 
+func (departedSender) HeadLeeway() time.Duration { return 0 }
+
 func (s departedSender) Left() bool { return true }
 
 func (s departedSender) HeadAge() time.Duration { return s.rt.Elapsed() - s.sentAt }

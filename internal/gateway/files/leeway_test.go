@@ -46,3 +46,28 @@ func TestARepeatOfUncertainAgeHasTheShortestTerm(t *testing.T) {
 		c.Check(errors.Is(err, meta.ErrTooLate), "it got %v", err)
 	})
 }
+
+// following is a sender whose request came some time earlier than it is dated, and has to follow another of its gateway.
+type following struct {
+	sender.Sender
+	by time.Duration
+}
+
+func (s following) HeadLeeway() time.Duration { return s.by }
+
+func TestARequestThatFollowsAnotherUndoesNothingOfAnotherGateway(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+		const here, there = "default/here", "default/there"
+		c.AddGateway("gateway-2")
+		c.Sleep(time.Minute)
+		putText(c, here, "first")
+		throughSecond(c, textRequest(catalog.Verb_VERB_PUT, there, "newer", ""))
+		ctx := sender.With(context.Background(), following{sender.From(c.Abandoned()), 5 * time.Second})
+		c.Must(changeIn(ctx, c, textRequest(catalog.Verb_VERB_PUT, here, "second", "")))
+		err := changeIn(ctx, c, textRequest(catalog.Verb_VERB_PUT, there, "older", ""))
+		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, there) == "newer", "the older put got %v, and the file is %q", err, textOf(c, there))
+
+		ctx = sender.With(context.Background(), following{sender.From(c.Awaited()), time.Minute})
+		c.Must(changeIn(ctx, c, textRequest(catalog.Verb_VERB_PUT, there, "awaited", "")))
+	})
+}

@@ -25,6 +25,8 @@ type age struct {
 	socket *tcp.Conn
 	// secured is set under TLS.
 	secured bool
+	// pulse is the server's. It may be nil.
+	pulse *pulse
 	// connected is when the connection was made, at the earliest.
 	connected time.Time
 
@@ -37,8 +39,8 @@ type age struct {
 	// began is when the request began to arrive, at the earliest, and placed is its place in the order of writes.
 	// floor is the latest such time on the connection, so that no request seems older than one before it.
 	began, placed, floor time.Time
-	// headSent is when its first bytes were sent.
-	headSent time.Time
+	// headSent is when its first bytes were sent. It may have been moved on from ownHead, to follow another request.
+	headSent, ownHead time.Time
 	// heldUp is how long the gateway has kept the request's later bytes from being sent, by not reading.
 	heldUp time.Duration
 	// lapsing is the part of heldUp that is forgotten when count next reaches heldBytes.
@@ -97,20 +99,33 @@ func (a *age) begin() {
 	}
 	a.placed, a.floor = a.began, later(a.floor, a.began)
 	a.headSent = later(earlier(a.sent(head), delayed), a.floor)
+	a.ownHead = a.headSent
 	if a.hidden(head) {
 		// It may have only just come, from a client that has closed its half and waits. If it
 		// were placed as early as it may have come, a write that was given up before it could undo it.
 		a.placed = later(a.began, earlier(a.headSent, head.At.Add(-tcp.ArrivalError)))
-		a.floor = later(a.floor, a.placed)
+		// Or it may have come when a pause began, and then it must undo nothing that came in that pause.
+		a.ownHead = later(a.began, earlier(a.headSent, a.pulse.ranBefore(head.At, a.began)))
+		a.headSent, a.floor = later(a.ownHead, a.floor), later(a.floor, a.placed)
 	}
 }
 
-// keepOrder dates a one-off upload by its connection, so that it supersedes none that must wait for it (order.go).
-func (a *age) keepOrder() {
+// keepOrder is for a one-off upload. It returns its place if that may be later than the head of one that must follow it (order.go).
+func (a *age) keepOrder() (placed time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.began = earlier(a.began, a.connected).Add(-tcp.ArrivalError)
-	a.placed = a.began
+	if a.placed = a.placed.Add(-tcp.ArrivalError); !a.placed.After(a.connected) {
+		return time.Time{}
+	}
+	return a.placed
+}
+
+// follow keeps the request from being superseded by one that this gateway has placed at a time.
+func (a *age) follow(placed time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.headSent, a.floor = later(a.headSent, placed), later(a.floor, placed)
 }
 
 func (a *age) Ages() (first, last time.Duration) {
@@ -129,6 +144,12 @@ func (a *age) Leeway() time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.placed.Sub(a.began)
+}
+
+func (a *age) HeadLeeway() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.headSent.Sub(a.ownHead)
 }
 
 // sent dates the bytes of a read.

@@ -10,8 +10,7 @@ import (
 	"fernhill.example/quarry/internal/base/tcp"
 )
 
-// Dated earlier, it would not supersede the version that ffmpeg has just left in a paused gateway. Dated
-// later, it would supersede the uploads of the connections behind it, which may have sent theirs sooner.
+// This is the earliest that it may have begun. Its place in the order of writes is its head's (one_off_place_test.go).
 func TestAOneOffUploadIsDatedByItsConnection(t *testing.T) {
 	before := time.Now()
 	l, client := listen(t)

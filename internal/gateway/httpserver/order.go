@@ -43,6 +43,9 @@ type arrivals struct {
 	count     uint64
 	// written has the number of the latest connection that wrote a target while an earlier one might still do so.
 	written map[target]uint64
+	// placed has the latest place, in the order of writes, of the uploads to a target whose heads came well after their connections.
+	// A later connection's head may have come sooner, and must not be dropped for them.
+	placed map[target]time.Time
 }
 
 // target is a path as one address writes it. A digest is short, however long the path is.
@@ -62,6 +65,8 @@ type arrival struct {
 	place *list.Element
 	// path is that of its upload, once that is known.
 	path string
+	// placed is as in arrivals, or zero. Only the connection's goroutine uses it.
+	placed time.Time
 	// started is set once it has had its turn, and whole once its body has ended and it may commit.
 	started, whole bool
 	// overtaken is set once a later upload to its path has ended, and may have taken effect.
@@ -103,7 +108,32 @@ func (a *arrival) end(status int) {
 		a.started = false
 		a.all.mu.Unlock()
 	}
+	if a.started && status/100 == 2 && !a.placed.IsZero() {
+		a.all.notePlace(a.target(), a.placed)
+	}
 	a.leave()
+}
+
+func (all *arrivals) notePlace(written target, placed time.Time) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.placed == nil {
+		all.placed = map[target]time.Time{}
+	}
+	all.placed[written] = later(all.placed[written], placed)
+	time.AfterFunc(writtenKept, func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if !all.placed[written].After(placed) {
+			delete(all.placed, written)
+		}
+	})
+}
+
+func (all *arrivals) placeOf(written target) time.Time {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.placed[written]
 }
 
 // noteWritten keeps the connections that this one has passed from undoing its upload.
@@ -217,7 +247,11 @@ func AwaitTurn(r *http.Request) error {
 	if s == nil || s.arrival.place == nil {
 		return nil
 	}
-	return await(s.arrival.start)
+	if err := await(s.arrival.start); err != nil {
+		return err
+	}
+	s.conn.age.follow(s.arrival.all.placeOf(s.arrival.target()))
+	return nil
 }
 
 // await repeats a step until it has nothing to wait for.

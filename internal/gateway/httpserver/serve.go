@@ -59,6 +59,7 @@ type server struct {
 	heldAnswers  *flow.Limit
 	overflows    *flow.Limit
 	handshakeLog handshakeLog
+	pulse        pulse
 
 	// stopping is set once only pipelined requests are still begun, and running ends when those in progress are to give up.
 	stopping    atomic.Bool

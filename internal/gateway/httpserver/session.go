@@ -66,7 +66,7 @@ func newSession(server *server, stream net.Conn) *session {
 	s := &session{server: server, stream: stream, conn: below.(*conn), remoteAddress: stream.RemoteAddr().String()}
 	s.limit.R = io.TeeReader(stream, &s.framing)
 	s.ctx = sender.With(context.WithValue(context.Background(), sessionKey{}, s), s.conn.age)
-	s.conn.age.secured = below != stream
+	s.conn.age.secured, s.conn.age.pulse = below != stream, &server.pulse
 	s.arrival = server.arrivals.add(s.conn.address)
 	s.conn.holding.memory = server.heldAnswers.Claim(s.conn.address)
 	s.conn.holding.overflow.space = server.overflows.Claim(s.conn.address)
@@ -82,6 +82,9 @@ func (s *session) run() {
 		}
 		s.answer.abandon()
 	}()
+	if s.conn.age.secured {
+		defer s.server.pulse.use()()
+	}
 	if !s.shakeHands() {
 		return
 	}
@@ -142,7 +145,7 @@ func (s *session) handle(r *http.Request) {
 	s.conn.beginRequest(r)
 	defer s.conn.endRequest()
 	if s.arrival.begin(r); s.arrival.place != nil {
-		s.conn.age.keepOrder()
+		s.arrival.placed = s.conn.age.keepOrder()
 	}
 	defer s.watch.end()
 	if s.conn.holding.muted.Load() && !s.conn.answerOptional.Load() {

@@ -25,6 +25,7 @@ type departed struct {
 func (d departed) HeadAge() time.Duration            { return d.rt.Elapsed() - d.sentAt }
 func (d departed) Ages() (first, last time.Duration) { return d.HeadAge(), d.HeadAge() }
 func (departed) Leeway() time.Duration               { return 0 }
+func (departed) HeadLeeway() time.Duration           { return 0 }
 func (departed) Left() bool                          { return true }
 
 // departInTurn returns the contexts of requests that have arrived 50 ms apart.

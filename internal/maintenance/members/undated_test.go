@@ -70,6 +70,7 @@ type impatient struct {
 }
 
 func (impatient) Leeway() time.Duration             { return 0 }
+func (impatient) HeadLeeway() time.Duration         { return 0 }
 func (impatient) HeadAge() time.Duration            { return 0 }
 func (impatient) Ages() (first, last time.Duration) { return 0, 0 }
 

@@ -44,6 +44,8 @@ type Term struct {
 	// A client's machine goes on sending a body after its program has given up. So until the sender is found
 	// there, it is known to have waited only at head. Tombstones do not go back for ever, and ended stands in then.
 	head, ended time.Duration
+	// headLeeway is how much earlier than head it counts as having come, against the writes of other gateways.
+	headLeeway time.Duration
 
 	supersessions int
 	grace         time.Duration
@@ -78,7 +80,7 @@ func (c *Client) NewTerm(ctx context.Context, idempotencyKey string) Term {
 	t := Term{client: c, sender: sender.From(ctx)}
 	var earliest time.Duration
 	earliest, t.head, t.ended = t.moments()
-	t.began, t.awaited = earliest+t.sender.Leeway(), t.ended
+	t.began, t.awaited, t.headLeeway = earliest+t.sender.Leeway(), t.ended, t.sender.HeadLeeway()
 	if t.start, t.length = t.awaited, catalog.FullTerm; idempotencyKey != "" {
 		t.start, t.length = earliest, catalog.KeyedTerm
 	}
@@ -128,7 +130,11 @@ func (t *Term) GivenUp() bool {
 // Times returns those for a command that is about to be sent.
 func (t *Term) Times(group uint32) Times {
 	t.group, t.sent = group, t.client.rt.Elapsed()
-	t.awaited = min(t.ended, max(t.head, t.sent-catalog.FullTerm))
+	awaitedHere := min(t.ended, max(t.head, t.sent-catalog.FullTerm))
+	t.awaited = min(awaitedHere, max(t.head-t.headLeeway, t.sent-catalog.FullTerm))
+	if group == roster.RootGroup { // It has one time for both, and must not drop a call for the one before it.
+		t.awaited = awaitedHere
+	}
 	start, _ := t.client.timeAt(group, t.start)
 	if t.blind = start == 0; t.blind {
 		return Times{Deadline: 1} // The refusal brings the time.
@@ -142,7 +148,7 @@ func (t *Term) Times(group uint32) Times {
 		return times
 	}
 	times.Timing = &catalog.Timing{
-		Process: t.client.process.Load(), Began: int64(t.began), Awaited: int64(t.awaited),
+		Process: t.client.process.Load(), Began: int64(t.began), Awaited: int64(awaitedHere),
 		Barrier: int64(t.barrier), CountedFrom: clock.readingFor(t.start).unixNanos,
 	}
 	if p, ok := t.passes[group]; ok {
@@ -230,7 +236,7 @@ func (t *Term) findSender(ctx context.Context) bool {
 	if t.sender.Left() {
 		return false
 	}
-	t.awaited, t.head, t.ended = now, now, now
+	t.awaited, t.head, t.ended, t.headLeeway = now, now, now, 0
 	return true
 }
 

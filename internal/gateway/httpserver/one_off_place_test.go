@@ -1,0 +1,52 @@
+package httpserver
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/sender"
+)
+
+// The first connection's head comes after the second's, which has to wait for it.
+func TestAOneOffUploadIsPlacedByItsHeadAndDropsNoneThatWaitedForIt(t *testing.T) {
+	const upload = " HTTP/1.1\r\nHost: h\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"
+	const delay = headWait / 4
+	// Each is as late as it can be, but placedFrom.
+	type dates struct{ placedFrom, placed, head, ended time.Time }
+	l, first := listen(t)
+	second, err := net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer second.Close()
+	served := map[string]chan *dates{"first": make(chan *dates, 1), "second": make(chan *dates, 1)}
+	serve(t, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if AwaitTurn(r) != nil {
+			served[r.URL.RawQuery] <- nil
+			return
+		}
+		from, before := sender.From(r.Context()), time.Now()
+		began, last := from.Ages()
+		head, leeway := from.HeadAge(), from.Leeway()
+		after := time.Now()
+		served[r.URL.RawQuery] <- &dates{before.Add(leeway - began), after.Add(leeway - began), after.Add(-head), after.Add(-last)}
+		w.WriteHeader(http.StatusOK)
+	}))
+	_, _ = io.WriteString(second, "PUT /list?second"+upload)
+	time.Sleep(delay)
+	sent := time.Now()
+	_, _ = io.WriteString(first, "PUT /list?first"+upload)
+	one, two := <-served["first"], <-served["second"]
+	if one == nil {
+		t.Skip("the machine was so slow that the second upload stopped waiting")
+	}
+	if early := sent.Sub(one.placed); early > delay/2 {
+		t.Errorf("the first is placed %v before it was sent", early)
+	}
+	if two.head.Before(one.placedFrom) || two.ended.Before(one.placedFrom) {
+		t.Errorf("the first supersedes the second by %v", one.placedFrom.Sub(two.head))
+	}
+}
