@@ -11,7 +11,7 @@
 
 **Fix, of the first.** Such a request passes only writes that came before the pause. It is still placed at the end, so only writes that came after that pass it. So it undoes nothing, and nothing undoes it.
 An idle socket's last look can be five seconds old, which would have a stall of milliseconds drop writes. So the gateway notes ten times a second that it runs (`httpserver/pulse.go`).
-A request behind another on its connection still follows that one, but is judged by the pause against other gateways' writes. The promise is as it was.
+A request behind another on its connection still [follows that one](pipelined-put-is-still-dated-by-later-bytes.md), and is judged by the pause only against other gateways' writes. The promise is as it was.
 
 **What remains, and why it must.** The second. Take a pause from 0 to 3 s, and a write W at 1 s through another gateway, which is committed last and whose client has left.
 In one run the paused gateway's request came at 0 s and was given up at 2 s. In the other it came at 2 s, from a client that closed its half and reads the 200.

@@ -16,8 +16,8 @@ type Sender interface {
 	// Leeway returns how much later than Ages says the request counts as having begun, in the order of writes.
 	// It is zero unless the true moment is unknown. A request is then judged by the earliest only for being too old.
 	Leeway() time.Duration
-	// HeadLeeway returns how much of its head's age HeadAge leaves out, so that the request follows
-	// another that this gateway has taken. Against the writes of other gateways the whole age counts.
+	// HeadLeeway returns how much older than HeadAge the head may be. That counts against the writes of other gateways.
+	// Against this one's it does not, as the request may have to follow one of those. It can grow when the body ends.
 	HeadLeeway() time.Duration
 	// Left reports whether the client has closed the connection, or its own half of it.
 	Left() bool

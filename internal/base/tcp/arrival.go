@@ -23,6 +23,8 @@ type Arrival struct {
 type Sighting struct {
 	At       time.Time
 	PeerLeft bool
+	// From is set if the bytes of several sightings share this one. It is the date of the first.
+	From time.Time
 }
 
 // Exact returns the arrival of just these bytes, as far as it is known.

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,8 +13,8 @@ const (
 	lookPause = 2 * ArrivalError
 	// lookShare is the part of that pause for one connection. So very many lengthen it, and take no more CPU.
 	lookShare = 10 * time.Microsecond
-	// mostBatches bounds the memory for one connection's unread bytes.
-	mostBatches = 128
+	// mostBatches bounds the memory for one connection's unread bytes. While few are watched, each may have its part of sharedBatches instead.
+	mostBatches, sharedBatches = 128, 16 << 10
 )
 
 // Watcher dates the bytes that come while their connection is not being read. The kernel knows only when
@@ -52,6 +53,7 @@ func (w *Watcher) round() {
 			continue
 		}
 		again := false
+		c.sightings.share = sharedBatches / len(due)
 		_ = c.raw.Control(func(descriptor uintptr) { again = c.sightings.look(descriptor) }) // A closed one is left out.
 		if c.read.mu.Unlock(); again {
 			w.add(c)
@@ -67,6 +69,8 @@ type sightings struct {
 	// batches are the first of the unread bytes, and bytes is their sum.
 	batches []batch
 	bytes   int
+	// share is its part of sharedBatches.
+	share int
 	// lookedAt is when the socket was last found to have no others.
 	lookedAt time.Time
 }
@@ -90,12 +94,13 @@ func (s *sightings) look(descriptor uintptr) bool {
 
 func (s *sightings) add(found queue, now time.Time) {
 	if found.bytes > s.bytes {
-		s.batches = append(s.batches, batch{Sighting{found.at(now), found.peerLeft}, s.lookedAt, found.bytes - s.bytes})
+		s.batches = append(s.batches, batch{Sighting{At: found.at(now), PeerLeft: found.peerLeft}, s.lookedAt, found.bytes - s.bytes})
 		s.bytes = found.bytes
+		if len(s.batches) > max(mostBatches, s.share) {
+			s.mergeClosest()
+		}
 	}
-	if s.lookedAt = now; len(s.batches) > mostBatches {
-		s.mergeClosest()
-	}
+	s.lookedAt = now
 }
 
 // mergeClosest makes one batch of the two that came within the shortest time. So long gaps stay known.
@@ -109,6 +114,7 @@ func (s *sightings) mergeClosest() {
 	}
 	first, second := s.batches[closest], &s.batches[closest+1]
 	second.after, second.bytes = first.after, first.bytes+second.bytes
+	second.From = cmp.Or(first.From, first.At)
 	s.batches = slices.Delete(s.batches, closest, closest+1)
 }
 

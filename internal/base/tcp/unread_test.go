@@ -31,6 +31,25 @@ func TestALongGapStaysKnownAmongManyBatches(t *testing.T) {
 	}
 }
 
+func TestBatchesAreMergedOnlyWithoutRoomAndKeepTheirFirstDate(t *testing.T) {
+	const looks = 5 * mostBatches
+	for _, share := range []int{0, looks} {
+		start := time.Now()
+		s := &sightings{lookedAt: start, share: share}
+		dateOf := func(i int) time.Time { return start.Add(time.Duration(i) * lookPause) }
+		for i := 1; i <= looks; i++ {
+			s.add(queue{bytes: i}, dateOf(i))
+		}
+		for i := 1; i <= looks; i++ {
+			seen := s.batches[0]
+			if !seen.At.Equal(dateOf(i)) && (share > 0 || seen.From.IsZero() || seen.From.After(dateOf(i))) {
+				t.Fatalf("with a share of %d, byte %d is dated %v late", share, i, seen.At.Sub(dateOf(i)))
+			}
+			s.take(1)
+		}
+	}
+}
+
 func TestWatchedBytesArriveWholeAndTheWatcherThenRests(t *testing.T) {
 	near, far := pair(t)
 	var watcher Watcher

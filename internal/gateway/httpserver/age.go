@@ -41,6 +41,8 @@ type age struct {
 	began, placed, floor time.Time
 	// headSent is when its first bytes were sent. It may have been moved on from ownHead, to follow another request.
 	headSent, ownHead time.Time
+	// pausedSince is set if its head lay unread in a pause, and its client has left. It is when that began.
+	pausedSince time.Time
 	// heldUp is how long the gateway has kept the request's later bytes from being sent, by not reading.
 	heldUp time.Duration
 	// lapsing is the part of heldUp that is forgotten when count next reaches heldBytes.
@@ -99,7 +101,12 @@ func (a *age) begin() {
 	}
 	a.placed, a.floor = a.began, later(a.floor, a.began)
 	a.headSent = later(earlier(a.sent(head), delayed), a.floor)
-	a.ownHead = a.headSent
+	a.ownHead, a.pausedSince = a.headSent, time.Time{}
+	if head.PeerLeft && !a.secured {
+		if since := later(later(a.connected, head.After), a.pulse.ranBefore(head.At, time.Time{})); head.At.Sub(since) > longWait {
+			a.pausedSince = since
+		}
+	}
 	if a.hidden(head) {
 		// It may have only just come, from a client that has closed its half and waits. If it
 		// were placed as early as it may have come, a write that was given up before it could undo it.
@@ -107,6 +114,20 @@ func (a *age) begin() {
 		// Or it may have come when a pause began, and then it must undo nothing that came in that pause.
 		a.ownHead = later(a.began, earlier(a.headSent, a.pulse.ranBefore(head.At, a.began)))
 		a.headSent, a.floor = later(a.ownHead, a.floor), later(a.floor, a.placed)
+	}
+	a.ownHead = earlier(a.ownHead, head.Seen.From)
+}
+
+// endRequest is called when all of a request has been read. If more has come behind it,
+// then its date may be that of those bytes, and it may have come when the pause began.
+func (a *age) endRequest(followed func() bool) {
+	a.mu.Lock()
+	since := a.pausedSince
+	a.mu.Unlock()
+	if !since.IsZero() && followed() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.ownHead = earlier(a.ownHead, since)
 	}
 }
 

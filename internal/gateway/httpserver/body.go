@@ -52,6 +52,7 @@ func KeepPipeline(r *http.Request) {
 func (b *body) begin(s *session, r *http.Request) {
 	if r.ContentLength == 0 {
 		*b = body{err: io.EOF}
+		s.conn.age.endRequest(s.hasRawInput)
 		return
 	}
 	*b = body{session: s, from: r.Body, unread: r.ContentLength, uninvited: r.ProtoMinor > 0 && expectsContinue(r)}
@@ -86,7 +87,9 @@ func (b *body) read(buffer []byte, pause time.Duration) (count int, _ error) {
 		b.session.answer.WriteHeader(http.StatusContinue)
 	}
 	b.session.conn.allowForRead(b.session.conn.writerStall + pause)
-	count, b.err = b.from.Read(buffer)
+	if count, b.err = b.from.Read(buffer); b.ended() {
+		b.session.conn.age.endRequest(b.session.hasRawInput)
+	}
 	b.unread -= int64(count)
 	return count, b.err
 }

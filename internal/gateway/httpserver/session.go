@@ -82,9 +82,7 @@ func (s *session) run() {
 		}
 		s.answer.abandon()
 	}()
-	if s.conn.age.secured {
-		defer s.server.pulse.use()()
-	}
+	defer s.server.pulse.use()()
 	if !s.shakeHands() {
 		return
 	}

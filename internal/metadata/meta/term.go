@@ -96,7 +96,7 @@ func (t *Term) Renew(moment time.Duration) { t.start, t.length = moment, catalog
 // BodyEnded notes that the sender has sent the rest of its request.
 func (t *Term) BodyEnded() {
 	_, _, t.ended = t.moments()
-	t.awaited = t.ended
+	t.awaited, t.headLeeway = t.ended, t.sender.HeadLeeway()
 }
 
 // moments turns the sender's ages into moments of Elapsed. Requests that were read together have the same, and a shard

@@ -1,0 +1,57 @@
+package httpserver
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/tcp"
+	"fernhill.example/quarry/test/knownbug"
+)
+
+// lyingUnread sends two texts, cutLasts apart, and leaves, all before the gateway runs. It returns the first request's dates.
+func lyingUnread(t *testing.T, first, second string) (headAge, leeway time.Duration) {
+	l, client := listen(t)
+	_, _ = io.WriteString(client, first)
+	time.Sleep(cutLasts)
+	_, _ = io.WriteString(client, second)
+	_ = client.(*net.TCPConn).CloseWrite()
+	time.Sleep(5 * tcp.ArrivalError)
+	dates := make(chan [2]time.Duration, 2)
+	serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.ReadAll(r.Body)
+		from := sender.From(r.Context())
+		dates <- [2]time.Duration{from.HeadAge(), from.HeadLeeway()}
+	}))
+	found := <-dates
+	return found[0], found[1]
+}
+
+func TestARequestThatLayUnreadIsNotDatedByTheNextForOtherGateways(t *testing.T) {
+	for _, first := range []string{wholePut, "DELETE / HTTP/1.1\r\nHost: h\r\n\r\n"} {
+		if age, leeway := lyingUnread(t, first, wholePut); age+leeway < cutLasts {
+			t.Errorf("its head is %v old", age+leeway)
+		}
+	}
+	if _, leeway := lyingUnread(t, "", wholePut); leeway != 0 {
+		t.Errorf("a lone request is dated %v early", leeway)
+	}
+}
+
+func TestARequestThatLayUnreadIsNotDatedByTheNextForItsOwnGateway(t *testing.T) {
+	knownbug.Open(t, "cut-upload-undoes-later-write")
+	if age, _ := lyingUnread(t, wholePut, wholePut); age < cutLasts {
+		t.Errorf("its head is %v old", age)
+	}
+}
+
+func TestAHeadAmongMergedSightingsIsAsOldAsTheFirst(t *testing.T) {
+	now, a := time.Now(), &age{}
+	a.note(tcp.Arrival{At: now, Seen: tcp.Sighting{At: now.Add(-time.Second), From: now.Add(-time.Minute)}})
+	if a.begin(); a.HeadAge()+a.HeadLeeway() < time.Minute {
+		t.Errorf("its head is %v old", a.HeadAge()+a.HeadLeeway())
+	}
+}
