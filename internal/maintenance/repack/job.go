@@ -67,7 +67,7 @@ func (j *job) starved() bool {
 func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, fileQueries []*catalog.FileQuery, effort Effort) (jobs []*job, err error) {
 	answers, err := r.look(ctx, shard, cover, fileQueries)
 	for _, answer := range answers {
-		jobs = append(jobs, r.newJob(answer, effort))
+		jobs = append(jobs, r.newJob(answer, effort, 0))
 	}
 	return jobs, err
 }
@@ -95,7 +95,7 @@ func (r *Repacker) look(ctx context.Context, shard uint32, cover *lease.Read, fi
 	return answers, err
 }
 
-func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
+func (r *Repacker) newJob(answer *catalog.Answer, effort Effort, hotAfter int64) *job {
 	e := answer.Entry
 	j, remaining := &job{entry: e, extents: len(answer.Extents)}, e.ExpiresAt()-answer.Now
 	if j.postponed = effort != Thorough && remaining < int64(aboutToExpire) && !outlivesItsExpiries(e); j.postponed {
@@ -106,6 +106,7 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort) *job {
 	}
 	window := Window{Entry: e, Code: j.code, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}, Now: answer.Now}
 	window.LongestChunk, window.AllEmptiedAt = r.chunks.LongestChunk(), placement.AllEmptiedAt(r.meta.Roster())
+	window.HotAfter = hotAfter
 	for _, hold := range answer.Holds {
 		window.Sparse[hold.Slab] = hold.Sparse
 	}

@@ -43,6 +43,8 @@ type Window struct {
 	Now int64
 	// AllEmptiedAt tells which extents must stay where they are: see placement.MustStay.
 	AllEmptiedAt uint64
+	// HotAfter, if not zero, makes hot spots of all staged extents that were written later.
+	HotAfter int64
 }
 
 // Range is consecutive extents, to be rewritten by one swap.
@@ -112,7 +114,9 @@ func (w Window) planAround(stays func(*entry.Extent) bool, effort Effort) Plan {
 	}
 	plan, planned := Plan{Tail: w.From}, int64(0)
 	hot := w.hotSpots(effort)
-	skipped := func(x *entry.Extent) bool { return stays(x) || slices.Contains(hot, x) }
+	skipped := func(x *entry.Extent) bool {
+		return stays(x) || slices.Contains(hot, x) || w.HotAfter != 0 && x.Chunk.Staged && x.WrittenAt > w.HotAfter
+	}
 	for rest := w.Extents; len(rest) > 0; {
 		if skipped(rest[0]) {
 			if len(rest) == 1 && w.More {

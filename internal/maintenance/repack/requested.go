@@ -20,7 +20,7 @@ const (
 )
 
 // File repacks all that a file holds now, whether or not repacking is paused. It ends in ErrInputsChanged
-// only if it has left the file untouched. Once a swap has committed, it takes changes in and goes on.
+// only if it has left the file untouched. Once a swap has committed, it goes on around what was written since.
 func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 	turn, err := r.requested.Acquire(ctx, keyring.From(ctx).FlowKey(), 1)
 	if err != nil {
@@ -32,6 +32,7 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 		if err = r.fileFrom(ctx, info, &done); !errors.Is(err, ErrInputsChanged) || !done.touched {
 			return err
 		}
+		done.hotAfter = info.ModifiedAt
 	}
 	return fmt.Errorf("%w: only a part was repacked, as %s", meta.ErrUnavailable, err.Error())
 }
@@ -42,6 +43,8 @@ type progress struct {
 	touched bool
 	// waits is set once some extents had to stay.
 	waits bool
+	// hotAfter is set after a refusal: see Window.
+	hotAfter int64
 }
 
 // fileFrom goes on with a requested repack until it is done or refused.
@@ -49,7 +52,7 @@ func (r *Repacker) fileFrom(ctx context.Context, info *catalog.Info, done *progr
 	shard, setbacks := entry.ShardOf(info.File), 0
 	var planned *entry.Entry // The file as it was when this window was last planned.
 	for {
-		j, err := r.window(ctx, shard, &catalog.FileQuery{Target: byID(info.File), From: done.from, To: info.Size}, planned)
+		j, err := r.window(ctx, shard, &catalog.FileQuery{Target: byID(info.File), From: done.from, To: info.Size}, planned, done.hotAfter)
 		done.touched = done.touched || j != nil && j.swapped()
 		// If a store has gone meanwhile, the next plan has a narrower code.
 		if err != nil && (j == nil || setbacks == mostSetbacks || j.code <= placement.RepackCode(r.meta.Roster())) {
@@ -79,22 +82,23 @@ func (r *Repacker) fileFrom(ctx context.Context, info *catalog.Info, done *progr
 
 // window repacks one window. A second plan of it would take in what a user has changed
 // since the first, so that must refuse the repack here.
-func (r *Repacker) window(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, planned *entry.Entry) (*job, error) {
+func (r *Repacker) window(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, planned *entry.Entry, hotAfter int64) (*job, error) {
 	cover := r.session.BeginRead(shard)
 	defer cover.End()
-	jobs, err := r.load(ctx, shard, cover, []*catalog.FileQuery{fileQuery}, Thorough)
+	answers, err := r.look(ctx, shard, cover, []*catalog.FileQuery{fileQuery})
 	if err != nil {
 		return nil, err
 	}
-	if len(jobs) == 0 {
+	if len(answers) == 0 {
 		return nil, fmt.Errorf("%w: it is gone, or is being rewritten", ErrInputsChanged)
 	}
 	if planned != nil {
-		if input, changed := changedBetween(planned, jobs[0].entry); changed {
+		if input, changed := changedBetween(planned, answers[0].Entry); changed {
 			return nil, fmt.Errorf("%w: its %v", ErrInputsChanged, input)
 		}
 	}
-	return jobs[0], r.carryOut(ctx, shard, jobs)
+	j := r.newJob(answers[0], Thorough, hotAfter)
+	return j, r.carryOut(ctx, shard, []*job{j})
 }
 
 // changedBetween overlooks appends and repacks.
