@@ -63,6 +63,7 @@ kept in the file that --unstored names. The exit code is then 9.`,
 					return err
 				}
 				defer losses.kept.Close()
+				losses.keptMidLine = split && endsMidLine(unstoredPath)
 			}
 			s := &stream{expiry: client.WithExpiry(expiry), losses: losses, size: size}
 			return a.appendStream(cmd, source, s, func() error {

@@ -26,6 +26,8 @@ type lossReport struct {
 	// kept, if set, gets the lines that were not stored. Otherwise quote has them shown, as they exist nowhere else.
 	kept  *os.File
 	quote bool
+	// keptMidLine is set while kept ends in half a line of an earlier run, to which no line may be joined.
+	keptMidLine bool
 
 	// lines is how many have ended so far.
 	lines, bytes               int64
@@ -59,8 +61,13 @@ func (r *lossReport) record(data []byte, result client.Shipped) {
 		fmt.Fprintf(out, "quarry: not stored: %s: %v\n", span, result.Err)
 	}
 	if r.kept != nil {
-		_, err := r.kept.Write(data)
+		var newline []byte
+		if r.keptMidLine {
+			newline = []byte("\n")
+		}
+		_, err := r.kept.Write(append(newline, data...))
 		if err == nil {
+			r.keptMidLine = false
 			return
 		}
 		fmt.Fprintln(out, "quarry:", err)
@@ -71,6 +78,22 @@ func (r *lossReport) record(data []byte, result client.Shipped) {
 			first++
 		}
 	}
+}
+
+// endsMidLine is false of anything but a regular file that can be read.
+func endsMidLine(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	last := make([]byte, 1)
+	_, err = file.ReadAt(last, info.Size()-1)
+	return err == nil && last[0] != '\n'
 }
 
 // verdict sums the run up. stopped is why it ended early, if it did.

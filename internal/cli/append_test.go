@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -174,4 +175,15 @@ func TestAppendTakesALongLimitOnOutages(t *testing.T) {
 	check(t, p.stdin.Close())
 	p.exits(0)
 	file.WantContent([]byte("line\n"))
+}
+
+func TestAnUnstoredLineIsNotJoinedToAnEarlierRunsHalf(t *testing.T) {
+	t.Parallel()
+	unstored := filepath.Join(t.TempDir(), "unstored")
+	check(t, os.WriteFile(unstored, []byte("alice\thalf"), 0o600))
+	p := start(t, shared.Get(t).Dir, "append", "default/"+rand.Text()+"/", "--split", "--unstored", unstored)
+	p.write("no key\nnor here\n")
+	check(t, p.stdin.Close())
+	p.exits(9)
+	wantFile(t, unstored, "alice\thalf\nno key\nnor here\n")
 }
