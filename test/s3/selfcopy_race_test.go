@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -100,4 +101,24 @@ func TestACompletionThatNamesTheETagMayShorten(t *testing.T) {
 		must(b.CompleteMultipartUpload(t.Context(), completion))(t)
 	}
 	b.want("a", []byte("01234"))
+}
+
+// The link is meant to fall into the copy, but the append must stay in any order.
+func TestACopyUndoesNoAppendToItsSource(t *testing.T) {
+	b := newBucket(t)
+	b.native("PUT", "log", random(48<<20)).Want(t, http.StatusOK)
+	for _, delay := range []time.Duration{20 * time.Millisecond, 60 * time.Millisecond, 180 * time.Millisecond} {
+		key, copied := delay.String(), make(chan error)
+		go func() {
+			_, err := b.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: b.name, Key: &key, CopySource: new(*b.name + "/log")})
+			copied <- err
+		}()
+		time.Sleep(delay)
+		b.native("POST", "log?link="+*b.name+"/"+key, nil)
+		b.native("POST", "log?append", []byte(key)).Want(t, http.StatusOK)
+		if err := <-copied; err != nil {
+			equal(t, "the copy's refusal", codeOf(err), "ConditionalRequestConflict")
+		}
+		equal(t, "whether the append is kept", bytes.HasSuffix(b.native("GET", "log", nil).Body, []byte(key)), true)
+	}
 }

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net/url"
 	"strings"
@@ -104,8 +105,13 @@ func (x *exchange) copy() error {
 	}
 	inherited, _ := checksumOf(from.info.Attributes)
 	b := newBody(from, from.length, cmp.Or(named, inherited))
-	info, err := x.store(b, fields, tier, x.conditions(""))
-	if err != nil {
+	// If a link or a rename gives the source's file this name meanwhile, its old bytes must not replace it.
+	conditions := x.conditions("")
+	conditions.OtherThan = from.info.File
+	info, err := x.store(b, fields, tier, conditions)
+	if unmet, ok := errors.AsType[*files.UnmetError](err); ok && unmet.Found.GetFile() == from.info.File {
+		return errChangedDuringCopy
+	} else if err != nil {
 		return err
 	}
 	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ChangedAt()), checksumElements(b.attributes(nil)), fullObject})

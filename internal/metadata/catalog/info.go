@@ -60,5 +60,6 @@ func (c *Conditions) Met(info *Info) bool {
 	}
 	return (len(c.Match) == 0 || names(c.Match)) && !names(c.NoneMatch) &&
 		(c.Size == nil || *c.Size == info.GetSize()) &&
-		(c.File == nil || info != nil && *c.File == info.File)
+		(c.File == nil || info != nil && *c.File == info.File) &&
+		(c.OtherThan == 0 || c.OtherThan != info.GetFile())
 }

@@ -1237,10 +1237,12 @@ func (x *Receipt) GetOtherFingerprints() []uint64 {
 type Conditions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// ETags, or "*".
-	Match         []string `protobuf:"bytes,1,rep,name=match,proto3" json:"match,omitempty"`
-	NoneMatch     []string `protobuf:"bytes,2,rep,name=none_match,json=noneMatch,proto3" json:"none_match,omitempty"`
-	Size          *int64   `protobuf:"varint,3,opt,name=size,proto3,oneof" json:"size,omitempty"`
-	File          *uint64  `protobuf:"varint,4,opt,name=file,proto3,oneof" json:"file,omitempty"`
+	Match     []string `protobuf:"bytes,1,rep,name=match,proto3" json:"match,omitempty"`
+	NoneMatch []string `protobuf:"bytes,2,rep,name=none_match,json=noneMatch,proto3" json:"none_match,omitempty"`
+	Size      *int64   `protobuf:"varint,3,opt,name=size,proto3,oneof" json:"size,omitempty"`
+	File      *uint64  `protobuf:"varint,4,opt,name=file,proto3,oneof" json:"file,omitempty"`
+	// A file that the name must not lead to, or zero. It is the gateway's own condition, and no part of a fingerprint.
+	OtherThan     uint64 `protobuf:"varint,5,opt,name=other_than,json=otherThan,proto3" json:"other_than,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1301,13 @@ func (x *Conditions) GetSize() int64 {
 func (x *Conditions) GetFile() uint64 {
 	if x != nil && x.File != nil {
 		return *x.File
+	}
+	return 0
+}
+
+func (x *Conditions) GetOtherThan() uint64 {
+	if x != nil {
+		return x.OtherThan
 	}
 	return 0
 }
@@ -2597,14 +2606,16 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\x05R\arefusal\x12-\n" +
-	"\x12other_fingerprints\x18\x04 \x03(\x06R\x11otherFingerprints\"\x85\x01\n" +
+	"\x12other_fingerprints\x18\x04 \x03(\x06R\x11otherFingerprints\"\xa4\x01\n" +
 	"\n" +
 	"Conditions\x12\x14\n" +
 	"\x05match\x18\x01 \x03(\tR\x05match\x12\x1d\n" +
 	"\n" +
 	"none_match\x18\x02 \x03(\tR\tnoneMatch\x12\x17\n" +
 	"\x04size\x18\x03 \x01(\x03H\x00R\x04size\x88\x01\x01\x12\x17\n" +
-	"\x04file\x18\x04 \x01(\x04H\x01R\x04file\x88\x01\x01B\a\n" +
+	"\x04file\x18\x04 \x01(\x04H\x01R\x04file\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"other_than\x18\x05 \x01(\x04R\totherThanB\a\n" +
 	"\x05_sizeB\a\n" +
 	"\x05_file\"\x8d\x04\n" +
 	"\vTransaction\x12\x0e\n" +

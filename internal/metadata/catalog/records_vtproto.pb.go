@@ -361,6 +361,7 @@ func (m *Conditions) CloneVT() *Conditions {
 		return (*Conditions)(nil)
 	}
 	r := new(Conditions)
+	r.OtherThan = m.OtherThan
 	if rhs := m.Match; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1310,6 +1311,9 @@ func (this *Conditions) EqualVT(that *Conditions) bool {
 		return false
 	}
 	if p, q := this.File, that.File; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.OtherThan != that.OtherThan {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2914,6 +2918,11 @@ func (m *Conditions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OtherThan != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherThan))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.File != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.File))
 		i--
@@ -4497,6 +4506,9 @@ func (m *Conditions) SizeVT() (n int) {
 	}
 	if m.File != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.File))
+	}
+	if m.OtherThan != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherThan))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7514,6 +7526,25 @@ func (m *Conditions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.File = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherThan", wireType)
+			}
+			m.OtherThan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherThan |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13123,6 +13154,25 @@ func (m *Conditions) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.File = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherThan", wireType)
+			}
+			m.OtherThan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherThan |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
