@@ -228,9 +228,14 @@ func (s StoreSweeper) lackingCopies(ctx context.Context, records meta.SlabRecord
 		if full { // Repair may need the room here, so a slab that can spare a listed copy has enough.
 			wanted = record.Code.Needed() + 1
 		}
-		whole := slices.DeleteFunc(infos, func(info *store.CopyInfo) bool { return !info.GetPresent() || info.SizeBytes < record.Length })
+		var whole []string
+		for j, info := range infos {
+			if info.GetPresent() && info.SizeBytes >= record.Length {
+				whole = append(whole, record.Copies[j].Store)
+			}
+		}
 		lacking[record.Id] = len(whole) < wanted || records.Suspect[record.Id] ||
-			placement.NeedsReplaced(s.Meta.Roster(), record.Code, record.Stores(), s.Name)
+			placement.NeedsReplaced(s.Meta.Roster(), record.Code, record.Stores(), whole, s.Name)
 	}
 	return lacking
 }

@@ -199,10 +199,10 @@ func (r *rescuer) rescueKept(ctx context.Context, home uint32, stores []string) 
 	return errors.Join(err, failure, r.settleKept(ctx, home, batch, leaving))
 }
 
-// needsKept reports whether a slab would be left to folders that may be wrong ones, however true its listed copies are.
-func (r *rescuer) needsKept(slab *catalog.Slab) bool {
+// needsKept reports whether a slab would be left to folders that may be wrong ones, however true its proved copies are.
+func needsKept(nodes *roster.Roster, slab *catalog.Slab, proved []*catalog.Copy) bool {
 	return slab.KeepsOn(func(store string) bool {
-		return placement.NeedsReplaced(r.meta.Roster(), slab.Code, slab.Stores(), store)
+		return placement.NeedsReplaced(nodes, slab.Code, slab.Stores(), (&catalog.Slab{Copies: proved}).Stores(), store)
 	})
 }
 
@@ -217,9 +217,7 @@ func (r *rescuer) settleKept(ctx context.Context, home uint32, slabs []*catalog.
 		return nil
 	}
 	byHolder, copies, asked, nodes := map[uint32][]uint64{}, map[uint64][]*catalog.Copy{}, map[uint64]int{}, r.meta.Roster()
-	onEmptied := map[uint64]bool{} // What was read from such folders proves nothing once the real disks are back.
 	for _, slab := range slabs {
-		onEmptied[slab.Id] = r.needsKept(slab)
 		copies[slab.Id] = slices.DeleteFunc(slices.Clone(slab.Copies), func(held *catalog.Copy) bool { return !nodes.Node(held.Store).Serving() })
 		asked[slab.Id] = len(copies[slab.Id])
 		for _, holder := range holdersOf(slab) {
@@ -241,7 +239,9 @@ func (r *rescuer) settleKept(ctx context.Context, home uint32, slabs []*catalog.
 	for _, slab := range slabs {
 		switch unchanged := slices.EqualFunc(slab.Copies, records.Found[slab.Id].GetCopies(), func(a, b *catalog.Copy) bool { return a.Id == b.Id }); {
 		case unreadable[slab.Id] || !unchanged: // The next look may fare better.
-		case onEmptied[slab.Id] || r.needsKept(slab): // A rescue anchors its files on a trusted store, or waits for one.
+		// The roster from before the reading counts too: what was read from wrong folders proves nothing once the real disks are back.
+		// A rescue anchors its files on a trusted store, or waits for one.
+		case needsKept(nodes, slab, copies[slab.Id]) || needsKept(r.meta.Roster(), slab, copies[slab.Id]):
 			toEmpty[slab.Id] = true
 		// It takes one copy more than a read does, as a forger may show the truth just this once.
 		case len(copies[slab.Id]) < asked[slab.Id] || asked[slab.Id] <= slab.Code.Needed():

@@ -274,3 +274,73 @@ func TestNoKeptCopyIsWaivedOnTheWordOfFoldersThatAreGone(t *testing.T) {
 		c.Check(c.Carry == nil && len(recordOfLastSlab(c, name).Kept) > 0, "the only real copy is no longer kept")
 	})
 }
+
+// remountAndStop gives store-1 its real disk back, and stops it before it is refilled.
+func (m mounts) remountAndStop() {
+	m.mountUpTo(1)
+	for m.Meta.Roster().Node("store-1").Emptied {
+		m.Sleep(time.Millisecond)
+	}
+	m.CutPower("store-1")
+}
+
+func TestNoKeptCopyIsWaivedForATrustedStoreThatIsDown(t *testing.T) {
+	for _, wayOut := range []string{"the real disks return", "a store is added"} {
+		t.Run(wayOut, func(t *testing.T) {
+			t.Parallel()
+			rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+				const name = "default/old"
+				ctx, content, m := context.Background(), noise(1000), unmountInTurn(c, 3)
+				m.pack(name, content)
+				c.Sleep(40 * time.Second)
+				c.CutPower("store-4")
+				c.Until("a kept copy", 5*time.Minute, func() bool { return len(recordOfLastSlab(c, name).Kept) > 0 })
+				c.Must(c.Operator().Drain(ctx, "store-4"))
+				m.remountAndStop()
+				c.Sleep(3 * time.Minute)
+				c.Check(c.Operator().Remove(ctx, "store-4") != nil, "the store with the only real copy was removed")
+				if wayOut == "a store is added" {
+					c.AddStore("store-5", "rack-4")
+					c.Until("its removal", 5*time.Minute, func() bool { return c.Operator().Remove(ctx, "store-4") == nil })
+				} else {
+					c.Start("store-4")
+				}
+				m.mountUpTo(3)
+				c.Start("store-1")
+				c.Sleep(2 * time.Minute)
+				c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
+			})
+		})
+	}
+}
+
+// Either of the two dead stores may have just got its real disk back, and lack its fragment. The other's is then needed.
+func TestARepairOntoAWrongFolderCountsNoTrustedStoreThatIsDown(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 11, Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/old"
+		c.Must(c.Append(name, noise(2<<20)))
+		_, err := c.Files.Change(context.Background(), &files.Request{Verb: catalog.Verb_VERB_SET_TIER, Name: name, Tier: entry.Tier_TIER_COLD})
+		c.Must(err)
+		c.Until("a sealed stripe", 10*time.Minute, func() bool {
+			record := recordOfLastSlab(c, name)
+			return record.Code == entry.Code_CODE_6_3 && record.Final()
+		})
+		c.Must(c.Repacker.Pause(context.Background()))
+		listed := recordOfLastSlab(c, name).Stores()
+		for i := range 11 {
+			if store := fmt.Sprint("store-", i+1); !slices.Contains(listed[:7], store) {
+				c.CutPower(store)
+				c.Wipe(store)
+				c.Start(store)
+				c.Sleep(10 * time.Second)
+				c.Until("a repair", 5*time.Minute, c.Healthy)
+			}
+		}
+		c.CutPower(listed[0])
+		c.CutPower(listed[1])
+		c.Sleep(5 * time.Minute)
+		record := recordOfLastSlab(c, name)
+		c.Check(len(record.Kept) == 2, "the slab is %v", record)
+	})
+}

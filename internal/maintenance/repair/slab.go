@@ -109,6 +109,10 @@ func (r *Repairer) replace(ctx context.Context, slab *catalog.Slab, old *catalog
 	}
 	// A copy on a folder that may be a wrong one is no more to be relied on than one that may be forged.
 	doubtful := !confirmed || exposes(r.Meta.Roster(), slab, old, target)
+	if !doubtful && r.Meta.Roster().Node(target).GetEmptied() {
+		others := slices.DeleteFunc(slices.Clone(slab.Copies), old.EqualVT)
+		doubtful = r.needsKept(ctx, &catalog.Slab{Id: slab.Id, Code: slab.Code, Length: slab.Length, Copies: append(others, slab.Pending)}, old)
+	}
 	swap := &catalog.ReplaceCopy{Slab: slab.Id, Old: old.Id, New: slab.Pending.Id, Unconfirmed: doubtful}
 	slab, err = r.change(ctx, slab.Id, &catalog.Command{Kind: &catalog.Command_ReplaceCopy{ReplaceCopy: swap}})
 	if slab != nil && !slab.Keeps(old.Id) && r.inStanding(old.Store) {

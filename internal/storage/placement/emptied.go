@@ -55,10 +55,12 @@ func RepackCode(current *roster.Roster) entry.Code {
 	return code
 }
 
-// NeedsReplaced reports whether a slab on these stores must not give up a copy that it has replaced on another.
-func NeedsReplaced(current *roster.Roster, code entry.Code, stores []string, replacedOn string) bool {
-	node := current.Node(replacedOn)
-	return node != nil && !node.Emptied && RestsOnEmptied(current, code, stores)
+// NeedsReplaced reports whether a slab on the listed stores must not give up a copy that it has replaced on another.
+// A trusted store counts only if it is among those that were seen to have their copies, as it may just have got its real disk back.
+func NeedsReplaced(current *roster.Roster, code entry.Code, listed, seen []string, replacedOn string) bool {
+	emptied := func(name string) bool { return current.Node(name).GetEmptied() }
+	return current.Node(replacedOn) != nil && !emptied(replacedOn) && slices.ContainsFunc(listed, emptied) &&
+		len(slices.DeleteFunc(slices.Clone(seen), emptied)) < code.Needed()
 }
 
 // Anchor swaps emptied stores of a new slab for others, so that it does not rest on them. It
