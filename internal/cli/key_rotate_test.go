@@ -151,3 +151,32 @@ func TestAnInterruptedRotationLocksNobodyOut(t *testing.T) {
 		t.Errorf("clients.json holds %s", clients)
 	}
 }
+
+// A thief with the old admin_token begins a version of another key at the last moment at which he can.
+func TestAnOldAdminTokenGetsNoVersionThatOutlivesTheRotation(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
+	gateway, err := url.Parse(cluster.Gateways[0])
+	check(t, err)
+	description, path := load(t, cluster.Dir, "cluster.json"), filepath.Join(t.TempDir(), "cluster.json")
+	thief, err := client.New(client.Cluster{Gateways: cluster.Gateways, CA: description.CA, Token: description.Token, AdminToken: description.AdminToken}, client.Options{})
+	check(t, err)
+	defer thief.Close()
+	var stolen atomic.Pointer[string]
+	proxy := httputil.NewSingleHostReverseProxy(gateway)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/rotations/admin_token" && r.URL.Query().Has("finish") && stolen.Load() == nil {
+			if token, err := thief.BeginRotation(r.Context(), "token"); err == nil {
+				stolen.Store(&token)
+			}
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	description.Gateways = []string{server.URL}
+	check(t, config.WriteJSON(path, description))
+
+	rotateAll(t, path).exits(1, "there is a newer version of token")
+	rotateAll(t, path).exits(0)
+	testcluster.Endpoint{URL: cluster.Gateways[0], Token: *stolen.Load()}.Do(t, "HEAD", "/v1/buckets/default", nil).Want(t, 401)
+}

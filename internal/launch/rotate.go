@@ -135,6 +135,10 @@ func (r *Rotation) Finish(ctx context.Context, names []string) error {
 		}
 	}
 	gateways := slices.DeleteFunc(slices.Clone(r.cluster.Gateways), func(gateway string) bool { return r.Lagging[gateway] != nil })
+	// Until the old admin_token has ended, whoever has it can begin versions of the other keys.
+	if i := slices.Index(names, config.AdminKey); i > 0 {
+		names = slices.Concat(names[i:i+1], names[:i], names[i+1:])
+	}
 	for _, name := range names {
 		err := r.call(gateways, func(c *client.Client) error { return c.FinishRotation(ctx, name, tokenOf(r.cluster, name)) })
 		if err != nil {

@@ -100,6 +100,9 @@ func (k *Key) AllowAuthority() error {
 // Scoped reports whether the key is for some buckets only.
 func (k *Key) Scoped() bool { return k != nil && len(k.buckets) > 0 }
 
+// isListed reports whether Create made the key.
+func (k *Key) isListed() bool { return k != nil && k.ring != nil && k.name == "" }
+
 // MayRead reports whether the key may learn the content of files in its buckets.
 func (k *Key) MayRead() bool { return k == nil || k.right.includes(Read) }
 

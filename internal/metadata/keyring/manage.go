@@ -36,9 +36,15 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, right Ri
 	receipt := NewReceipt(ctx, r.rt, "create a key", idempotencyKey, rpc.Marshal(record))
 	record.Id, record.Salt, record.CreatedAt = newID(), newSalt(), r.rt.Now().Unix()
 	receipt.Note = rpc.Marshal(record)
-	revocations := r.root.Roster().Revocations
 	for range addAttempts {
-		add := &roster.Command_AddKey{AddKey: &roster.AddKey{Key: record, Revocations: revocations}}
+		current, err := r.root.RefreshRoster(ctx)
+		if err == nil {
+			err = From(ctx).Check(ctx) // Or a key could end while its request's body is held back, and still leave a successor.
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		add := &roster.Command_AddKey{AddKey: &roster.AddKey{Key: record, Revocations: current.Revocations}}
 		then, first, err := r.root.ChangeRosterOnce(ctx, &roster.Command{Kind: add, Receipt: receipt})
 		switch {
 		case err != nil:
@@ -50,7 +56,6 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, right Ri
 		case len(then.Keys) >= roster.MaxKeys:
 			return nil, nil, fmt.Errorf("%w: a cluster has at most %d keys; revoke some", ErrInvalid, roster.MaxKeys)
 		}
-		revocations = then.Revocations
 	}
 	return nil, nil, errors.New("keys are being revoked too fast for one to be made")
 }

@@ -81,6 +81,9 @@ func (r *Ring) BeginRotation(ctx context.Context, name string) (*Key, error) {
 	receipt := NewReceipt(ctx, r.rt, "begin to rotate "+name, "", nil)
 	receipt.Note = []byte(next.id + next.salt)
 	first, err := r.changeVersions(ctx, name, receipt, func(valid []*Key) (kept, ended []*Key, _ error) {
+		if From(ctx).isListed() { // The version would be in no list, and would outlive the key's revocation.
+			return nil, nil, fmt.Errorf("%w: a rotation needs the admin_token or the authority_token", ErrForbidden)
+		}
 		if len(valid) < roster.MaxClusterKeyVersions {
 			return append(valid, next), nil, nil
 		}

@@ -138,3 +138,33 @@ func TestAGatewayThatHasNotJoinedLetsNoFoundingTokenIn(t *testing.T) {
 		}
 	})
 }
+
+// Such a version would be in no list, and would outlive the key's revocation.
+func TestAListedKeyGetsNoVersionOfAKeyOfClusterJSON(t *testing.T) {
+	play(t, func(_ *sim.Process, maker, _ *Ring, way *link, _ *Key) {
+		_, thief, _ := maker.Create(t.Context(), "", "monitoring", Admin, nil)
+		for _, name := range config.ClusterKeys {
+			if _, err := maker.BeginRotation(With(t.Context(), thief), name); !errors.Is(err, ErrForbidden) || len(way.roster.ClusterKeys) > 0 {
+				t.Errorf("beginning to rotate %s: %v", name, err)
+			}
+		}
+	})
+}
+
+// The request was let in before its key ended, and its body came afterwards, to a gateway that has heard nothing yet.
+func TestAnEndedKeyMakesNoOther(t *testing.T) {
+	play(t, func(_ *sim.Process, maker, other *Ring, _ *link, _ *Key) {
+		_, listed, _ := other.Create(t.Context(), "", "monitoring", Admin, nil)
+		admin, _ := other.ByToken(t.Context(), secrets.AdminToken)
+		if err := maker.Revoke(t.Context(), "", listed.ID()); err != nil {
+			t.Error(err)
+		}
+		if _, _, err := other.Create(With(t.Context(), listed), "", "heir", Admin, nil); !errors.Is(err, ErrUnknown) {
+			t.Errorf("a revoked key: %v", err)
+		}
+		rotate(t, maker, config.AdminKey)
+		if _, _, err := other.Create(With(t.Context(), admin), "", "heir", Admin, nil); !errors.Is(err, ErrUnknown) {
+			t.Errorf("an ended admin token: %v", err)
+		}
+	})
+}
