@@ -15,6 +15,7 @@ type Info struct {
 	// Version rises with each change by a user. A repack changes nothing here but Extents.
 	Version int64 `json:"version"`
 	// RewriteVersion is the last version that changed the content other than by an append, or zero.
+	// A recovery of the cluster from a backup counts as such a change, and can leave it above Version.
 	RewriteVersion int64     `json:"rewrite_version,omitempty"`
 	ETag           string    `json:"etag"`
 	Size           int64     `json:"size"`

@@ -13,11 +13,11 @@ const searchBytes = 1 << 20
 
 // fileEnd is where a file was seen to end. A missing file has no id.
 type fileEnd struct {
-	id            string
-	size, version int64
+	id                   string
+	size, rewriteVersion int64
 }
 
-func endOf(info Info) fileEnd { return fileEnd{info.FileID, info.Size, info.Version} }
+func endOf(info Info) fileEnd { return fileEnd{info.FileID, info.Size, info.RewriteVersion} }
 
 // inspect learns where the file ends, and whether an attempt without an answer can have landed.
 func (p *shipment) inspect(ctx context.Context, began time.Time) error {
@@ -44,7 +44,7 @@ func (p *shipment) mayHaveLanded(ctx context.Context, now Info, readable bool) (
 	switch {
 	case len(p.Data) == 0:
 		return false, nil
-	case before.id == "" || before.id != now.FileID || now.RewriteVersion > before.version:
+	case before.id == "" || before.id != now.FileID || now.RewriteVersion != before.rewriteVersion:
 		return true, nil // The data may have left with another file, or with the old content.
 	case p.File.change("", "", p.Options).header.Get(encodingHeader) != "":
 		return now.Size > before.size, nil // The file gets other bytes than those that are sent.

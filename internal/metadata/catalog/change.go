@@ -57,7 +57,7 @@ func (s *Shard) change(c *Change) *Result {
 	if refusal != Outcome_OUTCOME_DONE {
 		refused := s.receipts.issueRefusal(c, refusal)
 		if refusal == Outcome_OUTCOME_CONDITION_FAILED {
-			refused.Info = c.describe(e, link)
+			refused.Info = s.describeFor(c, e, link)
 		}
 		if refusal == Outcome_OUTCOME_CHECK_COPIES {
 			refused.DemandedCheck = s.leases.get(c.Writer).DemandedCheck
@@ -85,7 +85,7 @@ func (s *Shard) change(c *Change) *Result {
 	s.noteChange(e, c)
 	offset := s.alter(e, c)
 	s.entries.put(e.Id, e)
-	info := c.describe(e, link)
+	info := s.describeFor(c, e, link)
 	info.Offset = offset
 	if sums := e.Attributes.GetSums(); sums != nil && c.Verb == Verb_VERB_SET_ATTRIBUTES { // A repeat must show them too.
 		info.Attributes = &entry.Attributes{Sums: sums}
@@ -100,12 +100,12 @@ func (s *Shard) change(c *Change) *Result {
 	return done
 }
 
-// describe returns what the change's sender may know of a file.
-func (c *Change) describe(e *entry.Entry, link *entry.Link) *Info {
+// describeFor returns what the change's sender may know of a file.
+func (s *Shard) describeFor(c *Change, e *entry.Entry, link *entry.Link) *Info {
 	if c.Confined {
-		return describeAs(e, link).Confined()
+		return s.describeAs(e, link).Confined()
 	}
-	return describeAs(e, link)
+	return s.describeAs(e, link)
 }
 
 // editsLayout is true of the changes that alter a file's content and may keep some of it.
@@ -191,7 +191,7 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		return Outcome_OUTCOME_STALE_ROSTER
 	case startsAnew && c.Target.Rules > s.rules.current().GetRevision():
 		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
-	case c.Conditions != nil && !c.Conditions.Met(c.describe(e, link)):
+	case c.Conditions != nil && !c.Conditions.Met(s.describeFor(c, e, link)):
 		return Outcome_OUTCOME_CONDITION_FAILED
 	case c.Decoded && e.GetAttributes().IsEncoded():
 		return Outcome_OUTCOME_ENCODED_FILE

@@ -16,7 +16,7 @@ func (c *core) noteEnding(origin uint64, ending *Ending) {
 }
 
 func (c *core) endingOf(e *entry.Entry) *Ending {
-	return &Ending{Size: e.Size, RewriteVersion: e.RewriteVersion, Expired: e.ExpiresAt() <= c.summary.Now}
+	return &Ending{Size: e.Size, RewriteVersion: c.rewriteVersion(e), Expired: e.ExpiresAt() <= c.summary.Now}
 }
 
 // ending returns how a follower's link last ended, or nil if that is not known.

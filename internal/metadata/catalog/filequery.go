@@ -59,7 +59,7 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 	case q.Limit > 0 && v.leases.get(q.Reader) == nil:
 		return answered(Outcome_OUTCOME_NO_LEASE), nil
 	}
-	a := &Answer{Result: &Result{Info: describeAs(e, link)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
+	a := &Answer{Result: &Result{Info: v.describeAs(e, link)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
 	a.Result.Info.Attributes = e.Attributes
 	switch {
 	case q.Resume && e.Progress.Cursor != 0:

@@ -6,12 +6,21 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-func describe(e *entry.Entry) *Info {
+// rewriteVersion is what readers are told. A recovery may have taken appends from any older file, and
+// other bytes then take their place. The file's later versions all lie above that floor (raiseVersion).
+func (c *core) rewriteVersion(e *entry.Entry) uint64 {
+	if floor := c.summary.RecoveredFloor; e.Id <= entry.NewID(c.Shard, floor) {
+		return max(e.RewriteVersion, floor)
+	}
+	return e.RewriteVersion
+}
+
+func (c *core) describe(e *entry.Entry) *Info {
 	if e == nil {
 		return nil
 	}
 	info := &Info{
-		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: e.RewriteVersion,
+		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: c.rewriteVersion(e),
 		Size: e.Size, ModifiedAt: e.ModifiedAt, Extents: e.Extents, Tag: e.Attributes.GetTag(), Tier: e.Tier,
 	}
 	if expiry := e.ExpiresAt(); expiry != entry.Never {
@@ -21,8 +30,8 @@ func describe(e *entry.Entry) *Info {
 }
 
 // describeAs describes a file under one of its names.
-func describeAs(e *entry.Entry, link *entry.Link) *Info {
-	info := describe(e)
+func (c *core) describeAs(e *entry.Entry, link *entry.Link) *Info {
+	info := c.describe(e)
 	if info != nil {
 		info.NamedAt, info.Guest = link.GetNamedAt(), link.GetGuest()
 	}

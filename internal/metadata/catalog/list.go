@@ -82,7 +82,7 @@ func (v *View) describeName(name string, binding *Binding) *Listed {
 	case redirect != nil || e != nil && e.MayExpireAt() <= v.latest:
 		return &Listed{Name: name}
 	case e != nil:
-		info := describeAs(e, link)
+		info := v.describeAs(e, link)
 		if sums := e.Attributes.GetSums(); sums != nil {
 			info.Attributes = &entry.Attributes{Sums: sums}
 		}

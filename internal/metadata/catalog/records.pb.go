@@ -177,11 +177,13 @@ type Summary struct {
 	// The requests that have paused or resumed repacking.
 	RepackSwitches *entry.Arrivals `protobuf:"bytes,72,opt,name=repack_switches,json=repackSwitches,proto3" json:"repack_switches,omitempty"`
 	// Where the counters went on when the latest timeline began.
-	Floor         uint64     `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
-	SetBack       *SetBack   `protobuf:"bytes,120,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
-	Barriers      []*Barrier `protobuf:"bytes,121,rep,name=barriers,proto3" json:"barriers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Floor uint64 `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The floor of the latest timeline that began with a recovery.
+	RecoveredFloor uint64     `protobuf:"varint,190,opt,name=recovered_floor,json=recoveredFloor,proto3" json:"recovered_floor,omitempty"`
+	SetBack        *SetBack   `protobuf:"bytes,120,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
+	Barriers       []*Barrier `protobuf:"bytes,121,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -392,6 +394,13 @@ func (x *Summary) GetRepackSwitches() *entry.Arrivals {
 func (x *Summary) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
+	}
+	return 0
+}
+
+func (x *Summary) GetRecoveredFloor() uint64 {
+	if x != nil {
+		return x.RecoveredFloor
 	}
 	return 0
 }
@@ -2501,7 +2510,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xf2\a\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\x9c\b\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2531,7 +2540,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x11last_hold_died_at\x18( \x01(\x04R\x0elastHoldDiedAt\x12)\n" +
 	"\x10latest_tombstone\x18F \x01(\x03R\x0flatestTombstone\x12?\n" +
 	"\x0frepack_switches\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x0erepackSwitches\x12\x14\n" +
-	"\x05floor\x18\x1f \x01(\x04R\x05floor\x122\n" +
+	"\x05floor\x18\x1f \x01(\x04R\x05floor\x12(\n" +
+	"\x0frecovered_floor\x18\xbe\x01 \x01(\x04R\x0erecoveredFloor\x122\n" +
 	"\bset_back\x18x \x01(\v2\x17.quarry.catalog.SetBackR\asetBack\x123\n" +
 	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\"\xb2\x01\n" +
 	"\aBarrier\x12\x12\n" +

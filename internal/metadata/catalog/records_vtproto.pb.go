@@ -50,6 +50,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.LastHoldDiedAt = m.LastHoldDiedAt
 	r.LatestTombstone = m.LatestTombstone
 	r.Floor = m.Floor
+	r.RecoveredFloor = m.RecoveredFloor
 	r.SetBack = m.SetBack.CloneVT()
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
@@ -882,6 +883,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 				return false
 			}
 		}
+	}
+	if this.RecoveredFloor != that.RecoveredFloor {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1932,6 +1936,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveredFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredFloor))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Barriers) > 0 {
 		for iNdEx := len(m.Barriers) - 1; iNdEx >= 0; iNdEx-- {
@@ -4179,6 +4190,9 @@ func (m *Summary) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RecoveredFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5654,6 +5668,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredFloor", wireType)
+			}
+			m.RecoveredFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11266,6 +11299,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredFloor", wireType)
+			}
+			m.RecoveredFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -96,9 +96,11 @@ func (s *Shard) Resume(w kv.Writer, floor uint64) {
 	s.leases.suspendAll()
 }
 
-// Recover is Resume for metadata whose lost part has been given up, with the slabs that only it knew. All leases end.
+// Recover is Resume for metadata whose lost part has been given up, with the slabs that only it knew. All leases end,
+// and every file counts as rewritten.
 func (s *Shard) Recover(w kv.Writer, floor uint64) {
 	s.Resume(w, floor)
+	s.summary.RecoveredFloor = floor
 	w.DeleteRange(skippedSpace.key(), skippedSpace.end())
 	s.leases.endAll()
 }

@@ -112,7 +112,7 @@ func (s *Shard) freezeLink(c *Freeze, e *entry.Entry) *Result {
 		return ended(Outcome_OUTCOME_TIME_UNKNOWN)
 	}
 	link := e.Link(c.Pointer.Generation)
-	info := describeAs(e, link)
+	info := s.describeAs(e, link)
 	if c.Confined && !c.Conditions.Met(info.Confined()) || !c.Confined && !c.Conditions.Met(info) {
 		return &Result{Outcome: Outcome_OUTCOME_CONDITION_FAILED, Info: info}
 	}
@@ -169,12 +169,12 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 		return ended(Outcome_OUTCOME_EDIT_PENDING).about(e)
 	case c.Assembly != nil && s.exhausted() && s.layouts.raisesMany(e, entry.Never, 0):
 		return ended(Outcome_OUTCOME_BUSY)
-	case c.Unmet || !t.Conditions.Met(describe(e)):
+	case c.Unmet || !t.Conditions.Met(s.describe(e)):
 		return ended(Outcome_OUTCOME_CONDITION_FAILED)
 	case c.Replaced != nil && !c.MayReplace:
 		return ended(Outcome_OUTCOME_EXISTS)
 	case source.Name == t.Destination:
-		return s.receipts.issue(t, describe(e)) // A rename onto itself changes nothing.
+		return s.receipts.issue(t, s.describe(e)) // A rename onto itself changes nothing.
 	case t.KeepsSource && len(e.Links) >= entry.MaxLinks:
 		return ended(Outcome_OUTCOME_TOO_MANY_LINKS)
 	case !hasParts:
@@ -216,7 +216,7 @@ func (s *Shard) commit(t *Transaction, c *Decide) *Result {
 			l.Guest = entry.BucketOf(l.Name) != bucket
 		}
 	}
-	info := describeAs(e, link)
+	info := s.describeAs(e, link)
 	if sums := c.Assembly.GetAttributes().GetSums(); sums != nil { // A repeat of the completion must show them too.
 		info.Attributes = &entry.Attributes{Sums: sums}
 	}
