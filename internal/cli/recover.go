@@ -30,6 +30,8 @@ This command makes the old copy the truth, and cannot be undone:
   - Files that were repacked, replaced or deleted since may be listed but unreadable.
   - Files expire as the copy says, even if they have been made permanent since.
   - Keys that were made since are gone.
+  - If only some shards go back, a file that was renamed into one of them since may have
+    neither name, and keep its space. Restore all meta nodes from the same moment.
 
 Keys that were revoked or rotated since, and nodes that were removed, stay out. The meta
 nodes ask the other nodes about those, so start all that you can first.
