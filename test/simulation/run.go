@@ -52,6 +52,11 @@ func RunMisrestoring(seed uint64, log io.Writer) Result {
 	})
 }
 
+// RunRecovered is Run on a cluster that has been through a recovery, and in which one meta node gets back the folder that was given up.
+func RunRecovered(seed uint64, log io.Writer) Result {
+	return simulate(seed, log, directRecovered)
+}
+
 // RunOutages simulates a few faults that outlast the receipts, the leases and the patience of clients.
 // The seeds take the kinds of outage in turn, so that a few have them all.
 func RunOutages(seed uint64, log io.Writer) Result {

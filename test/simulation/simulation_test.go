@@ -86,6 +86,14 @@ func TestWrongMetadata(t *testing.T) {
 	}
 }
 
+func TestGivenUpHistory(t *testing.T) {
+	count := seedsToRun()
+	if *seedCount == 0 {
+		count = (count + 9) / 10
+	}
+	runSeeds(t, count, RunRecovered)
+}
+
 func TestOutages(t *testing.T) {
 	count := seedsToRun()
 	if *seedCount == 0 && *firstSeed == 0 {

@@ -59,8 +59,13 @@ func (h *History) Current() uint64 {
 // Begin returns the history with one more timeline. The receiver may be nil.
 func (h *History) Begin(id, firstIndex uint64, recoveries uint32) *History {
 	kept := h.GetTimelines()[max(0, len(h.GetTimelines())+1-maxTimelines):]
+	recovery := h.GetRecovery()
+	if recoveries > h.GetRecoveries() {
+		recovery = &Timeline{Id: id, FirstIndex: firstIndex}
+	}
 	return &History{
 		Founding:   cmp.Or(h.GetFounding(), id),
+		Recovery:   recovery,
 		Recoveries: max(h.GetRecoveries(), recoveries),
 		Timelines:  append(slices.Clone(kept), &Timeline{Id: id, FirstIndex: firstIndex}),
 	}

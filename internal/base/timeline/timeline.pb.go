@@ -267,7 +267,9 @@ type History struct {
 	// The oldest first.
 	Timelines []*Timeline `protobuf:"bytes,3,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	// Where the counters went on when the latest timeline began.
-	Floor         uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The timeline that began with the last recovery.
+	Recovery      *Timeline `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *History) GetFloor() uint64 {
 		return x.Floor
 	}
 	return 0
+}
+
+func (x *History) GetRecovery() *Timeline {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
 }
 
 // Timeline is the part of a log from one entry up to the next timeline.
@@ -538,14 +547,15 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x06Points\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x18\n" +
-	"\aunsaved\x18( \x01(\bR\aunsaved\"\x94\x01\n" +
+	"\aunsaved\x18( \x01(\bR\aunsaved\"\xcb\x01\n" +
 	"\aHistory\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x06R\bfounding\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x02 \x01(\rR\n" +
 	"recoveries\x127\n" +
 	"\ttimelines\x18\x03 \x03(\v2\x19.quarry.timeline.TimelineR\ttimelines\x12\x14\n" +
-	"\x05floor\x18\x04 \x01(\x04R\x05floor\"O\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\x125\n" +
+	"\brecovery\x18\x05 \x01(\v2\x19.quarry.timeline.TimelineR\brecovery\"O\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -592,14 +602,15 @@ var file_internal_base_timeline_timeline_proto_goTypes = []any{
 var file_internal_base_timeline_timeline_proto_depIdxs = []int32{
 	1, // 0: quarry.timeline.Points.points:type_name -> quarry.timeline.Point
 	4, // 1: quarry.timeline.History.timelines:type_name -> quarry.timeline.Timeline
-	6, // 2: quarry.timeline.Updates.updates:type_name -> quarry.timeline.Update
-	1, // 3: quarry.timeline.Update.latest:type_name -> quarry.timeline.Point
-	1, // 4: quarry.timeline.Update.checked:type_name -> quarry.timeline.Point
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 2: quarry.timeline.History.recovery:type_name -> quarry.timeline.Timeline
+	6, // 3: quarry.timeline.Updates.updates:type_name -> quarry.timeline.Update
+	1, // 4: quarry.timeline.Update.latest:type_name -> quarry.timeline.Point
+	1, // 5: quarry.timeline.Update.checked:type_name -> quarry.timeline.Point
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_timeline_timeline_proto_init() }

@@ -366,6 +366,8 @@ type GroupReport struct {
 	Founded bool `protobuf:"varint,34,opt,name=founded,proto3" json:"founded,omitempty"`
 	// The replica has not been confirmed since its node started. Its leader may not know that yet.
 	Unconfirmed bool `protobuf:"varint,35,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// The replica has no leader, and hears a peer that has not been through the same recovery.
+	Estranged bool `protobuf:"varint,36,opt,name=estranged,proto3" json:"estranged,omitempty"`
 	// The replica has been waiting for its disk for several seconds.
 	Stalled bool `protobuf:"varint,45,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Set by the leader: the members for which the log grows too quickly to catch up from a snapshot.
@@ -546,6 +548,13 @@ func (x *GroupReport) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *GroupReport) GetEstranged() bool {
+	if x != nil {
+		return x.Estranged
+	}
+	return false
+}
+
 func (x *GroupReport) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
@@ -669,7 +678,7 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xac\x06\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xca\x06\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -693,7 +702,8 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\tobjection\x18  \x01(\x0e2\x1a.quarry.timeline.ObjectionR\tobjection\x12'\n" +
 	"\x0fobjecting_store\x18! \x01(\tR\x0eobjectingStore\x12\x18\n" +
 	"\afounded\x18\" \x01(\bR\afounded\x12 \n" +
-	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12\x18\n" +
+	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12\x1c\n" +
+	"\testranged\x18$ \x01(\bR\testranged\x12\x18\n" +
 	"\astalled\x18- \x01(\bR\astalled\x12\x16\n" +
 	"\x06outrun\x18. \x03(\x04R\x06outrun\x12(\n" +
 	"\x10rack_bound_slabs\x18< \x01(\x03R\x0erackBoundSlabs\"l\n" +

@@ -156,6 +156,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.ObjectingStore = m.ObjectingStore
 	r.Founded = m.Founded
 	r.Unconfirmed = m.Unconfirmed
+	r.Estranged = m.Estranged
 	r.Stalled = m.Stalled
 	r.RackBoundSlabs = m.RackBoundSlabs
 	if rhs := m.Voters; rhs != nil {
@@ -474,6 +475,9 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		return false
 	}
 	if this.Unconfirmed != that.Unconfirmed {
+		return false
+	}
+	if this.Estranged != that.Estranged {
 		return false
 	}
 	if this.Stalled != that.Stalled {
@@ -925,6 +929,18 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
+	if m.Estranged {
+		i--
+		if m.Estranged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Unconfirmed {
 		i--
 		if m.Unconfirmed {
@@ -1373,6 +1389,9 @@ func (m *GroupReport) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Unconfirmed {
+		n += 3
+	}
+	if m.Estranged {
 		n += 3
 	}
 	if m.Stalled {
@@ -2809,6 +2828,26 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unconfirmed = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Estranged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Estranged = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
@@ -4496,6 +4535,26 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unconfirmed = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Estranged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Estranged = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)

@@ -75,6 +75,10 @@ func (o observation) problems() []Problem {
 			problems = append(problems, Problem{node.Name + " has been waiting for its disk for seconds.",
 				"Other replicas lead its groups, if they can. Groups that need it for a quorum go at its speed.",
 				"Check its disk, and that it has CPU to spare. Stop no other meta node meanwhile."})
+		case slices.ContainsFunc(report.Groups, func(g *GroupReport) bool { return g.Estranged && leaders[g.Group] != nil }):
+			problems = append(problems, Problem{node.Name + "'s folder has not been through the same recovery as the groups that run.",
+				"Its replicas count for nothing there. If most stores confirm that it has missed a recovery, it catches up by itself.",
+				"If this lasts for a minute, stop it, move its folder aside, and start it on an empty one. Stop no other meta node meanwhile."})
 		// Without a root group no node can report, and that problem has been named already.
 		case leaders[roster.RootGroup] != nil && (node.Down || node.Incarnation != report.Incarnation):
 			problems = append(problems, Problem{node.Name + " has not yet reported to the root group.",

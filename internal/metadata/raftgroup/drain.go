@@ -89,7 +89,7 @@ func (g *group) send(m *raftpb.Message) {
 func (g *group) toWire(m *raftpb.Message) *Message {
 	message := fromRaftMessage(m)
 	message.Group, message.Incarnation, message.RecoveryState = g.id, g.incarnation, uint32(g.recoveryState)
-	message.Voteless, message.Slow = g.voteless(), g.host.isSlow()
+	message.Voteless, message.Slow, message.Recovery = g.voteless(), g.host.isSlow(), g.recovery()
 	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
 		message.CandidateIncarnation, message.Forgotten = g.election.candidateIncarnation, g.forgotten
 	}

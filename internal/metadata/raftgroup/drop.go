@@ -8,10 +8,14 @@ func (h *Host) Drop(group uint32) {
 	g := h.group(group)
 	g.do(func() {
 		g.logger.Info("dropping the replica")
-		g.incoming.abandon()
-		g.stop()
-		g.applier.submit(job{drop: true})
+		g.drop()
 	})
+}
+
+func (g *group) drop() {
+	g.incoming.abandon()
+	g.stop()
+	g.applier.submit(job{drop: true})
 }
 
 func (a *applier) drop() {
@@ -21,7 +25,9 @@ func (a *applier) drop() {
 	writeState(batch, g.id, &State{Dropped: true})
 	batch.Commit()
 	a.store.Flush()
-	g.host.forget(g)
+	if g.host.forget(g); g.givenUp {
+		g.host.startEmpty(g.id)
+	}
 }
 
 // forget lets go of a replica whose keys are gone.

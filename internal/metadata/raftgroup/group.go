@@ -41,6 +41,10 @@ type group struct {
 	recoveryState RecoveryState
 	forgotten     *Position // where the log ended before its folder went back, until it has come that far again
 	ticks         int
+	// heardRecovery is one that a peer knows to be committed, and that this replica may not have applied yet.
+	heardRecovery *Recovery
+	estranged     estrangement
+	givenUp       bool // it is being dropped for having missed a recovery
 	// applyingTicks is for how long committed entries have waited without any being applied.
 	applyingTicks int
 

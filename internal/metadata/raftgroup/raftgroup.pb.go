@@ -198,7 +198,9 @@ type Message struct {
 	// In a heartbeat: the time by a majority of the group's clocks as the envelope left, if the leader can tell.
 	AgreedUnixNanos int64 `protobuf:"fixed64,21,opt,name=agreed_unix_nanos,json=agreedUnixNanos,proto3" json:"agreed_unix_nanos,omitempty"`
 	// In a request for a pre-vote: the last entry that the candidate has applied.
-	Applied       *Position `protobuf:"bytes,22,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied *Position `protobuf:"bytes,22,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The sender's last recovery, if there has been one.
+	Recovery      *Recovery `protobuf:"bytes,23,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +368,76 @@ func (x *Message) GetApplied() *Position {
 	return nil
 }
 
+func (x *Message) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// Recovery names the committed entry with which an operator's word has taken effect.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many recoveries the group has had with this one.
+	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The id of the timeline that the entry begins.
+	Timeline      uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Recovery) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Recovery) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Recovery) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Entry is one position in a group's log.
 type Entry struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +450,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[2]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +462,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[2]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +475,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -437,7 +509,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[3]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +521,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[3]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +534,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Frame) GetRecords() []*Record {
@@ -492,7 +564,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[4]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +576,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[4]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +589,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Record) GetGroup() uint32 {
@@ -587,7 +659,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[5]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +671,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[5]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +684,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Position) GetIndex() uint64 {
@@ -642,7 +714,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +726,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +739,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Marks) GetSequence() uint64 {
@@ -697,7 +769,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +781,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +794,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mark) GetGroup() uint32 {
@@ -765,7 +837,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +849,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +862,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogEnd) GetGroup() uint32 {
@@ -836,7 +908,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +920,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +933,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *State) GetIndex() uint64 {
@@ -930,14 +1002,16 @@ type Page struct {
 	Number   uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	Pairs    []*Pair                `protobuf:"bytes,6,rep,name=pairs,proto3" json:"pairs,omitempty"`
 	// Set on the last page.
-	State         *State `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	State *State `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	// The snapshot's last recovery, if there has been one.
+	Recovery      *Recovery `protobuf:"bytes,8,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[10]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1023,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[10]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1036,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Page) GetFrom() uint64 {
@@ -1014,6 +1088,13 @@ func (x *Page) GetState() *State {
 	return nil
 }
 
+func (x *Page) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 // Pair is a key of a machine, and its value.
 type Pair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1025,7 +1106,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[11]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1118,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[11]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1131,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pair) GetKey() []byte {
@@ -1076,7 +1157,7 @@ type PageReceipt struct {
 
 func (x *PageReceipt) Reset() {
 	*x = PageReceipt{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[12]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1169,7 @@ func (x *PageReceipt) String() string {
 func (*PageReceipt) ProtoMessage() {}
 
 func (x *PageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[12]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1182,7 @@ func (x *PageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageReceipt.ProtoReflect.Descriptor instead.
 func (*PageReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{13}
 }
 
 var File_internal_metadata_raftgroup_raftgroup_proto protoreflect.FileDescriptor
@@ -1124,7 +1205,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x0eheard_received\x18y \x01(\x06R\rheardReceived\x12\x1f\n" +
 	"\vleapt_nanos\x18\n" +
 	" \x01(\x03R\n" +
-	"leaptNanosJ\x04\b\x04\x10\x05\"\xf4\x04\n" +
+	"leaptNanosJ\x04\b\x04\x10\x05\"\xac\x05\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -1146,7 +1227,12 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\tforgotten\x18\x1e \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\x12\x12\n" +
 	"\x04slow\x18\x14 \x01(\bR\x04slow\x12*\n" +
 	"\x11agreed_unix_nanos\x18\x15 \x01(\x10R\x0fagreedUnixNanos\x124\n" +
-	"\aapplied\x18\x16 \x01(\v2\x1a.quarry.raftgroup.PositionR\aapplied\"X\n" +
+	"\aapplied\x18\x16 \x01(\v2\x1a.quarry.raftgroup.PositionR\aapplied\x126\n" +
+	"\brecovery\x18\x17 \x01(\v2\x1a.quarry.raftgroup.RecoveryR\brecovery\"R\n" +
+	"\bRecovery\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"X\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
@@ -1186,7 +1272,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x0enow_unix_nanos\x18\x05 \x01(\x10R\fnowUnixNanos\x12\x12\n" +
 	"\x04slot\x18\x06 \x01(\rR\x04slot\x12\x18\n" +
 	"\adropped\x18\a \x01(\bR\adropped\x12\x1a\n" +
-	"\bprotocol\x18\x14 \x01(\rR\bprotocol\"\xd5\x01\n" +
+	"\bprotocol\x18\x14 \x01(\rR\bprotocol\"\x8d\x02\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
@@ -1194,7 +1280,8 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\btransfer\x18\x04 \x01(\x06R\btransfer\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12,\n" +
 	"\x05pairs\x18\x06 \x03(\v2\x16.quarry.raftgroup.PairR\x05pairs\x12-\n" +
-	"\x05state\x18\a \x01(\v2\x17.quarry.raftgroup.StateR\x05state\".\n" +
+	"\x05state\x18\a \x01(\v2\x17.quarry.raftgroup.StateR\x05state\x126\n" +
+	"\brecovery\x18\b \x01(\v2\x1a.quarry.raftgroup.RecoveryR\brecovery\".\n" +
 	"\x04Pair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\r\n" +
@@ -1212,41 +1299,44 @@ func file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescData
 }
 
-var file_internal_metadata_raftgroup_raftgroup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_metadata_raftgroup_raftgroup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_metadata_raftgroup_raftgroup_proto_goTypes = []any{
 	(*Envelope)(nil),    // 0: quarry.raftgroup.Envelope
 	(*Message)(nil),     // 1: quarry.raftgroup.Message
-	(*Entry)(nil),       // 2: quarry.raftgroup.Entry
-	(*Frame)(nil),       // 3: quarry.raftgroup.Frame
-	(*Record)(nil),      // 4: quarry.raftgroup.Record
-	(*Position)(nil),    // 5: quarry.raftgroup.Position
-	(*Marks)(nil),       // 6: quarry.raftgroup.Marks
-	(*Mark)(nil),        // 7: quarry.raftgroup.Mark
-	(*LogEnd)(nil),      // 8: quarry.raftgroup.LogEnd
-	(*State)(nil),       // 9: quarry.raftgroup.State
-	(*Page)(nil),        // 10: quarry.raftgroup.Page
-	(*Pair)(nil),        // 11: quarry.raftgroup.Pair
-	(*PageReceipt)(nil), // 12: quarry.raftgroup.PageReceipt
+	(*Recovery)(nil),    // 2: quarry.raftgroup.Recovery
+	(*Entry)(nil),       // 3: quarry.raftgroup.Entry
+	(*Frame)(nil),       // 4: quarry.raftgroup.Frame
+	(*Record)(nil),      // 5: quarry.raftgroup.Record
+	(*Position)(nil),    // 6: quarry.raftgroup.Position
+	(*Marks)(nil),       // 7: quarry.raftgroup.Marks
+	(*Mark)(nil),        // 8: quarry.raftgroup.Mark
+	(*LogEnd)(nil),      // 9: quarry.raftgroup.LogEnd
+	(*State)(nil),       // 10: quarry.raftgroup.State
+	(*Page)(nil),        // 11: quarry.raftgroup.Page
+	(*Pair)(nil),        // 12: quarry.raftgroup.Pair
+	(*PageReceipt)(nil), // 13: quarry.raftgroup.PageReceipt
 }
 var file_internal_metadata_raftgroup_raftgroup_proto_depIdxs = []int32{
 	1,  // 0: quarry.raftgroup.Envelope.messages:type_name -> quarry.raftgroup.Message
-	2,  // 1: quarry.raftgroup.Message.entries:type_name -> quarry.raftgroup.Entry
-	5,  // 2: quarry.raftgroup.Message.forgotten:type_name -> quarry.raftgroup.Position
-	5,  // 3: quarry.raftgroup.Message.applied:type_name -> quarry.raftgroup.Position
-	4,  // 4: quarry.raftgroup.Frame.records:type_name -> quarry.raftgroup.Record
-	5,  // 5: quarry.raftgroup.Record.base:type_name -> quarry.raftgroup.Position
-	2,  // 6: quarry.raftgroup.Record.entries:type_name -> quarry.raftgroup.Entry
-	7,  // 7: quarry.raftgroup.Marks.marks:type_name -> quarry.raftgroup.Mark
-	5,  // 8: quarry.raftgroup.Mark.end:type_name -> quarry.raftgroup.Position
-	5,  // 9: quarry.raftgroup.LogEnd.end:type_name -> quarry.raftgroup.Position
-	5,  // 10: quarry.raftgroup.LogEnd.forgotten:type_name -> quarry.raftgroup.Position
-	11, // 11: quarry.raftgroup.Page.pairs:type_name -> quarry.raftgroup.Pair
-	9,  // 12: quarry.raftgroup.Page.state:type_name -> quarry.raftgroup.State
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 1: quarry.raftgroup.Message.entries:type_name -> quarry.raftgroup.Entry
+	6,  // 2: quarry.raftgroup.Message.forgotten:type_name -> quarry.raftgroup.Position
+	6,  // 3: quarry.raftgroup.Message.applied:type_name -> quarry.raftgroup.Position
+	2,  // 4: quarry.raftgroup.Message.recovery:type_name -> quarry.raftgroup.Recovery
+	5,  // 5: quarry.raftgroup.Frame.records:type_name -> quarry.raftgroup.Record
+	6,  // 6: quarry.raftgroup.Record.base:type_name -> quarry.raftgroup.Position
+	3,  // 7: quarry.raftgroup.Record.entries:type_name -> quarry.raftgroup.Entry
+	8,  // 8: quarry.raftgroup.Marks.marks:type_name -> quarry.raftgroup.Mark
+	6,  // 9: quarry.raftgroup.Mark.end:type_name -> quarry.raftgroup.Position
+	6,  // 10: quarry.raftgroup.LogEnd.end:type_name -> quarry.raftgroup.Position
+	6,  // 11: quarry.raftgroup.LogEnd.forgotten:type_name -> quarry.raftgroup.Position
+	12, // 12: quarry.raftgroup.Page.pairs:type_name -> quarry.raftgroup.Pair
+	10, // 13: quarry.raftgroup.Page.state:type_name -> quarry.raftgroup.State
+	2,  // 14: quarry.raftgroup.Page.recovery:type_name -> quarry.raftgroup.Recovery
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_raftgroup_raftgroup_proto_init() }
@@ -1260,7 +1350,7 @@ func file_internal_metadata_raftgroup_raftgroup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_raftgroup_raftgroup_proto_rawDesc), len(file_internal_metadata_raftgroup_raftgroup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

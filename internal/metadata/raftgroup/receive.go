@@ -53,6 +53,9 @@ func (h *Host) receiveEnvelope(connection context.Context, request []byte) error
 
 // receive is the gate: every message from a peer reaches the library through it.
 func (g *group) receive(from uint64, m *Message) {
+	if !g.gateRecovery(from, m.Recovery) {
+		return
+	}
 	if g.known.members.has(from) {
 		g.contacts[from] = contact{incarnation: m.Incarnation, recoveryState: RecoveryState(m.RecoveryState), tick: g.ticks}
 	}

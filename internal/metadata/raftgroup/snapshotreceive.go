@@ -49,7 +49,7 @@ func (h *Host) receivePage(_ context.Context, page *Page) (*PageReceipt, error) 
 
 // expectPage returns the slot that the page belongs in, or zero.
 func (g *group) expectPage(page *Page) uint32 {
-	if page.Term < g.known.term || g.writes.installing() {
+	if page.Term < g.known.term || g.writes.installing() || !g.gateRecovery(page.From, page.Recovery) {
 		return 0
 	}
 	return g.incoming.expect(page)
@@ -60,6 +60,10 @@ func (g *group) expectPage(page *Page) uint32 {
 func (g *group) pageStored(page *Page) {
 	slot := g.incoming.stored(page, g.ticks)
 	if page.State == nil {
+		return
+	}
+	if !g.gateRecovery(page.From, page.Recovery) { // The replica may have changed while the page was stored.
+		g.incoming.abandon()
 		return
 	}
 	page.State.Slot = slot

@@ -63,6 +63,7 @@ func (h *Host) sendSnapshot(ctx context.Context, g *group, to uint64, page *Page
 	defer snapshot.Close()
 	state := readState(snapshot, page.Group)
 	from, end := slotPrefix(page.Group, state.Slot), slotPrefix(page.Group, state.Slot+1)
+	page.Recovery = lastRecovery(readHistory(kv.ReaderWithin(snapshot, from)))
 	for ; from != nil; page.Number++ {
 		if !h.needsSnapshot(to, page) {
 			return errNotNeeded

@@ -32,6 +32,8 @@ type GroupStatus struct {
 	Objection Objection
 	// Founded is set once the replica has applied the beginning of its group's first timeline.
 	Founded bool
+	// Estranged is set on a replica without a leader that hears a peer which has not been through the same recovery.
+	Estranged bool
 	// TimeUnknown is set on a leader that cannot tell the time.
 	TimeUnknown bool
 	// HeldByClocks is set on a leader that does not move its group, as most of the planned members' clocks are wrong.
@@ -58,7 +60,7 @@ func (g *group) status() GroupStatus {
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
 		CaughtUp: g.lead.caughtUp(), TimeUnknown: g.established() && g.lead.timeUnknown, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
 		HeldByClocks: g.heldByClocks(), FitToLead: g.lead.fitToLead(), Outrun: g.outrun(), Stalled: g.waitsForDisk(stalledTicks, hungTicks),
-		Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
+		Estranged: g.isEstranged(), Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
 }
 

@@ -31,6 +31,8 @@ func (g *group) waiting() string {
 		return "this replica is empty, and waits for a leader to send it a copy"
 	case g.lead == nil && g.known.leader != raft.None:
 		return ""
+	case g.isEstranged():
+		return g.explainEstrangement()
 	case !slices.Contains(voters, g.self):
 		return "this replica has no vote, and hears no leader"
 	case !isQuorum(voters, g.inContact):

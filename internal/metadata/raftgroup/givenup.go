@@ -1,0 +1,106 @@
+package raftgroup
+
+import (
+	"cmp"
+	"fmt"
+
+	"fernhill.example/quarry/internal/base/timeline"
+)
+
+// A recovery forks a group's log. The history that it gives up may live on, on a disk that turns up later, and has
+// the same indexes and the same or higher terms. Raft cannot tell the two apart. So each message names its sender's
+// last committed recovery, and only replicas that agree on it hear each other.
+//
+// A replica that lacks the recovery's entry starts again as an empty one. That loses nothing: whatever it holds has either
+// been given up, or lies before a committed entry. The stores must confirm the recovery first, as
+// the peer that tells of it may be the one from a history that was abandoned.
+
+// estrangement is the last message that was refused for naming another recovery.
+type estrangement struct {
+	peer uint64
+	tick int
+}
+
+// lastRecovery returns nil if a history has had none.
+func lastRecovery(history *timeline.History) *Recovery {
+	if history.GetRecoveries() == 0 {
+		return nil
+	}
+	return &Recovery{Count: history.Recoveries, Timeline: history.Recovery.GetId(), Index: history.Recovery.GetFirstIndex()}
+}
+
+// recovery returns the last one that the replica holds and knows to be committed.
+func (g *group) recovery() *Recovery {
+	if g.heardRecovery.GetCount() > g.history.GetRecoveries() {
+		return g.heardRecovery
+	}
+	return lastRecovery(g.history)
+}
+
+// gateRecovery reports whether a peer's message may be heard. If not, the replica may have stopped.
+func (g *group) gateRecovery(from uint64, theirs *Recovery) bool {
+	own := g.recovery()
+	later := theirs.GetCount() > own.GetCount()
+	switch {
+	case theirs.GetCount() == own.GetCount() && theirs.GetTimeline() == own.GetTimeline():
+	case g.known.lastIndex == 0, later && g.stampAt(theirs.Index) == theirs.Timeline:
+		g.heardRecovery = theirs // An empty replica fits any history.
+	default:
+		g.estranged = estrangement{from, g.ticks}
+		// While it writes, the entry may be on its way into the log. While it applies, it may come to a later recovery.
+		if later && g.writes.idle() && g.applied.Index >= g.known.commit && g.storesFollow(theirs) {
+			g.logger.Warn("this replica has missed a recovery, so it gives up what it holds, and starts again from the others", "ended", g.known.lastIndex)
+			g.givenUp = true
+			g.drop()
+		}
+		return false
+	}
+	if g.estranged.peer == from {
+		g.estranged = estrangement{}
+	}
+	return true
+}
+
+// storesFollow reports whether most of the stores that answer have seen so many recoveries. If that is not known yet, it has them asked.
+func (g *group) storesFollow(r *Recovery) bool {
+	t := g.host.freshWitnessReport()
+	if t == nil {
+		g.host.wantWitnessReport.Notify()
+		return false
+	}
+	lead := 0
+	for _, witness := range t.Witnesses {
+		switch seen := witness.Seen.Of(g.id); {
+		case seen == nil:
+		case seen.Recoveries == r.Count && (g.history == nil || seen.Founding == g.history.Founding):
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+// startEmpty follows the drop of a replica that was given up. The write ends the old log, which a crash
+// during the installation of a snapshot could otherwise join to that by its terms.
+func (h *Host) startEmpty(id uint32) {
+	g := h.groupOrEmpty(id)
+	g.do(func() {
+		if g.known.lastIndex == 0 {
+			record := g.newRecord()
+			record.Base = &Position{}
+			g.writes.submit(write{group: g, record: record}, g.ticks)
+		}
+	})
+}
+
+// isEstranged reports whether the replica has no leader, and hears a peer with another history.
+func (g *group) isEstranged() bool {
+	return g.known.leader == 0 && g.estranged.peer != 0 && g.ticks-g.estranged.tick <= silentTicks
+}
+
+func (g *group) explainEstrangement() string {
+	name := func(node uint64) string { return cmp.Or(g.host.config.Name(node), fmt.Sprint("node ", node)) }
+	return fmt.Sprintf("the folders of %s and %s have not been through the same recovery; if this lasts, start the one that was given up on an empty folder",
+		name(g.self), name(g.estranged.peer))
+}
