@@ -14,6 +14,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -294,20 +295,16 @@ func TestNoEditIsLentFromATimelineThatTheStoresDoNotKnow(t *testing.T) {
 				backup := quietBackup(c)
 				c.GatewayForgets = true
 				delayUpdates(c)
-				late, leaders := c.Carry, map[string]bool{}
-				c.Carry = func(ctx context.Context, from string, message rpc.Message) error {
-					if _, ok := message.(*timeline.Updates); ok {
-						leaders[from] = true
-					}
-					return late(ctx, from, message)
-				}
 				forEachNode(allMetas, c.CutPower)
 				forEachNode(allMetas, c.Start)
 				c.Runtime.Go(func() { _, _ = c.Meta.ChangeRoster(context.Background(), putRules("new")) })
 				for slices.ContainsFunc(allMetas, func(name string) bool { return !c.Assembled(name).Meta.Roster().HasBucket("new") }) {
 					c.Sleep(time.Millisecond)
 				}
-				keeper := allMetas[slices.IndexFunc(allMetas, func(name string) bool { return !leaders[name] })]
+				keeper := allMetas[slices.IndexFunc(allMetas, func(name string) bool {
+					reports := c.Inspector.Reports(context.Background(), []*roster.Node{c.Meta.Roster().Node(name)})
+					return reports[0] != nil && inspect.Leaders(reports)[roster.RootGroup] == nil
+				})]
 				others := slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == keeper })
 				forEachNode(others, c.CutPower)
 				if c.Carry = nil; follower == "restarts" {
