@@ -78,8 +78,7 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 		return fmt.Errorf("%w: only %d other stores are up and in service, and a write needs %d: add one, or undrain %s",
 			ErrRefused, able, config.MinStores, name)
 	}
-	isOtherAndUp := func(n *roster.Node) bool { return n != node && !n.Down }
-	if node.Role == string(config.Gateway) && !node.Down && !slices.ContainsFunc(current.WithRole(config.Gateway), isOtherAndUp) {
+	if node.Role == string(config.Gateway) && !node.Down && !o.anotherGatewayAnswers(ctx, current, node) {
 		return fmt.Errorf("%w: no other gateway is up, and the cluster takes no request without one: add one, or undrain %s", ErrRefused, name)
 	}
 	if node.Role == string(config.Store) && placement.AllEmptiedAt(current) != 0 {
@@ -92,6 +91,12 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 		return errOvertaken
 	}
 	return err
+}
+
+// anotherGatewayAnswers asks them, as the roster takes some seconds to say that one is down.
+func (o Operator) anotherGatewayAnswers(ctx context.Context, current *roster.Roster, leaving *roster.Node) bool {
+	others := slices.DeleteFunc(current.WithRole(config.Gateway), func(n *roster.Node) bool { return n == leaving || n.Down })
+	return slices.ContainsFunc(o.Reports(ctx, others), func(r *inspect.Report) bool { return r != nil })
 }
 
 // RevokeIdentity shuts out for good a node that has an identity and has never joined.

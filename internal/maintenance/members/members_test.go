@@ -253,3 +253,17 @@ func TestTheLastGatewayThatIsUpCannotBeRemoved(t *testing.T) {
 		c.Must(c.Operator().Remove(ctx, "gateway-2"))
 	})
 }
+
+func TestAGatewayStaysIfTheOtherHasOnlyJustDied(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 1, Replicas: 1}, func(c *rig.Cluster) {
+		ctx := context.Background()
+		c.AddGateway("gateway-2")
+		c.Must(c.Operator().Drain(ctx, "gateway-1"))
+		c.CutPower("gateway-2")
+		err := c.Operator().Remove(ctx, "gateway-1")
+		c.Check(errors.Is(err, members.ErrRefused), "the removal of the only gateway that runs: %v", err)
+		c.Start("gateway-2")
+		c.Until("the removal", time.Minute, func() bool { return c.Operator().Remove(ctx, "gateway-1") == nil })
+	})
+}
