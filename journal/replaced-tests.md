@@ -792,3 +792,8 @@ and the test now looks at the place. Its input and its limit are unchanged. `Tes
 
 Its abandoned puts came before an acknowledged change of the expiry, and it demanded that they are carried out. That undid the change, which is [a bug](bugs/abandoned-write-undoes-later-expiry-or-self-copy.md).
 They now come after it, and so are the latest. All its checks are unchanged. `TestAnAbandonedRequestUndoesNoLaterAdjustment` has the other order, and demands that an overwrite, a truncation and a link are still carried out.
+
+## `TestARecoveryWithAnEarlierSaltLeavesAnAdminTokenThatSomebodyHas`
+
+It demanded that the roster keeps the old or the new admin token, so that the operator is not locked out. The new one cannot be had, and to keep the old one is [a bug](bugs/recover-keeps-an-admin-token-that-locks-out.md) that let no operator in.
+`TestARecoveryWithAnEarlierSaltLetsTheAuthorityMakeAnAdminToken` has the same history, and demands that the operator gets in and makes an admin token that works.

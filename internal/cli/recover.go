@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/launch"
 )
 
 // recoveryTimeout is how long the meta nodes keep the operator's word before they forget it.
@@ -36,29 +38,58 @@ This command makes the old copy the truth, and cannot be undone:
 Keys that were revoked or rotated since, and nodes that were removed, stay out. The meta
 nodes ask the other nodes about those, so start all that you can first.
 
+The gateways may take no admin_token while the metadata is old. So the command uses the
+token in authority.json, if that lies beside cluster.json and $QUARRY_TOKEN is not set.
+
 It also starts a cluster that waits because half of its stores or more are gone for good.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !accepted {
 				return usagef("this loses acknowledged writes: say --accept-loss")
 			}
-			return a.withClient(func(c *client.Client) error {
+			return a.withRecoveryClient(func(c *client.Client) error {
 				if err := c.AcceptLoss(cmd.Context()); err != nil {
-					return err
+					return adviseAuthority(err)
 				}
 				spinner := waitProgress(cmd, "starting")
 				status, err := awaitShards(cmd.Context(), c)
 				if spinner.finish(); err != nil {
-					return err
+					return adviseAuthority(err)
 				}
 				return a.print(cmd, status, func(w io.Writer) {
 					fmt.Fprintf(w, "The cluster goes on with %d files. Check \"quarry key list\" and \"quarry node list\", and run \"quarry fsck\".\n", status.Files)
+					fmt.Fprintln(w, `If the keys in cluster.json are refused now, run "quarry key rotate token admin_token s3" beside authority.json.`)
 				})
 			})
 		},
 	}
 	cmd.Flags().BoolVar(&accepted, "accept-loss", false, "go on although acknowledged writes are lost")
 	return cmd
+}
+
+// withRecoveryClient prefers the authority's token, which a gateway knows whatever its roster says.
+func (a *app) withRecoveryClient(work func(*client.Client) error) error {
+	path, err := a.clusterFile()
+	if _, missing := os.Stat(path); err != nil || missing != nil || os.Getenv(tokenVariable) != "" {
+		return a.withClient(work)
+	}
+	c, err := launch.AsAuthority(path, a.clientOptions())
+	if err != nil {
+		return err
+	} else if c == nil {
+		return a.withClient(work)
+	}
+	defer c.Close()
+	return work(c)
+}
+
+// adviseAuthority adds the way in to an error that may mean that the gateways do not know the token.
+func adviseAuthority(err error) error {
+	var refusal *client.Error
+	if errors.As(err, &refusal) && (refusal.Code == client.ErrUnauthorized || refusal.Code == client.ErrUnavailable) {
+		return fmt.Errorf("%w\nOn old metadata, the gateways may take only the authority_token. Put the newest authority.json beside cluster.json, or set $%s to that token", err, tokenVariable)
+	}
+	return err
 }
 
 func awaitShards(ctx context.Context, c *client.Client) (client.Status, error) {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +38,27 @@ type authorityTransport struct {
 func newAuthorityTransport(authority *config.Authority, ca string, removed []string) (http.RoundTripper, error) {
 	tlsConfig, err := client.Cluster{CA: ca, RemovedGateways: removedGateways(authority, removed)}.TLSConfig()
 	return authorityTransport{&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}, authority}, err
+}
+
+// AsAuthority returns a client of the cluster.json at path that acts in the authority's name, or nil if no authority.json lies beside it.
+func AsAuthority(path string, options client.Options) (*client.Client, error) {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil || !HoldsAuthority(filepath.Dir(path)) {
+		return nil, err
+	}
+	cluster, err := client.LoadCluster(path)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := config.LoadAuthority(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	if options.Transport, err = newAuthorityTransport(authority, cluster.CA, cluster.RemovedGateways); err != nil {
+		return nil, err
+	}
+	cluster.AdminToken = authority.AuthorityToken
+	return client.New(cluster, options)
 }
 
 func (t authorityTransport) RoundTrip(request *http.Request) (*http.Response, error) {

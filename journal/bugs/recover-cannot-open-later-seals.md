@@ -8,15 +8,17 @@
 
 **Fix.** Once there is a salt, stores and repackers get a second seal, which needs none (`roster/sealed_ids.go`). The ended node can read and make that one too. So it has only the ids of the keys, from which no token follows,
 and it counts only if two nodes hand back the same. Two stolen stores could already have every node removed in a recovery. The recovery drops each key, and each version of a key of `cluster.json`, that the seal lacks.
-If no version of `token` or `s3` is left whose salt it knows, none passes until the operator rotates that key.
+If no version of a key of `cluster.json` is left whose salt it knows, none passes until the operator rotates that key. At first the `admin_token` was exempt, which was [a bug](recover-keeps-an-admin-token-that-locks-out.md).
 
-**Tests.** `TestARecoveryOpensSealsFromAfterAMetaCertificateHasEnded`, `TestARecoveryWithAnEarlierSaltEndsTheVersionsOfATokenThatHadEnded`, `TestARecoveryWithAnEarlierSaltLeavesAnAdminTokenThatSomebodyHas`,
+**Tests.** `TestARecoveryOpensSealsFromAfterAMetaCertificateHasEnded`, `TestARecoveryWithAnEarlierSaltEndsTheVersionsOfATokenThatHadEnded`,
 `TestOneStoreAndAnEndedMetaNodeEndNoKeyInARecovery`, `TestForgedKeyIDsMakeNoVersionValid`.
+
+An independent tester showed on real processes that the seals hold where ccc43f8 failed, and that format 9 and protocol 5 are refused clearly and left untouched.
 
 **Cost.** One field in the protocol, which is now 6. Once a meta certificate has ended, each roster that a store is sent has the keys' ids twice (48 KB more at most). With a store's identity, the ended node's thief can read those ids.
 
-**What remains.** If no version of `admin_token` from the backup is still valid, the backup's comes back, as the operator would otherwise have none. `TestARecoveryWithAnEarlierSaltBringsNoAdminTokenBack` is expected to fail.
-And one store alone is not enough. These ways out were weighed, and not built:
+**What remains.** One store alone is not enough, as the ended node can forge what it hands back. `TestOneStoreKeepsAKeyOutOfARecoveryWithAnEarlierSalt` is expected to fail.
+These ways out were weighed, and not built:
 
 - The new token's salt in the second seal. The ended identity knows all that the backup's folders and a revived identity know, so its thief could read that too.
 - The seals' salt under a key of each meta node's own. That key is lost with the machine, and a backup is then started under a revived identity.

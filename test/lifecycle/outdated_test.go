@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"bytes"
 	"maps"
 	"os"
 	"os/exec"
@@ -130,4 +131,38 @@ func TestRecoverGoesOnFromOldMetadata(t *testing.T) {
 	wantSound(t, cluster)
 	earlier.want(t, cluster)
 	afterwards.want(t, cluster)
+}
+
+// A gateway on an old roster may take no admin token: it lacks the present one, and has heard that its own has ended.
+func TestRecoverGetsInWithTheAuthoritysToken(t *testing.T) {
+	cluster := startPaused(t, testcluster.Options{})
+	cluster.Stop(t, syscall.SIGTERM)
+	old := copyMetas(t, cluster)
+	cluster.Up(t)
+	writeSample(t, cluster, "later")
+	cluster.Stop(t, syscall.SIGTERM)
+	restoreMetas(t, cluster, old)
+	for _, node := range cluster.Nodes {
+		node.Restart(t)
+	}
+	cluster.WaitStatus(t, "outdated metadata", func(s testcluster.Status) bool { return s.OutdatedGroups == 5 })
+
+	folder := t.TempDir()
+	recoverWith := func(file string) (string, error) {
+		content, err := os.ReadFile(filepath.Join(cluster.Dir, file))
+		if err == nil {
+			err = os.WriteFile(filepath.Join(folder, file), bytes.ReplaceAll(content, []byte(`"admin_token": "`), []byte(`"admin_token": "X`)), 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		output, err := exec.CommandContext(t.Context(), testcluster.Binary(t), "--cluster", folder, "recover", "--accept-loss").CombinedOutput()
+		return string(output), err
+	}
+	if output, err := recoverWith("cluster.json"); err == nil || !strings.Contains(output, "authority_token") {
+		t.Errorf("with a token that is refused: %v: %s", err, output)
+	}
+	if output, err := recoverWith("authority.json"); err != nil {
+		t.Errorf("beside authority.json: %v: %s", err, output)
+	}
 }

@@ -117,8 +117,22 @@ func (s *Server) keepOutCommand(ctx context.Context, named []string) []byte {
 	for _, later := range agreedKeyIDs(reports) { // They come last, so that an answer with salts wins.
 		lost.Rosters = append(lost.Rosters, later.WithSaltsFrom(withSalts, fmt.Sprintf("%016x%016x", s.rt.Random(), s.rt.Random())))
 	}
-	// The old folders may have a salt that a meta node knew before its certificate ended.
-	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: lost}, SealSalt: known.SealSalt})
+	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: lost}, SealSalt: s.saltAfter(lost, known)})
+}
+
+// saltAfter returns a salt that no ended meta node knows. The old folders' may be known to one,
+// and so is this node's own if only the others know that a meta certificate has ended.
+func (s *Server) saltAfter(lost *roster.LostRosters, known *roster.Roster) string {
+	for _, later := range slices.Concat(lost.Rosters, lost.WithoutKeys) {
+		removed := slices.DeleteFunc(slices.Clone(later.Removed), func(n *roster.Node) bool { return known.WasRemoved(n.Name) })
+		revived := slices.DeleteFunc(slices.Clone(later.Nodes), func(n *roster.Node) bool { return n.RevivedAt <= known.Node(n.Name).GetRevivedAt() })
+		for _, ended := range slices.Concat(removed, revived) {
+			if salt := roster.SealSaltFor(ended, s.rt.Random); salt != "" {
+				return salt
+			}
+		}
+	}
+	return known.SealSalt
 }
 
 // agreedKeyIDs returns the ids that two nodes have handed back. An ended meta node can seal those too, so they count only as a store's own word.

@@ -145,19 +145,62 @@ func recoverAdminKey(c *rig.Cluster) []string {
 	return recoverOnce(c).ClusterKeyIDs(config.AdminKey)
 }
 
-func TestARecoveryWithAnEarlierSaltLeavesAnAdminTokenThatSomebodyHas(t *testing.T) {
+func TestARecoveryWithAnEarlierSaltLetsTheAuthorityMakeAnAdminToken(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
-		ids := recoverAdminKey(c)
-		salt := c.Meta.Roster().ClusterKeySalt(config.AdminKey, ids[0])
-		c.Check(salt == "the old salt" || salt == "the new salt", "the operator is locked out")
+		recoverAdminKey(c)
+		gateway := c.Assembled("gateway-1")
+		secrets := gateway.Config.Secrets
+		secrets.KeySeed, secrets.AuthorityTokenHash = "seed", config.HashToken("the authority's")
+		keys := keyring.New(gateway.Runtime, gateway.Meta, secrets)
+		authority, err := keys.ByToken(context.Background(), "the authority's")
+		c.Must(err)
+		ctx := keyring.With(context.Background(), authority)
+		next, err := keys.BeginRotation(ctx, config.AdminKey)
+		c.Must(err)
+		c.Must(keys.FinishRotation(ctx, config.AdminKey, next.Token()))
+		admin, err := keys.ByToken(context.Background(), next.Token())
+		c.Must(err)
+		c.Must(admin.AllowCluster())
 	})
 }
 
 func TestARecoveryWithAnEarlierSaltBringsNoAdminTokenBack(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		ids := recoverAdminKey(c)
+		c.Check(len(ids) > 0 && !slices.Contains(ids, "ended"), "an ended token is back: %q", ids) // None stands for the founding one.
+	})
+}
+
+func TestARecoveryReplacesASaltThatAnEndedMetaNodeKnows(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, replicated, func(c *rig.Cluster) {
+		c.Must(c.Operator().RevokeIdentity(context.Background(), config.NodeRecord{ID: 98, Name: "meta-8", Role: config.Meta}))
+		backup := quietBackup(c)
+		stolen := c.Assembled("meta-1").Meta.Roster()
+		endKeyAndSalt(c)
+		restartMachines(c, allMetas, backup)
+		current := recoverOnce(c)
+		c.Check(current.WasRemoved("meta-9"), "the ended identity is back")
+		c.Until("a store to have the roster", 10*time.Second, func() bool { return c.Assembled("store-1").Meta.Roster().Version >= current.Version })
+		sealed := c.Assembled("store-1").Meta.Roster().SealedAccess
+		c.Check(stolen.OpenAccess("", sealed) == nil, "the ended identity opens the new seals")
+		c.Check(c.Assembled("meta-1").Meta.Roster().OpenAccess("", sealed) != nil, "the meta nodes do not open them")
+	})
+}
+
+func TestOneStoreKeepsAKeyOutOfARecoveryWithAnEarlierSalt(t *testing.T) {
 	knownbug.Open(t, "recover-cannot-open-later-seals")
 	rig.Play(t, replicated, func(c *rig.Cluster) {
-		c.Check(!slices.Contains(recoverAdminKey(c), "ended"), "the ended token is back")
+		addBareKey(c, "revoked")
+		backup := quietBackup(c)
+		endKeyAndSalt(c)
+		for _, n := range slices.Concat(c.Meta.Roster().WithRole(config.Store)[1:], c.Meta.Roster().WithRole(config.Repacker)) {
+			c.CutPower(n.Name)
+		}
+		restartMachines(c, allMetas, backup)
+		c.Check(!recoverOnce(c).HasKey("revoked"), "the revoked key is back")
 	})
 }
 

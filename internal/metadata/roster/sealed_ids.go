@@ -3,8 +3,6 @@ package roster
 import (
 	"cmp"
 	"slices"
-
-	"fernhill.example/quarry/internal/base/config"
 )
 
 // Meta nodes that go back to before the end of a meta certificate cannot open the later seals. They know no secret
@@ -45,7 +43,7 @@ func OpenKeyIDs(secret string, sealed []byte) *Roster {
 
 // WithSaltsFrom makes what OpenKeyIDs has returned fit for a recovery. As it may be forged, it only ends versions of the keys of
 // cluster.json: it keeps those that are valid in the latest of some other rosters too. A key that has none left gets
-// a random one, which nobody has. But the admin's key then stays as it was, or nobody could rotate anything.
+// a random one, which nobody has. The authority's token can then rotate it.
 func (r *Roster) WithSaltsFrom(others []*Roster, random string) *Roster {
 	usable := &Roster{Version: r.Version, Keys: r.Keys}
 	for _, key := range r.ClusterKeys {
@@ -58,12 +56,10 @@ func (r *Roster) WithSaltsFrom(others []*Roster, random string) *Roster {
 				kept.Ids, kept.Salts = append(kept.Ids, id), append(kept.Salts, latest.ClusterKeySalt(key.Name, id))
 			}
 		}
-		if len(kept.Ids) == 0 && key.Name != config.AdminKey {
+		if len(kept.Ids) == 0 {
 			kept.Ids, kept.Salts = []string{key.Name + "-to-be-rotated"}, []string{random}
 		}
-		if len(kept.Ids) > 0 {
-			usable.ClusterKeys = append(usable.ClusterKeys, kept)
-		}
+		usable.ClusterKeys = append(usable.ClusterKeys, kept)
 	}
 	return usable
 }
