@@ -778,11 +778,13 @@ That is the proposal of the tester who found it, and who had not written the com
 
 `TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt` was expected to fail. It demanded that a follower keeps the roster before the gateway has its answer, which is the very thing that [the fix](bugs/kept-roster-is-lent-too-soon.md) rules out.
 That precondition is gone. The test now asks for the loan itself, where it used to pass if none came about, and it has three more cases. All four fail without the fix.
+A tester who had not written the change accepts it, and saw the four fail too.
 
 ## `TestAShortStallDoesNotBackdateARequestOnAnIdleConnection`
 
 While it was expected to fail, it looked at a request's greatest possible age, which was also its place in the order of writes. [The fix](bugs/half-closed-put-on-an-idle-connection-is-backdated.md) parts the two,
 and the test now looks at the place. Its input and its limit are unchanged. `TestAWriteOfUncertainAgeIsNotUndoneByAnEarlierOne` shows that the shards go by that place.
+A tester who had not written the change accepts it.
 
 ## The operator of `TestReshaping`, among emptied stores
 
@@ -792,6 +794,10 @@ and the test now looks at the place. Its input and its limit are unchanged. `Tes
 
 Its abandoned puts came before an acknowledged change of the expiry, and it demanded that they are carried out. That undid the change, which is [a bug](bugs/abandoned-write-undoes-later-expiry-or-self-copy.md).
 They now come after it, and so are the latest. All its checks are unchanged. `TestAnAbandonedRequestUndoesNoLaterAdjustment` has the other order, and demands that an overwrite, a truncation and a link are still carried out.
+
+## The keeper in `TestNoEditIsLentFromATimelineThatTheStoresDoNotKnow`
+
+It chose a meta node that had sent the stores nothing, and panicked in histories in which each led some group. It now asks which does not lead the root group. Its checks are unchanged, and both cases still fail if no store counts as trailing.
 
 ## `TestARecoveryWithAnEarlierSaltLeavesAnAdminTokenThatSomebodyHas`
 

@@ -16,6 +16,8 @@ A record of when the process was last seen running was not built. It would cost 
 `TestARepeatOfUncertainAgeHasTheShortestTerm` and `TestRequestsBehindTheEndOfTLSKeepTheirOrder`. On real processes the older put won three tries of three with a stall of 60 ms, and two of two
 with a pause that began before it. Now it gets 503 in all five.
 
+An independent tester accepted [the replaced test](../replaced-tests.md), `TestAShortStallDoesNotBackdateARequestOnAnIdleConnection`.
+
 **Cost.** A client that waited at a paused gateway over HTTPS, and then gave up, looks the same as one that sent its request just then. Its write always counted as that late against the writes that
 were committed before it. Now it does so against those after it too. So a write that came during that wait, lay in a paused gateway itself, and whose client did not wait, is dropped for it.
 Before, the one that was committed last stayed. Neither had been acknowledged. That is [an open bug](tls-request-is-dated-by-its-clients-leaving.md), whose entry also has a record of when the process ran.

@@ -15,6 +15,11 @@ Like a client's change, this does not wait for stores that are down. To keep the
 **Its relative.** A follower may move no store to another timeline. So an edit was still lent and kept unnoticed if the leader died just after a restart, before the stores had heard of the new timeline.
 While most stores answer from an earlier timeline, a replica now keeps nothing new, and lends only what it had kept. A recovery's timeline is exempt.
 
+A tester asked about a loan for which some stores trail, but not most. By reading, that is within [the known issue](recent-meta-backup-loses-writes.md): the loan goes on with too few agreeing only if half of the stores
+are silent or were never reached by the new timeline's leader. Those that the leader did reach are told, and must all be down too when the machines go back.
+
 **Tests.** `TestNoEditIsLentFromATimelineThatTheStoresDoNotKnow`. `TestARestartedMetaNodeLendsNoRosterBeforeTheStoresKnowOfIt`, for a leader and a follower, each on its own and on an old folder. `TestAGatewayThatMissedARotationLearnsItBeforeARecovery` still passes.
+
+An independent tester accepted the replaced test, and showed on real processes that the kept roster holds where ccc43f8 failed.
 
 **Cost.** After an edit, each follower of the root group makes two calls to most stores (five at most), at most once a second. While stores are silent, its identity gets the roster up to two seconds later.

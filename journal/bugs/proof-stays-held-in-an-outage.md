@@ -11,4 +11,6 @@ Meta nodes and stores get each roster at once, and still wait. A gateway that re
 
 **Tests.** `TestAKeyEndsEverywhereThoughItsProofStaysHeld`. `TestNoKeyEndsOnAGatewayBeforeTheStoresKnowOfIt` still passes.
 
+An independent tester showed on real processes that the held proofs are passed on where ccc43f8 failed.
+
 **Cost.** None.
