@@ -73,6 +73,7 @@ func TestAReplicaWithTheHistoryThatWasGivenUpCatchesUp(t *testing.T) {
 				ctx, metas := context.Background(), metasOf(test.metas)
 				last, restored := metas[len(metas)-1], metas[:min(len(metas), 4)]
 				c.Must(c.Repacker.Pause(ctx))
+				c.ForbidStorms()
 				backup := backUpMachines(c, restored)
 				for range test.restarts {
 					restart(c, metas, backUp(c, metas))
@@ -119,6 +120,7 @@ func TestARecoveryThatTheStoresDoNotFollowOverwritesNothing(t *testing.T) {
 			t.Parallel()
 			rig.Play(t, replicated, func(c *rig.Cluster) {
 				c.Must(c.Repacker.Pause(context.Background()))
+				c.ForbidStorms()
 				backup, stores := backUpMachines(c, allMetas), backUp(c, allStores)
 				loseAndRecover := func() {
 					for shard := range uint32(replicated.Shards) {
