@@ -3,6 +3,7 @@ package inspect
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
@@ -24,8 +25,13 @@ type ColdStatus struct {
 }
 
 func newColdStatus(nodes *roster.Roster) ColdStatus {
-	code := placement.ColdCode(nodes)
+	code := placement.RepackCode(nodes)
 	status := ColdStatus{Redundancy: code.Label()}
+	if wider := placement.ColdCode(nodes); wider != code {
+		status.Reason = fmt.Sprintf(`%s stripes would rest on stores that started on empty folders or old copies: %s. If those folders are the right ones, delete "slabs/WITNESS.emptied" in each.`,
+			wider.Label(), strings.Join(placement.Emptied(nodes), ", "))
+		return status
+	}
 	if code == entry.WidestCode {
 		return status
 	}
