@@ -45,6 +45,8 @@ type swap struct {
 	// nobody knows which; nothing is cleaned up either way.
 	result   *catalog.Result
 	proposed bool
+	// uncertain is set if an attempt got no answer. It may have made the swap, even if a repeat was refused.
+	uncertain bool
 	// starved is set if even the emergency space had no room for it.
 	starved bool
 }
@@ -57,6 +59,10 @@ func (s *swap) refused() bool { return s.result.GetOutcome() == catalog.Outcome_
 
 func (j *job) swapped() bool {
 	return slices.ContainsFunc(j.swaps, func(s *swap) bool { return !s.failed() })
+}
+
+func (j *job) uncertain() bool {
+	return slices.ContainsFunc(j.swaps, func(s *swap) bool { return s.uncertain })
 }
 
 func (j *job) starved() bool {

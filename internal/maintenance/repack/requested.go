@@ -29,8 +29,11 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 	defer turn.Release()
 	var done progress
 	for range mostSetbacks {
-		if err = r.fileFrom(ctx, info, &done); !errors.Is(err, ErrInputsChanged) || !done.touched {
+		switch err = r.fileFrom(ctx, info, &done); {
+		case !errors.Is(err, ErrInputsChanged), !done.touched && !done.uncertain:
 			return err
+		case !done.touched:
+			return fmt.Errorf("%w to a swap, which may have been made before %s", meta.ErrUnavailable, err.Error())
 		}
 		done.hotAfter = info.ModifiedAt
 	}
@@ -41,6 +44,8 @@ func (r *Repacker) File(ctx context.Context, info *catalog.Info) error {
 type progress struct {
 	from    int64
 	touched bool
+	// uncertain is set once a swap may have committed unnoticed.
+	uncertain bool
 	// waits is set once some extents had to stay.
 	waits bool
 	// hotAfter is set after a refusal: see Window.
@@ -54,6 +59,7 @@ func (r *Repacker) fileFrom(ctx context.Context, info *catalog.Info, done *progr
 	for {
 		j, err := r.window(ctx, shard, &catalog.FileQuery{Target: byID(info.File), From: done.from, To: info.Size}, planned, done.hotAfter)
 		done.touched = done.touched || j != nil && j.swapped()
+		done.uncertain = done.uncertain || j != nil && j.uncertain()
 		// If a store has gone meanwhile, the next plan has a narrower code.
 		if err != nil && (j == nil || setbacks == mostSetbacks || j.code <= placement.RepackCode(r.meta.Roster())) {
 			return err

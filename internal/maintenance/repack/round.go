@@ -152,14 +152,14 @@ func (r *Repacker) propose(ctx context.Context, shard uint32, swaps []*swap) err
 		}
 		commands[i], s.proposed = &catalog.Command{Kind: &catalog.Command_Swap{Swap: s.request}}, true
 	}
-	results, err := r.meta.DoEach(ctx, shard, commands)
+	reply := r.meta.CommitEach(ctx, shard, commands)
 	fenced := false
-	for i, result := range results {
-		swaps[i].result = result
+	for i, result := range reply.Each {
+		swaps[i].result, swaps[i].uncertain = result, reply.Uncertain
 		fenced = fenced || result.GetOutcome() == catalog.Outcome_OUTCOME_FENCED
 	}
 	if fenced {
 		return r.session.Refresh(ctx, shard)
 	}
-	return err
+	return reply.Err
 }

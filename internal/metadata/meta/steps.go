@@ -15,10 +15,16 @@ import (
 // DoEach applies commands at least once, in no particular order. It sends those again that
 // their log entry had no budget left for. After an error, a result is nil unless it is known.
 func (c *Client) DoEach(ctx context.Context, shard uint32, commands []*catalog.Command) ([]*catalog.Result, error) {
-	results := make([]*catalog.Result, len(commands))
+	reply := c.CommitEach(ctx, shard, commands)
+	return reply.Each, reply.Err
+}
+
+// CommitEach is DoEach that also tells whether an attempt got no answer.
+func (c *Client) CommitEach(ctx context.Context, shard uint32, commands []*catalog.Command) Reply[*catalog.Result] {
+	results, uncertain := make([]*catalog.Result, len(commands)), false
 	for deadline := c.rt.Elapsed() + retryTimeout; slices.Contains(results, nil); {
 		if c.rt.Elapsed() > deadline {
-			return results, unavailable(shard)
+			return Reply[*catalog.Result]{results, uncertain, unavailable(shard)}
 		}
 		var places []int
 		var unanswered []*catalog.Command
@@ -27,17 +33,17 @@ func (c *Client) DoEach(ctx context.Context, shard uint32, commands []*catalog.C
 				places, unanswered = append(places, i), append(unanswered, command)
 			}
 		}
-		answers, err := c.DoAll(ctx, shard, unanswered)
-		if err != nil {
-			return results, err
+		reply := c.Commit(ctx, shard, unanswered...)
+		if uncertain = uncertain || reply.Uncertain; reply.Err != nil {
+			return Reply[*catalog.Result]{results, uncertain, reply.Err}
 		}
-		for i, result := range answers {
+		for i, result := range reply.Each {
 			if result.Outcome != catalog.Outcome_OUTCOME_BUSY {
 				results[places[i]] = result
 			}
 		}
 	}
-	return results, nil
+	return Reply[*catalog.Result]{results, uncertain, nil}
 }
 
 // FinishEdit continues a file's pending edit until it is done, or until a deadline on
