@@ -117,6 +117,8 @@ func (s *Service) groupByName(ctx context.Context, appends []Append, batched []b
 	byName, requests := make(map[string]*orderedAppends, len(appends)), make([]Request, len(appends))
 	attempt, sender := s.rt.Random()>>1+1, keyring.From(ctx)
 	unreachable, buckets := make([]error, s.meta.Shards()+1), batchBuckets{router: s.router}
+	// With terms of their own, an append could be too late while the one behind it is not, and its repeat would land out of order.
+	keylessTerm, keyedTerm := s.meta.NewTerm(ctx, ""), s.meta.NewTerm(ctx, "any key")
 	for i, a := range appends {
 		b, group := &batched[i], byName[a.Name]
 		if b.Err = cmp.Or(a.Refusal, checkBatched(a.Data), checkTags(sender, a.Conditions)); b.Err != nil {
@@ -141,7 +143,9 @@ func (s *Service) groupByName(ctx context.Context, appends []Append, batched []b
 		}
 		b.request, b.route, b.attempt = &requests[i], group.route, attempt+uint64(i)<<32 // Two appends may have one key.
 		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)
-		b.key, b.term = s.hashKey(b.request), s.meta.NewTerm(ctx, a.IdempotencyKey)
+		if b.key, b.term = s.hashKey(b.request), keyedTerm; a.IdempotencyKey == "" {
+			b.term = keylessTerm
+		}
 		b.identify()
 		group.appends, writes = append(group.appends, b), append(writes, &b.write)
 	}
