@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -44,7 +43,6 @@ func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
 	buffered, _ := s.in.Peek(s.in.Buffered()) // That reads nothing, and cannot fail.
 	s.framing = framing{}
 	_, _ = s.framing.Write(buffered)
-	s.conn.age.begin()
 	s.conn.beginHead()
 	r, err := http.ReadRequest(s.in)
 	if s.conn.endHead(); err != nil {
@@ -62,13 +60,20 @@ func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
 	return r, cmp.Or(checkHead(r), s.framing.check(r))
 }
 
-// awaitRequest waits for the first bytes of a request. It skips the empty lines that some old clients send after a POST.
+// awaitRequest waits for the first bytes of a request, and dates it by the very first. It skips the empty lines that some old clients send after a POST.
 func (s *session) awaitRequest() bool {
-	next, err := s.in.Peek(len("\r\n\r\n"))
-	if s.afterPost {
-		_, _ = s.in.Discard(len(next) - len(bytes.TrimLeft(next, "\r\n"))) // They are in the buffer.
+	for wanted := len("\r\n\r\n"); ; wanted-- {
+		next, err := s.in.Peek(1)
+		if err != nil {
+			return false
+		}
+		if !s.afterPost || wanted == 0 || next[0] != '\r' && next[0] != '\n' {
+			s.conn.age.begin()
+			_, err = s.in.Peek(wanted)
+			return err == nil
+		}
+		_, _ = s.in.Discard(1) // It is in the buffer.
 	}
-	return err == nil
 }
 
 // explain says what to answer to a head that could not be parsed.
