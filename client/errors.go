@@ -60,6 +60,8 @@ type Error struct {
 	Message string `json:"message"`
 
 	retryAfter time.Duration
+	// stalled is set if the body stood still, as it does while this program is suspended.
+	stalled bool
 	// inconclusive says that an earlier attempt may have succeeded, or still may.
 	inconclusive bool
 }
@@ -88,7 +90,7 @@ func (e *Error) transient() bool {
 	if e.Status == http.StatusNotImplemented || e.Status == http.StatusInsufficientStorage {
 		return false
 	}
-	return e.Status == http.StatusTooManyRequests || e.Status >= http.StatusInternalServerError
+	return e.stalled || e.Status == http.StatusTooManyRequests || e.Status >= http.StatusInternalServerError
 }
 
 // readError consumes a refusal. The answer to HEAD has only its code, and a proxy's
@@ -106,7 +108,7 @@ func readError(response *http.Response) *Error {
 		}
 	}
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31); err == nil {
-		refusal.retryAfter = time.Duration(seconds) * time.Second
+		refusal.retryAfter, refusal.stalled = time.Duration(seconds)*time.Second, response.StatusCode == http.StatusBadRequest
 	}
 	return refusal
 }

@@ -242,3 +242,13 @@ func TestFollowerChecksWhatItResumes(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteWhoseBodyStoodStillIsRepeated(t *testing.T) {
+	t.Parallel()
+	for retryAfter, want := range map[string]error{"1": nil, "": client.ErrBadRequest} {
+		file := script(t, refuse(400, client.ErrBadRequest, retryAfter), accept).file(t, client.Options{})
+		if _, err := file.Append(t.Context(), []byte("x")); !errors.Is(err, want) {
+			t.Errorf("with Retry-After %q: %v", retryAfter, err)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -54,6 +55,9 @@ func (b *body) release() {
 func brokenBody(cause error) error {
 	if errors.Is(cause, keyring.ErrUnknown) {
 		return keyring.ErrUnknown // It was cut off because its key was revoked.
+	}
+	if errors.Is(cause, os.ErrDeadlineExceeded) {
+		return ErrStalledBody
 	}
 	return fmt.Errorf("%w: the body could not be read: %s", ErrInvalid, cause.Error())
 }

@@ -33,6 +33,9 @@ var errOtherBucket = fmt.Errorf("%w: the name is a link to a file of another buc
 
 var errGuessedTag = fmt.Errorf("%w: a key that may not read can name only * or an ETag that an append has answered with", keyring.ErrForbidden)
 
+// ErrStalledBody is the ErrInvalid for a body whose sender stood still. The same request may succeed if it is sent again.
+var ErrStalledBody = fmt.Errorf("%w: the body could not be read: it stood still for too long", ErrInvalid)
+
 // ErrLongKey is the ErrInvalid for an object key that is too long.
 var ErrLongKey = fmt.Errorf("%w: a key is 1 to %d bytes of UTF-8", ErrInvalid, MaxKeyBytes)
 

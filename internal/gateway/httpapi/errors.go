@@ -57,6 +57,10 @@ func (x *exchange) fail(err error) int {
 	}
 	x.w.Header().Set("Quarry-Error", p.Code) // The answer to HEAD has no body.
 	switch p.Status {
+	case http.StatusBadRequest:
+		if errors.Is(err, files.ErrStalledBody) {
+			x.w.Header().Set("Retry-After", "1")
+		}
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		x.w.Header().Set("Retry-After", "1")
 	case http.StatusUnsupportedMediaType:
