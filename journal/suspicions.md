@@ -123,6 +123,18 @@ and [frozen-witness-keeps-a-frozen-gateway](bugs/frozen-witness-keeps-a-frozen-g
 - Stores whose disks are missing at their very first start are trusted. Real, and open under [wrong-folders-hours-apart](bugs/wrong-folders-hours-apart.md#new-stores).
 - A disk that is mounted over a running store's folder, or unmounted from over an old one, goes unnoticed. Real, and [fixed](bugs/disk-mounted-over-a-running-store.md).
 
+## Testers' leads about requests
+
+- `?repack` may answer 409 after a swap whose answer was lost. Real, and [fixed](bugs/repack-refused-after-a-lost-answer.md).
+- An S3 copy onto itself with `REPLACE` that races an append may bring back a stale `md5chksum`. By reading, no: it stores only the fields that its client sent, just as if it had come after the append. A client that must not describe a later content sends `x-amz-copy-source-if-match`, which the commit checks.
+- The appends of a batch may be reordered at their deadline. Real, and [fixed](bugs/batch-splits-at-its-deadline.md).
+- The Go client takes the 400 for a stalled body as final. Real, and [fixed](bugs/suspended-client-gives-up-its-write.md).
+- An S3 append above offset 0 to a missing object gets 404. True and intended: `TestAppendNeedsTheObjectsSize` demands `NoSuchKey`. docs/s3.md had left that case out, and now has it.
+- A rename that its shard's outage has caught blocks names in running shards. Real, and [open](bugs/caught-rename-blocks-its-destination.md).
+- A head that is cut within three bytes is dated by its rest. Real, and [fixed](bugs/cut-head-is-dated-by-its-rest.md).
+- An upload in parts may go wrong across `quarry recover`. Not in the simulation: a completion that names a lost or replaced part is refused, and succeeds once that is sent again (`TestAnUploadIsNotCompletedWithPartsThatARecoveryTookBack`).
+  Not run: parts whose bytes were freed since the backup, and a recovery of only some shards. By reading, an upload then fares as any other file does.
+
 ## Testers' leads that nobody has followed
 
 All come from reading, and none was reproduced or refuted.

@@ -1,0 +1,19 @@
+# A rename that its shard's outage has caught blocks names in running shards
+
+**Found by** a tester, by reading. It is open.
+
+**How it showed.** In the simulation the shard of a renamed file stopped just before it would decide the rename. A minute later, reads and appends of the destination still failed,
+and so did those of a second name of the file that was to be replaced. Both names and that file were in running shards, whose files guarantees.md says are served as usual.
+
+**Cause.** A rename is a two-phase commit (`catalog/transaction.go`). The destination is locked and the replaced file is frozen until the deciding shard says how it ended.
+
+**Why it is not fixed.** No code was tried, as no right answer can be given. Compare two histories:
+
+1. The shard stops just before it commits the rename.
+2. It stops just after, and its gateway acknowledges the rename and dies before it tidies up.
+
+The running shards hold the same in both. In the second, the old file under the destination is a stale read, and an append to it is lost. In the first, the new file is wrong, and its layout is in the stopped shard anyway.
+Under the replaced file's other names the bytes are the same in both, but the version and the number of names are not, and every answer has the version.
+To decide in the destination's shard would only move the doubt to the source's name.
+
+**Tests.** `TestARenameThatItsShardsOutageCaughtHoldsUpNoOtherShard`, which is expected to fail.
