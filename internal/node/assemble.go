@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -15,6 +17,7 @@ import (
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/metrics"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/httpapi"
 	"fernhill.example/quarry/internal/gateway/s3api"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -42,11 +45,12 @@ func assemble(w World, identity *config.Identity, path string, registry promethe
 }
 
 func assembleMeta(w World, identity *config.Identity, path string, registry prometheus.Registerer) (*Node, error) {
-	log, err := openPart(w.Config, path, "log")
+	log, err := pinPart(w.Config, path, "log")
 	if err != nil {
 		return nil, err
 	}
-	if _, err := openPart(w.Config, path, "state"); err != nil {
+	stateDir, err := pinPart(w.Config, path, "state")
+	if err != nil {
 		return nil, err
 	}
 	state, err := kv.OpenPebble(filepath.Join(path, "state"), raftgroup.SplitPointsAt(catalog.FirstReceiptKey()), w.Logger)
@@ -54,18 +58,31 @@ func assembleMeta(w World, identity *config.Identity, path string, registry prom
 		return nil, err
 	}
 	n, err := NewMeta(w, MetaDisk{Log: metrics.MeasureDisk(registry, log), Store: state, Founding: identity.Founding()})
-	if err == nil && identity.Founding() {
+	if err != nil {
+		return nil, err
+	}
+	n.jobs = append(n.jobs, func(ctx context.Context) error { return watchFolders(ctx, w.Runtime, log, stateDir) })
+	if identity.Founding() {
 		err = identity.Founded()
 	}
 	return n, err
 }
 
-func assembleStore(w World, path string, registry prometheus.Registerer) (*Node, error) {
-	if _, err := openPart(w.Config, path, "slabs"); err != nil {
-		return nil, err
+// watchFolders ends a meta node soon after another folder has taken the place of one of its own. Without it
+// the node would end at its next new file, perhaps days later, and at the same moment as its peers.
+func watchFolders(ctx context.Context, rt task.Runtime, folders ...disk.PinnedDir) error {
+	for task.Sleep(ctx, rt, time.Second) {
+		for _, folder := range folders {
+			if err := folder.Check(); err != nil {
+				return err
+			}
+		}
 	}
-	// Only a start tells whether a folder can be trusted, and what it holds.
-	slabs, err := disk.OpenPinned(filepath.Join(path, "slabs"))
+	return nil
+}
+
+func assembleStore(w World, path string, registry prometheus.Registerer) (*Node, error) {
+	slabs, err := pinPart(w.Config, path, "slabs")
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +142,14 @@ func checkPart(c config.Node, path string) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// pinPart is openPart for a folder with data. Only a start tells whether it can be trusted, and what it holds.
+func pinPart(c config.Node, path, part string) (disk.PinnedDir, error) {
+	if _, err := openPart(c, path, part); err != nil {
+		return nil, err
+	}
+	return disk.OpenPinned(filepath.Join(path, part))
 }
 
 // openPart opens a folder of a node's directory. It has a mark of its own, because it

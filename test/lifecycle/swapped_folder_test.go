@@ -33,3 +33,35 @@ func TestAStoreUsesNoFolderThatTookThePlaceOfItsOwn(t *testing.T) {
 	cluster.WaitHealthy(t)
 	file.WantContent([]byte("one\ntwo\n"))
 }
+
+// Each of a meta node's folders is exchanged in turn. The node must end, and be able to go on from its own folder.
+func TestAMetaNodeEndsWhenAnotherFolderTakesThePlaceOfItsOwn(t *testing.T) {
+	cluster := startPaused(t, testcluster.Options{Gateways: 1})
+	file, content := cluster.File(t, "log"), ""
+	for i, part := range []string{"log", "state"} {
+		meta, other := cluster.Role("meta")[i], t.TempDir()
+		folder := filepath.Join(meta.Dir, part)
+		file.Append([]byte(part))
+		content += part
+		meta.Pause(t) // A mount leaves no moment without a folder.
+		if err := errors.Join(os.Rename(folder, folder+".own"), os.Symlink(other, folder)); err != nil {
+			t.Fatal(err)
+		}
+		meta.Resume(t)
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
+			if meta.Running() || !strings.Contains(cluster.Log(meta.Name), folder+": another folder has taken the place") {
+				return fmt.Errorf("%s has not ended and said why", meta.Name)
+			}
+			return nil
+		})
+		if found, err := os.ReadDir(other); err != nil || len(found) > 0 {
+			t.Errorf("the other folder has %v: %v", found, err)
+		}
+		if err := errors.Join(os.Remove(folder), os.Rename(folder+".own", folder)); err != nil {
+			t.Fatal(err)
+		}
+		meta.Restart(t)
+		cluster.WaitHealthy(t)
+	}
+	file.WantContent([]byte(content))
+}

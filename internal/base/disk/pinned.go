@@ -10,9 +10,16 @@ import (
 var ErrOtherDirectory = errors.New("another folder has taken the place of the one that was opened, as by a mount: " +
 	"the first has what was written meanwhile, so keep it; then put it back, or restart the node")
 
+// PinnedDir is a Dir that stays the one that was opened.
+type PinnedDir interface {
+	Dir
+	// Check returns ErrOtherDirectory while the path leads to another directory.
+	Check() error
+}
+
 // OpenPinned is Open for a caller that remembers what its directory holds. While the path leads to
 // another one, as after a mount over it or an unmount, the calls fail and leave that untouched.
-func OpenPinned(path string) (Dir, error) {
+func OpenPinned(path string) (PinnedDir, error) {
 	dir, err := open(path)
 	if err != nil {
 		return nil, err
@@ -29,8 +36,8 @@ type pinnedDir struct {
 	opened fs.FileInfo
 }
 
-// check leaves a path that leads nowhere to the call itself.
-func (d pinnedDir) check() error {
+// Check leaves a path that leads nowhere to the call itself.
+func (d pinnedDir) Check() error {
 	path := string(d.dir.systemDir)
 	if found, err := os.Stat(path); err == nil && !os.SameFile(found, d.opened) {
 		return &fs.PathError{Op: "use", Path: path, Err: ErrOtherDirectory}
@@ -39,42 +46,42 @@ func (d pinnedDir) check() error {
 }
 
 func (d pinnedDir) Create(name string) (File, error) {
-	if err := d.check(); err != nil {
+	if err := d.Check(); err != nil {
 		return nil, err
 	}
 	return d.dir.Create(name)
 }
 
 func (d pinnedDir) Open(name string) (File, error) {
-	if err := d.check(); err != nil {
+	if err := d.Check(); err != nil {
 		return nil, err
 	}
 	return d.dir.Open(name)
 }
 
 func (d pinnedDir) Remove(name string) error {
-	if err := d.check(); err != nil {
+	if err := d.Check(); err != nil {
 		return err
 	}
 	return d.dir.Remove(name)
 }
 
 func (d pinnedDir) Rename(from, to string) error {
-	if err := d.check(); err != nil {
+	if err := d.Check(); err != nil {
 		return err
 	}
 	return d.dir.Rename(from, to)
 }
 
 func (d pinnedDir) List() ([]string, error) {
-	if err := d.check(); err != nil {
+	if err := d.Check(); err != nil {
 		return nil, err
 	}
 	return d.dir.List()
 }
 
 func (d pinnedDir) Stat(name string) (Info, error) {
-	if err := d.check(); err != nil {
+	if err := d.Check(); err != nil {
 		return Info{}, err
 	}
 	return d.dir.Stat(name)
@@ -82,7 +89,7 @@ func (d pinnedDir) Stat(name string) (Info, error) {
 
 // Space fails too, so that files which are still open take no more appends.
 func (d pinnedDir) Space() (Space, error) {
-	if err := d.check(); err != nil {
+	if err := d.Check(); err != nil {
 		return Space{}, err
 	}
 	return d.dir.Space()
@@ -90,7 +97,7 @@ func (d pinnedDir) Space() (Space, error) {
 
 // Sync goes to the pinned directory. An error would count as a failed fsync.
 func (d pinnedDir) Sync() error {
-	if d.check() != nil {
+	if d.Check() != nil {
 		return d.dir.spare.Sync()
 	}
 	return d.dir.Sync()

@@ -8,6 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"fernhill.example/quarry/internal/base/disk"
 )
 
 const (
@@ -21,9 +24,14 @@ const (
 type SplitPoints func(key []byte) (next []byte)
 
 // OpenPebble opens or creates a Store in a directory. Pebble's own log is off:
-// the Raft log above it already makes every change durable.
+// the Raft log above it already makes every change durable. The store fails rather than use another directory at that path.
 func OpenPebble(path string, splitPoints SplitPoints, logger *slog.Logger) (Store, error) {
+	dir, err := disk.OpenPinned(path)
+	if err != nil {
+		return nil, fmt.Errorf("open the key-value store in %s: %w", path, err)
+	}
 	options := &pebble.Options{
+		FS:                          pinnedFS{vfs.Default, dir},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		MemTableSize:                memTableBytes,
