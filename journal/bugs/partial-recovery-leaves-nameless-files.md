@@ -7,8 +7,23 @@ and `quarry fsck` still counts the file. Nothing can delete it. Both names can b
 
 **Cause.** The file's entry lists the new name, and only the other shard had the pointer. Nothing compares the two after a transaction has ended.
 
-**No fix was tried.** It takes a walk over all files after a recovery, and a new command that binds the name again or drops it from the entry. That must not race with links and renames,
-and a mistake in it would delete live files. The runbook restores all meta nodes from one moment, and the help of `quarry recover` says why, which is no fix.
+**Two fixes were built, and neither is in the code.** Both walk over all files with a new query for their links, pass over links whose transaction is still open, and delete nothing.
+Each ran once in the simulation, a minute after the recovery, in four cases:
+
+| the new name | 1. bind the name again, if it is free | 2. rename the file to `BUCKET/lost+found/ID` |
+|---|---|---|
+| was left alone | the file is back | the file can be read under the spare name |
+| was written again since the recovery | the file stays nameless | the file can be read under the spare name |
+| had a file before the rename, which the recovery brings back | the file stays nameless | the file can be read under the spare name |
+| was written and deleted since the recovery | **the deleted name serves the old file's bytes** | the file can be read under the spare name, and the name stays deleted |
+
+The first is worse than the bug, since it gives a wrong answer. A free name does not show whether it was used since, so the walk would have to end before the recovered shard takes requests.
+
+The second passed all four, but is only a prototype. The test called it by hand: nothing starts it after a recovery, or resumes it after a crash. It was not run beside other renames, under faults, on uploads, or on
+buckets that the recovery has undone. It changes the protocol and puts names that no client wrote into a bucket, and a link that it misjudged would take a live file's name away.
+That risk was judged greater than the space that the bug costs. It is the design to go on from.
+
+The runbook restores all meta nodes from one moment, and the help of `quarry recover` says why, which is no fix.
 To refuse such a recovery would be worse than the bug: the shard would stay stopped, or the other shards would have to give up their writes too.
 
 **Test.** `TestARecoveryOfOneShardLeavesNoFileWithoutAName`, which is expected to fail.
