@@ -9,8 +9,8 @@ import (
 const (
 	// beatPause lies between two beats. Two such pauses are less than longWait.
 	beatPause = 100 * time.Millisecond
-	// mostBeats covers the time in which a gateway that has woken gets round to its sockets.
-	mostBeats = 64
+	// mostBeats covers more than a request can wait for its turn in a pipeline, and still be carried out.
+	mostBeats = int(2 * staleAge / beatPause)
 )
 
 // pulse remembers when the process has lately been running. A gateway that runs looks at its sockets, so bytes

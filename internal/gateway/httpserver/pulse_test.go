@@ -54,3 +54,24 @@ func TestARequestThatWasGivenUpLateSupersedesNoLaterOne(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestThatWaitsForItsTurnIsNotDatedToItsConnectionsIdleTime(t *testing.T) {
+	for _, secured := range []bool{false, true} {
+		for _, wait := range []time.Duration{8 * time.Second, staleAge} {
+			synctest.Test(t, func(t *testing.T) {
+				a := &age{secured: secured, pulse: &pulse{}}
+				release, idle := a.pulse.use(), time.Now()
+				time.Sleep(3 * time.Second)
+				a.note(tcp.Arrival{At: time.Now(), After: idle, PeerLeft: true})
+				time.Sleep(wait)
+				a.begin()
+				a.endRequest(func() bool { return true })
+				if early := a.HeadAge() + a.HeadLeeway() - wait; early > longWait {
+					t.Errorf("TLS %v, after %v: its head is dated %v early", secured, wait, early)
+				}
+				release()
+				time.Sleep(2 * beatPause)
+			})
+		}
+	}
+}
