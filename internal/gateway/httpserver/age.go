@@ -118,7 +118,7 @@ func (a *age) begin() {
 	a.ownHead = earlier(a.ownHead, head.Seen.From)
 }
 
-// endRequest is called when all of a request has been read. If more has come behind it,
+// endRequest is called when all of a request may have been read. If more has come behind it,
 // then its date may be that of those bytes, and it may have come when the pause began.
 func (a *age) endRequest(followed func() bool) {
 	a.mu.Lock()

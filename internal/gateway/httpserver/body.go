@@ -1,9 +1,13 @@
 package httpserver
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httputil"
+	"net/textproto"
 	"time"
 )
 
@@ -57,6 +61,24 @@ func (b *body) begin(s *session, r *http.Request) {
 	}
 	*b = body{session: s, from: r.Body, unread: r.ContentLength, uninvited: r.ProtoMinor > 0 && expectsContinue(r)}
 	r.Body = b
+	s.conn.age.endRequest(func() bool { return s.followsBody(r) }) // A handler that needs no body does not read it.
+}
+
+// followsBody reports whether the buffer holds all of a body that is yet to be read, and more has come behind it.
+func (s *session) followsBody(r *http.Request) bool {
+	buffered, _ := s.in.Peek(s.in.Buffered()) // These are there.
+	behind := int64(len(buffered)) - r.ContentLength
+	if r.ContentLength < 0 {
+		rest := bufio.NewReader(bytes.NewReader(buffered))
+		if _, err := io.Copy(io.Discard, httputil.NewChunkedReader(rest)); err != nil {
+			return false
+		}
+		if _, err := textproto.NewReader(rest).ReadMIMEHeader(); err != nil { // The trailers.
+			return false
+		}
+		behind, _ = io.Copy(io.Discard, rest) // Memory does not fail.
+	}
+	return behind > 0 || behind == 0 && s.conn.holding.hasInput()
 }
 
 func (b *body) Read(buffer []byte) (int, error) {

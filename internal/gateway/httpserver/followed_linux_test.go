@@ -22,7 +22,9 @@ func lyingUnread(t *testing.T, first, second string) (headAge, leeway time.Durat
 	time.Sleep(5 * tcp.ArrivalError)
 	dates := make(chan [2]time.Duration, 2)
 	serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		_, _ = io.ReadAll(r.Body)
+		if r.Method != http.MethodDelete {
+			_, _ = io.ReadAll(r.Body)
+		}
 		from := sender.From(r.Context())
 		dates <- [2]time.Duration{from.HeadAge(), from.HeadLeeway()}
 	}))
@@ -38,6 +40,22 @@ func TestARequestThatLayUnreadIsNotDatedByTheNextForOtherGateways(t *testing.T) 
 	}
 	if _, leeway := lyingUnread(t, "", wholePut); leeway != 0 {
 		t.Errorf("a lone request is dated %v early", leeway)
+	}
+}
+
+func TestARequestWhoseBodyIsNotReadIsNotDatedByTheNext(t *testing.T) {
+	for _, body := range []string{
+		"Content-Length: 2\r\n\r\n{}",
+		"Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+		"Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\nTrailing: yes\r\n\r\n",
+	} {
+		request := "DELETE / HTTP/1.1\r\nHost: h\r\n" + body
+		if age, leeway := lyingUnread(t, request, wholePut); age+leeway < cutLasts {
+			t.Errorf("%q: its head is %v old", body, age+leeway)
+		}
+		if _, leeway := lyingUnread(t, "", request); leeway != 0 {
+			t.Errorf("%q: a lone request is dated %v early", body, leeway)
+		}
 	}
 }
 
