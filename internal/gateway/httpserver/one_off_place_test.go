@@ -10,8 +10,13 @@ import (
 	"fernhill.example/quarry/internal/base/sender"
 )
 
-// The first connection's head comes after the second's, which has to wait for it.
 func TestAOneOffUploadIsPlacedByItsHeadAndDropsNoneThatWaitedForIt(t *testing.T) {
+	t.Run("200", func(t *testing.T) { checkOneOffPlaces(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusOK) }) })
+	t.Run("no status", func(t *testing.T) { checkOneOffPlaces(t, func(http.ResponseWriter) {}) })
+}
+
+// checkOneOffPlaces has the first connection's head come after the second's, which has to wait for it.
+func checkOneOffPlaces(t *testing.T, answer func(http.ResponseWriter)) {
 	const upload = " HTTP/1.1\r\nHost: h\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"
 	const delay = headWait / 4
 	// Each is as late as it can be, but placedFrom.
@@ -33,7 +38,7 @@ func TestAOneOffUploadIsPlacedByItsHeadAndDropsNoneThatWaitedForIt(t *testing.T)
 		head, leeway := from.HeadAge(), from.Leeway()
 		after := time.Now()
 		served[r.URL.RawQuery] <- &dates{before.Add(leeway - began), after.Add(leeway - began), after.Add(-head), after.Add(-last)}
-		w.WriteHeader(http.StatusOK)
+		answer(w)
 	}))
 	_, _ = io.WriteString(second, "PUT /list?second"+upload)
 	time.Sleep(delay)

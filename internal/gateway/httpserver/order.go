@@ -101,14 +101,14 @@ func (a *arrival) begin(r *http.Request) {
 
 func (a *arrival) target() target { return target{a.address, sha256.Sum256([]byte(a.path))} }
 
-// end follows a request, and is told the status of its answer. 4xx means that nothing changed.
+// end follows a request, and is told the status of its answer, or zero for a 200 that is yet to be sent. 4xx means that nothing changed.
 func (a *arrival) end(status int) {
 	if a.started && status/100 == 4 {
 		a.all.mu.Lock()
 		a.started = false
 		a.all.mu.Unlock()
 	}
-	if a.started && status/100 == 2 && !a.placed.IsZero() {
+	if a.started && status < http.StatusMultipleChoices && !a.placed.IsZero() {
 		a.all.notePlace(a.target(), a.placed)
 	}
 	a.leave()
