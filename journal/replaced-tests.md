@@ -795,6 +795,13 @@ A tester who had not written the change accepts it.
 Its abandoned puts came before an acknowledged change of the expiry, and it demanded that they are carried out. That undid the change, which is [a bug](bugs/abandoned-write-undoes-later-expiry-or-self-copy.md).
 They now come after it, and so are the latest. All its checks are unchanged. `TestAnAbandonedRequestUndoesNoLaterAdjustment` has the other order, and demands that an overwrite, a truncation and a link are still carried out.
 
+That change has been taken back, and the test is as it was before: [such a put is now stored under the later expiry](bugs/whole-put-is-dropped-for-a-later-tier.md).
+
+## `TestAnAbandonedRequestUndoesNoLaterAdjustment`
+
+It demanded that a put is dropped for a later change of the expiry or the tier, which is [a bug](bugs/whole-put-is-dropped-for-a-later-tier.md). Those two cases have moved to
+`TestAnAbandonedPutIsStoredUnderALaterExpiryOrTier`, which demands both the put's content and the later setting. Its other cases are unchanged.
+
 ## The keeper in `TestNoEditIsLentFromATimelineThatTheStoresDoNotKnow`
 
 It chose a meta node that had sent the stores nothing, and panicked in histories in which each led some group. It now asks which does not lead the root group. Its checks are unchanged, and both cases still fail if no store counts as trailing.

@@ -10,8 +10,8 @@ does not wait was not to be lost for a mere change of tier. But a put can reset 
 
 **Fix.** Such a change now supersedes a put, a deletion, a completion and both names of a rename, and a tombstone remembers it. An overwrite, a truncation and a link to the file undo none of it,
 and are carried out as before. What a bucket's rules or a repack do to a file is no request, and still drops nothing.
-To store the late put's content under the later settings would be wrong: a file does not remember which of them was set, and its old expiry could end the new content.
+A put has since been [made to yield](whole-put-is-dropped-for-a-later-tier.md) to a later expiry or tier, in place of being dropped.
 
-**Tests.** `TestAnAbandonedRequestUndoesNoLaterAdjustment`, `TestAnAbandonedPutBringsBackNoFileThatWasLaterMadeToExpire`. `TestAnAbandonedRequestIsCarriedOutIfItIsTheLatest` was [changed](../replaced-tests.md).
+**Tests.** `TestAnAbandonedRequestUndoesNoLaterAdjustment`, `TestAnAbandonedPutBringsBackNoFileThatWasLaterMadeToExpire`.
 
-**Cost.** A put that such a change overtakes needs a second commit, and is dropped if its sender does not wait, even one that would have left a later tier alone. Shards decide these commands differently, and `Freeze` has one field less, under protocol 6.
+**Cost.** A put that such a change overtakes needs a second commit. Shards decide these commands differently, and `Freeze` has one field less, under protocol 6.

@@ -934,9 +934,11 @@ type Entry struct {
 	// the edit has yet to put in place. The counts of extents leave those out.
 	EditSource *uint64 `protobuf:"varint,23,opt,name=edit_source,json=editSource,proto3,oneof" json:"edit_source,omitempty"`
 	// The requests that have changed the content or the names,
-	// and those that have changed only the expiry, the tier or the attributes.
-	Writes      *Arrivals `protobuf:"bytes,72,opt,name=writes,proto3" json:"writes,omitempty"`
-	Adjustments *Arrivals `protobuf:"bytes,73,opt,name=adjustments,proto3" json:"adjustments,omitempty"`
+	// and those that have changed only the attributes (and the tier with them), the expiry or the tier.
+	Writes        *Arrivals `protobuf:"bytes,72,opt,name=writes,proto3" json:"writes,omitempty"`
+	Adjustments   *Arrivals `protobuf:"bytes,73,opt,name=adjustments,proto3" json:"adjustments,omitempty"`
+	ExpiryChanges *Arrivals `protobuf:"bytes,74,opt,name=expiry_changes,json=expiryChanges,proto3" json:"expiry_changes,omitempty"`
+	TierChanges   *Arrivals `protobuf:"bytes,75,opt,name=tier_changes,json=tierChanges,proto3" json:"tier_changes,omitempty"`
 	// How much later than created_at and modified_at it may have been, if the shard's clocks had parted.
 	CreatedDoubt  int64 `protobuf:"varint,120,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
 	ModifiedDoubt int64 `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
@@ -1145,6 +1147,20 @@ func (x *Entry) GetWrites() *Arrivals {
 func (x *Entry) GetAdjustments() *Arrivals {
 	if x != nil {
 		return x.Adjustments
+	}
+	return nil
+}
+
+func (x *Entry) GetExpiryChanges() *Arrivals {
+	if x != nil {
+		return x.ExpiryChanges
+	}
+	return nil
+}
+
+func (x *Entry) GetTierChanges() *Arrivals {
+	if x != nil {
+		return x.TierChanges
 	}
 	return nil
 }
@@ -1447,7 +1463,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xf5\a\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xef\b\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1479,7 +1495,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\vedit_source\x18\x17 \x01(\x04H\x00R\n" +
 	"editSource\x88\x01\x01\x12.\n" +
 	"\x06writes\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x128\n" +
-	"\vadjustments\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\vadjustments\x12#\n" +
+	"\vadjustments\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\vadjustments\x12=\n" +
+	"\x0eexpiry_changes\x18J \x01(\v2\x16.quarry.entry.ArrivalsR\rexpiryChanges\x129\n" +
+	"\ftier_changes\x18K \x01(\v2\x16.quarry.entry.ArrivalsR\vtierChanges\x12#\n" +
 	"\rcreated_doubt\x18x \x01(\x03R\fcreatedDoubt\x12%\n" +
 	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubtB\x0e\n" +
 	"\f_edit_source\"l\n" +
@@ -1559,13 +1577,15 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	11, // 12: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
 	13, // 13: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
 	13, // 14: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
-	6,  // 15: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	14, // 16: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 15: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
+	13, // 16: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
+	6,  // 17: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	14, // 18: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }

@@ -268,6 +268,8 @@ func (m *Entry) CloneVT() *Entry {
 	r.Assembled = m.Assembled
 	r.Writes = m.Writes.CloneVT()
 	r.Adjustments = m.Adjustments.CloneVT()
+	r.ExpiryChanges = m.ExpiryChanges.CloneVT()
+	r.TierChanges = m.TierChanges.CloneVT()
 	r.CreatedDoubt = m.CreatedDoubt
 	r.ModifiedDoubt = m.ModifiedDoubt
 	if rhs := m.Links; rhs != nil {
@@ -792,6 +794,12 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if !this.Adjustments.EqualVT(that.Adjustments) {
+		return false
+	}
+	if !this.ExpiryChanges.EqualVT(that.ExpiryChanges) {
+		return false
+	}
+	if !this.TierChanges.EqualVT(that.TierChanges) {
 		return false
 	}
 	if this.CreatedDoubt != that.CreatedDoubt {
@@ -1571,6 +1579,30 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.TierChanges != nil {
+		size, err := m.TierChanges.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xda
+	}
+	if m.ExpiryChanges != nil {
+		size, err := m.ExpiryChanges.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Adjustments != nil {
 		size, err := m.Adjustments.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2283,6 +2315,14 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.Adjustments != nil {
 		l = m.Adjustments.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpiryChanges != nil {
+		l = m.ExpiryChanges.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TierChanges != nil {
+		l = m.TierChanges.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CreatedDoubt != 0 {
@@ -4575,6 +4615,78 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.Adjustments = &Arrivals{}
 			}
 			if err := m.Adjustments.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 74:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExpiryChanges == nil {
+				m.ExpiryChanges = &Arrivals{}
+			}
+			if err := m.ExpiryChanges.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 75:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TierChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TierChanges == nil {
+				m.TierChanges = &Arrivals{}
+			}
+			if err := m.TierChanges.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7280,6 +7392,78 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Adjustments = &Arrivals{}
 			}
 			if err := m.Adjustments.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 74:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExpiryChanges == nil {
+				m.ExpiryChanges = &Arrivals{}
+			}
+			if err := m.ExpiryChanges.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 75:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TierChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TierChanges == nil {
+				m.TierChanges = &Arrivals{}
+			}
+			if err := m.TierChanges.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -27,12 +27,15 @@ func TestAnAbandonedRequestUndoesNoLaterAdjustment(t *testing.T) {
 					putText(c, other, "other")
 					abandoned, awaited := c.Abandoned(), c.Awaited()
 					c.Must(changeIn(context.Background(), c, new(adjustment)))
-					for _, late := range []*files.Request{
-						textRequest(catalog.Verb_VERB_PUT, name, "late", ""),
+					dropped := []*files.Request{
 						{Verb: catalog.Verb_VERB_DELETE, Name: name},
 						{Verb: catalog.Verb_VERB_RENAME, Name: name, Destination: other},
 						{Verb: catalog.Verb_VERB_RENAME, Name: other, Destination: name},
-					} {
+					}
+					if later == "attributes" { // A put yields to the others.
+						dropped = append(dropped, textRequest(catalog.Verb_VERB_PUT, name, "late", ""))
+					}
+					for _, late := range dropped {
 						err := changeIn(abandoned, c, late)
 						c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, name) == "first", "a late %v of %s got %v", late.Verb, late.Name, err)
 					}
@@ -63,4 +66,57 @@ func TestAnAbandonedPutBringsBackNoFileThatWasLaterMadeToExpire(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnAbandonedPutIsStoredUnderALaterExpiryOrTier(t *testing.T) {
+	const name = "default/name"
+	for later, adjustment := range map[string]files.Request{
+		"permanent": {Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{At: entry.Never}},
+		"expiry":    {Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(time.Hour)}},
+		"tier":      {Verb: catalog.Verb_VERB_SET_TIER, Name: name, Tier: entry.Tier_TIER_COLD},
+	} {
+		for kind, attributes := range map[string]*entry.Attributes{"native": nil, "S3": {}} {
+			t.Run(later+" "+kind, func(t *testing.T) {
+				rig.Play(t, rig.Shape{Shards: 3}, func(c *rig.Cluster) {
+					put := func(ctx context.Context, text string) error {
+						r := textRequest(catalog.Verb_VERB_PUT, name, text, "")
+						r.Expiry, r.Attributes = &entry.Expiry{Ttl: int64(time.Minute)}, attributes
+						return changeIn(ctx, c, r)
+					}
+					putTextElsewhere(c, name, "first")
+					older, newer, awaited, last := c.Abandoned(), c.Abandoned(), c.Awaited(), c.Abandoned()
+					c.Must(changeIn(context.Background(), c, new(adjustment)))
+					c.Must(put(older, "older"))
+					c.Must(put(newer, "newer"))
+					info, err := c.Files.Stat(context.Background(), name)
+					c.Must(err)
+					c.Check(textOf(c, name) == "newer" && info.Tier == adjustment.Tier, "the file has %q, and is %v", textOf(c, name), info.Tier)
+					c.Sleep(2 * time.Minute)
+					c.Check((textOf(c, name) == "") == (later == "tier"), "after the put's own expiry the file has %q", textOf(c, name))
+
+					// One whose sender waits yields to nothing, and no other takes over its expiry.
+					c.Must(put(awaited, "awaited"))
+					err = put(last, "last")
+					c.Check(errors.Is(err, meta.ErrSuperseded), "the last put got %v", err)
+					c.Sleep(2 * time.Minute)
+					c.Check(textOf(c, name) == "", "the awaited put did not expire")
+				})
+			})
+		}
+	}
+}
+
+func TestAnAbandonedPutTakesOverNoEarlierExpiry(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 3}, func(c *rig.Cluster) {
+		const name = "default/name"
+		putText(c, name, "first")
+		c.Must(changeIn(context.Background(), c, &files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(time.Minute)}}))
+		abandoned := c.Abandoned()
+		c.Must(changeIn(context.Background(), c, &files.Request{Verb: catalog.Verb_VERB_SET_TIER, Name: name, Tier: entry.Tier_TIER_COLD}))
+		r := textRequest(catalog.Verb_VERB_PUT, name, "late", "")
+		r.Attributes = &entry.Attributes{}
+		c.Must(changeIn(abandoned, c, r))
+		c.Sleep(2 * time.Minute)
+		c.Check(textOf(c, name) == "late", "the file has %q", textOf(c, name))
+	})
 }

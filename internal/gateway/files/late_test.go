@@ -120,11 +120,10 @@ func TestAnAbandonedRequestIsCarriedOutIfItIsTheLatest(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 3}, func(c *rig.Cluster) {
 		const name = "default/name"
 		putText(c, name, "first")
-		earliest := c.Abandoned()
-		c.Must(changeIn(context.Background(), c, &files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(time.Hour)}}))
-		err := changeIn(earliest, c, &files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(time.Minute)}})
-		c.Check(errors.Is(err, meta.ErrSuperseded), "a late expiry got %v", err)
 		older, newer, added := c.Abandoned(), c.Abandoned(), c.Abandoned()
+		c.Must(changeIn(context.Background(), c, &files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(time.Hour)}}))
+		err := changeIn(older, c, &files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(time.Minute)}})
+		c.Check(errors.Is(err, meta.ErrSuperseded), "a late expiry got %v", err)
 		c.Freeze(5 * time.Minute)
 		c.Must(changeIn(older, c, textRequest(catalog.Verb_VERB_PUT, name, "older", "")))
 		c.Must(changeIn(newer, c, textRequest(catalog.Verb_VERB_PUT, name, "newer", "")))

@@ -43,6 +43,7 @@ func (s *Shard) change(c *Change) *Result {
 	if superseded != nil && c.Timing.GetBarrier() == 0 {
 		return superseded
 	}
+	c = s.yielded(c, e)
 	if c.Confined && link.GetGuest() && c.Verb != Verb_VERB_DELETE {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
 	}

@@ -1515,7 +1515,9 @@ type Timing struct {
 	// The time that the deadline was counted on from. Without one, that is heard_at.
 	CountedFrom int64 `protobuf:"fixed64,4,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`
 	// If the request is superseded again, newer writes are to wait for it, for so long at most (barriers.go).
-	Barrier       int64 `protobuf:"varint,5,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Barrier int64 `protobuf:"varint,5,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// Its sender has left. If it is a put, it leaves alone what later requests have set (late.go).
+	Yields        bool `protobuf:"varint,6,opt,name=yields,proto3" json:"yields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1583,6 +1585,13 @@ func (x *Timing) GetBarrier() int64 {
 		return x.Barrier
 	}
 	return 0
+}
+
+func (x *Timing) GetYields() bool {
+	if x != nil {
+		return x.Yields
+	}
+	return false
 }
 
 // SteadyName sets a barrier against newer requests that would take a name from its file (barriers.go).
@@ -4001,6 +4010,8 @@ type Result struct {
 	Rival *Rival `protobuf:"bytes,120,opt,name=rival,proto3" json:"rival,omitempty"`
 	// With CHECK_COPIES, for the next Change's checked_for.
 	DemandedCheck uint64 `protobuf:"varint,160,opt,name=demanded_check,json=demandedCheck,proto3" json:"demanded_check,omitempty"`
+	// With SUPERSEDED: the put may get through if it yields (see Timing).
+	MayYield      bool `protobuf:"varint,190,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4180,6 +4191,13 @@ func (x *Result) GetDemandedCheck() uint64 {
 		return x.DemandedCheck
 	}
 	return 0
+}
+
+func (x *Result) GetMayYield() bool {
+	if x != nil {
+		return x.MayYield
+	}
+	return false
 }
 
 // Rival is the last write before a request that its group could not date.
@@ -4366,13 +4384,14 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x03age\x18y \x01(\x03R\x03age\x12.\n" +
 	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12 \n" +
 	"\vchecked_for\x18\xa0\x01 \x01(\x04R\n" +
-	"checkedFor\"\x8f\x01\n" +
+	"checkedFor\"\xa7\x01\n" +
 	"\x06Timing\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
 	"\aawaited\x18\x03 \x01(\x03R\aawaited\x12!\n" +
 	"\fcounted_from\x18\x04 \x01(\x10R\vcountedFrom\x12\x18\n" +
-	"\abarrier\x18\x05 \x01(\x03R\abarrier\"P\n" +
+	"\abarrier\x18\x05 \x01(\x03R\abarrier\x12\x16\n" +
+	"\x06yields\x18\x06 \x01(\bR\x06yields\"P\n" +
 	"\n" +
 	"SteadyName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
@@ -4567,7 +4586,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xe0\x06\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xfe\x06\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -4594,7 +4613,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\areceipt\x18G \x01(\v2\x17.quarry.catalog.ReceiptR\areceipt\x12.\n" +
 	"\x06writes\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x12+\n" +
 	"\x05rival\x18x \x01(\v2\x15.quarry.catalog.RivalR\x05rival\x12&\n" +
-	"\x0edemanded_check\x18\xa0\x01 \x01(\x04R\rdemandedCheck\"d\n" +
+	"\x0edemanded_check\x18\xa0\x01 \x01(\x04R\rdemandedCheck\x12\x1c\n" +
+	"\tmay_yield\x18\xbe\x01 \x01(\bR\bmayYield\"d\n" +
 	"\x05Rival\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x03R\x04mark\x12\x1f\n" +

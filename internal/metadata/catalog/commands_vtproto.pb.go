@@ -621,6 +621,7 @@ func (m *Timing) CloneVT() *Timing {
 	r.Awaited = m.Awaited
 	r.CountedFrom = m.CountedFrom
 	r.Barrier = m.Barrier
+	r.Yields = m.Yields
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1393,6 +1394,7 @@ func (m *Result) CloneVT() *Result {
 	r.Receipt = m.Receipt.CloneVT()
 	r.Rival = m.Rival.CloneVT()
 	r.DemandedCheck = m.DemandedCheck
+	r.MayYield = m.MayYield
 	if rhs := m.Writes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Arrivals }); ok {
 			r.Writes = vtpb.CloneVT()
@@ -2795,6 +2797,9 @@ func (this *Timing) EqualVT(that *Timing) bool {
 	if this.Barrier != that.Barrier {
 		return false
 	}
+	if this.Yields != that.Yields {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3882,6 +3887,9 @@ func (this *Result) EqualVT(that *Result) bool {
 		return false
 	}
 	if this.DemandedCheck != that.DemandedCheck {
+		return false
+	}
+	if this.MayYield != that.MayYield {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5516,6 +5524,16 @@ func (m *Timing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Yields {
+		i--
+		if m.Yields {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Barrier != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Barrier))
@@ -7727,6 +7745,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayYield {
+		i--
+		if m.MayYield {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.DemandedCheck != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DemandedCheck))
 		i--
@@ -8842,6 +8872,9 @@ func (m *Timing) SizeVT() (n int) {
 	if m.Barrier != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Barrier))
 	}
+	if m.Yields {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9752,6 +9785,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.DemandedCheck != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DemandedCheck))
+	}
+	if m.MayYield {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12699,6 +12735,26 @@ func (m *Timing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Yields", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Yields = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18421,6 +18477,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayYield", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayYield = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21495,6 +21571,26 @@ func (m *Timing) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Yields", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Yields = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27242,6 +27338,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayYield", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayYield = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -95,18 +95,64 @@ func (c *core) dated(beganAt, age int64) int64 {
 	return min(beganAt, c.summary.Now)
 }
 
-// adjusts is true of the changes that leave a file's content and names alone.
-func (c *Change) adjusts() bool {
-	return c.Verb == Verb_VERB_SET_EXPIRY || c.Verb == Verb_VERB_SET_TIER || c.Verb == Verb_VERB_SET_ATTRIBUTES
-}
-
-// keepsAdjustments is true of the changes that undo none that adjusts, and so are not dropped for a later one.
+// keepsAdjustments is true of the changes that leave the expiry, the tier and the attributes alone, and so are not dropped for a later change of those.
 func (c *Change) keepsAdjustments() bool {
 	return c.Verb == Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_TRUNCATE || c.Verb == Verb_VERB_LINK
 }
 
 // changesOf returns all the requests that have changed a file. What the rules or a repack do to it is no request.
-func changesOf(e *entry.Entry) *entry.Arrivals { return e.GetWrites().With(e.GetAdjustments()) }
+func changesOf(e *entry.Entry) *entry.Arrivals {
+	return e.GetWrites().With(e.GetAdjustments()).With(e.GetExpiryChanges()).With(e.GetTierChanges())
+}
+
+// A put whose sender has left is not lost for a later change of the expiry or the tier. It yields: its content is stored, and
+// the later setting stays, as if they had been carried out in order. It cannot yield to new attributes, which describe the old content.
+
+// yieldsTo reports whether some requests came after a put, even if that came as late as it may have.
+// A put must not take over an expiry that was set before it was sent.
+func (c *core) yieldsTo(put *Change, requests *entry.Arrivals) bool {
+	t := put.Timing
+	refused := c.superseded(&Change{
+		AwaitedAt: max(put.AwaitedAt, put.BeganAt), HeardAt: put.HeardAt,
+		Timing: &Timing{Process: t.GetProcess(), Awaited: max(t.GetAwaited(), t.GetBegan())},
+	}, requests)
+	return refused != nil && refused.Rival == nil
+}
+
+// yielded returns a change as it is to be made. A put that yields asks for the later settings in place of its own.
+func (s *Shard) yielded(c *Change, e *entry.Entry) *Change {
+	if c.Verb != Verb_VERB_PUT || e == nil || !c.Timing.GetYields() {
+		return c
+	}
+	c = c.CloneVT()
+	if s.yieldsTo(c, e.ExpiryChanges) {
+		c.Expiry = cmp.Or(e.Expiry, &entry.Expiry{At: entry.Never})
+	}
+	if s.yieldsTo(c, e.TierChanges) {
+		c.Tier = e.Tier
+	}
+	return c
+}
+
+// putSuperseded is superseded for a put that replaces a file's content.
+func (s *Shard) putSuperseded(c *Change, e *entry.Entry) *Result {
+	settings := []*entry.Arrivals{e.ExpiryChanges}
+	if c.Attributes != nil { // No other put sets the tier.
+		settings = append(settings, e.TierChanges)
+	}
+	rivals, mayYield := s.tombstone(c.Target.Name, concernedSince(c)).With(e.Writes).With(e.Adjustments), false
+	for _, requests := range settings {
+		later := s.yieldsTo(c, requests)
+		if !later || !c.Timing.GetYields() {
+			rivals, mayYield = rivals.With(requests), mayYield || later
+		}
+	}
+	refused := s.superseded(c, rivals)
+	if refused != nil {
+		refused.MayYield = mayYield
+	}
+	return refused
+}
 
 // changeSuperseded is superseded for a change to a file, which is nil if the name is free.
 func (s *Shard) changeSuperseded(c *Change, e *entry.Entry) *Result {
@@ -117,6 +163,8 @@ func (s *Shard) changeSuperseded(c *Change, e *entry.Entry) *Result {
 		return nil
 	case c.Verb == Verb_VERB_PUT_PART:
 		return s.superseded(c, load[Part](s.r, partKey(e, c.Offset)).GetWrites())
+	case c.Verb == Verb_VERB_PUT && e != nil:
+		return s.putSuperseded(c, e)
 	case c.keepsAdjustments() && e != nil:
 		return s.superseded(c, s.tombstone(c.Target.Name, concernedSince(c)).With(e.Writes))
 	}
@@ -126,8 +174,15 @@ func (s *Shard) changeSuperseded(c *Change, e *entry.Entry) *Result {
 // noteChange has a file remember a change that is being made. A part has a record of its own.
 func (s *Shard) noteChange(e *entry.Entry, c *Change) {
 	switch arrival := s.arrival(c.BeganAt, c.Age, c.Timing); {
-	case c.adjusts():
+	case c.Verb == Verb_VERB_SET_EXPIRY:
+		e.ExpiryChanges = arrival.With(e.ExpiryChanges)
+	case c.Verb == Verb_VERB_SET_TIER:
+		e.TierChanges = arrival.With(e.TierChanges)
+	case c.Verb == Verb_VERB_SET_ATTRIBUTES:
 		e.Adjustments = arrival.With(e.Adjustments)
+	case c.Verb == Verb_VERB_PUT && (!c.Timing.GetYields() || !s.yieldsTo(c, e.ExpiryChanges)):
+		// The expiry is now this put's, so no other may yield to it.
+		e.Writes, e.Adjustments, e.ExpiryChanges = arrival.With(e.Writes), e.Adjustments.With(e.ExpiryChanges), nil
 	case c.Verb != Verb_VERB_PUT_PART:
 		e.Writes = arrival.With(e.Writes)
 	}

@@ -49,6 +49,8 @@ type Term struct {
 
 	supersessions int
 	grace         time.Duration
+	// yields is set once its sender has left, if a shard has said that this may get it through.
+	yields bool
 	// barrier is how long newer writes may have to wait for its next try. barred is the shard where it has last set one.
 	barrier time.Duration
 	barred  uint32
@@ -149,7 +151,7 @@ func (t *Term) Times(group uint32) Times {
 	}
 	times.Timing = &catalog.Timing{
 		Process: t.client.process.Load(), Began: int64(t.began), Awaited: int64(awaitedHere),
-		Barrier: int64(t.barrier), CountedFrom: clock.readingFor(t.start).unixNanos,
+		Barrier: int64(t.barrier), CountedFrom: clock.readingFor(t.start).unixNanos, Yields: t.yields,
 	}
 	if p, ok := t.passes[group]; ok {
 		times.HeardAt = max(times.HeardAt, p.mark)
@@ -191,6 +193,8 @@ func (t *Term) Reconsider(ctx context.Context, refused *catalog.Result) error {
 	switch age := time.Duration(rival.GetAge()) + simultaneous; {
 	case t.findSender(ctx):
 		t.confirm(refused, heardAt)
+	case refused.MayYield && !t.yields:
+		t.yields = true
 	case rival == nil || t.awaited < t.sent-age:
 		return ErrSuperseded
 	case t.awaited >= heardAt-age || t.arrivedAfter(ctx, refused.Time, age):
