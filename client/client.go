@@ -66,8 +66,8 @@ type Client struct {
 	now func() time.Time
 	// batchBytes is how much of a batch goes into one request.
 	batchBytes *atomic.Int64
-	// stalledAt is when the watchdog last ended an attempt, in Unix nanoseconds.
-	stalledAt *atomic.Int64
+	// bodyStalled is set if the watchdog has ended the last attempt that had a body. A Shipper's repeats are requests of their own.
+	bodyStalled *atomic.Bool
 }
 
 // New returns a client. It does not contact the cluster.
@@ -91,7 +91,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 		}
 	}
 	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries), now: time.Now}
-	c.batchBytes, c.stalledAt = new(atomic.Int64), new(atomic.Int64)
+	c.batchBytes, c.bodyStalled = new(atomic.Int64), new(atomic.Bool)
 	c.batchBytes.Store(maxBatchBytes)
 	for _, gateway := range cluster.Gateways {
 		parsed, err := url.Parse(gateway)

@@ -132,9 +132,12 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 		watch.alsoAsk(ctx, gateway.Frozen, r.stalls)
 	}
 	defer func() {
-		if errors.Is(context.Cause(ctx), errStalled) {
+		stalled := errors.Is(context.Cause(ctx), errStalled)
+		if stalled {
 			r.stalls++
-			c.stalledAt.Store(c.now().UnixNano())
+		}
+		if r.body.size != 0 {
+			c.bodyStalled.Store(stalled)
 		}
 	}()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -162,7 +165,7 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 		message.ContentLength = r.body.size
 		message.Body = &sentBody{
 			ctx: ctx, source: r.body.open(), size: r.body.size, watch: watch, progress: r.progress, departure: d,
-			afterStall: c.now().Sub(time.Unix(0, c.stalledAt.Load())) < rememberStallFor,
+			afterStall: r.stalls > 0 || c.bodyStalled.Load(),
 		}
 	}
 

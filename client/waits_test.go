@@ -151,3 +151,27 @@ func TestABodyThatIsSlowBehindARelayGetsThrough(t *testing.T) {
 		t.Errorf("the gateway's answer was not waited for: %v", err)
 	}
 }
+
+func TestAStallThatIsOverLengthensNoLaterWait(t *testing.T) {
+	t.Parallel()
+	var puts, probes atomic.Int32
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		if r.URL.Path == "/healthz" {
+			probes.Add(1)
+		} else if puts.Add(1) == 2 {
+			w.WriteHeader(http.StatusTeapot)
+		} else {
+			<-r.Context().Done()
+		}
+	}))
+	defer gateway.Close()
+	file := connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{RetryFor: -1, StallTimeout: 3 * time.Second}).File("default", "a")
+	put := func() { _, _ = file.Put(t.Context(), bytes.NewReader(make([]byte, 512<<10))) }
+	put()
+	put()
+	before := probes.Load()
+	if put(); probes.Load() != before {
+		t.Errorf("the third put asked %d times whether it should wait longer", probes.Load()-before)
+	}
+}

@@ -22,9 +22,6 @@ const restlessAfter = 2
 // A link that is merely slow passes on at least leastProgress of them within a timeout.
 const mostBuffered, leastProgress = 8 << 20, 128 << 10
 
-// rememberStallFor is how long after a stall the client allows for such a link.
-const rememberStallFor = 5 * time.Minute
-
 var errStalled = errors.New("the gateway stalled")
 
 // watchdog ends an attempt on a gateway that is frozen or cut off. It runs only
@@ -39,7 +36,7 @@ type watchdog struct {
 	waiting   atomic.Bool
 	// patient is set while the gateway may rightly be silent. It must then answer probes instead.
 	patient atomic.Bool
-	// extensions is how many more timeouts the gateway has for the body's buffered bytes, if it answers probes.
+	// extensions is how often the wait for a body's buffered bytes may begin anew, if the gateway has just answered a probe.
 	extensions atomic.Int64
 	pauses     atomic.Int64
 }
@@ -48,16 +45,15 @@ func startWatchdog(ctx context.Context, timeout time.Duration, probe func(contex
 	ctx, cancel := context.WithCancelCause(ctx)
 	w := &watchdog{timeout: timeout, cancel: cancel}
 	w.timer = time.AfterFunc(math.MaxInt64, func() {
-		if !w.patient.Load() && w.extensions.Add(-1) < 0 {
-			cancel(errStalled)
+		if !w.patient.Load() {
+			w.extendOrEnd(ctx, probe)
 			return
 		}
-		pauses := w.pauses.Load()
 		probeCtx, endProbe := context.WithTimeout(ctx, timeout)
 		defer endProbe()
 		// Only silence counts: a gateway that is stopping refuses a probe, and still finishes its work.
 		switch silent := !probe(probeCtx) && probeCtx.Err() != nil; {
-		case w.pauses.Load() != pauses || ctx.Err() != nil: // That wait is over.
+		case !w.patient.Load():
 		case silent:
 			cancel(errStalled)
 		default:
@@ -66,6 +62,32 @@ func startWatchdog(ctx context.Context, timeout time.Duration, probe func(contex
 	})
 	w.timer.Reset(timeout)
 	return ctx, w
+}
+
+// extendOrEnd spends the last part of a timeout on a probe, so a gateway that does not answer it is left no later than any other.
+func (w *watchdog) extendOrEnd(ctx context.Context, probe func(context.Context) bool) {
+	pauses := w.pauses.Load()
+	if w.extensions.Add(-1) < 0 {
+		w.cancel(errStalled)
+		return
+	}
+	probeCtx, endProbe := context.WithTimeout(ctx, w.timeout/2)
+	defer endProbe()
+	answered := probe(probeCtx)
+	switch <-probeCtx.Done(); {
+	case w.pauses.Load() != pauses || ctx.Err() != nil: // That wait is over.
+	case answered:
+		w.timer.Reset(w.untilCheck())
+	default:
+		w.cancel(errStalled)
+	}
+}
+
+func (w *watchdog) untilCheck() time.Duration {
+	if w.extensions.Load() > 0 {
+		return w.timeout / 2
+	}
+	return w.timeout
 }
 
 // alsoAsk lets frozen end a wait long before the timeout. It must be called right after the start.
@@ -112,7 +134,7 @@ func (w *watchdog) watchPatiently() {
 }
 
 func (w *watchdog) watch() {
-	w.timer.Reset(w.timeout)
+	w.timer.Reset(w.untilCheck())
 	w.suspect(balance.SuspectAfter)
 }
 
@@ -134,7 +156,7 @@ type sentBody struct {
 	watch      *watchdog
 	progress   func(sentBytes int64)
 	departure  *departure
-	// afterStall is set if an attempt has stalled lately, which may have been for a slow link.
+	// afterStall is set if the attempt before this one has stalled, which may have been for a slow link.
 	afterStall bool
 }
 

@@ -6,8 +6,8 @@
 
 **Cause.** The buffers took the whole body at once. The client then saw no progress for 15 s, and called the gateway stalled, though it was still receiving.
 
-**Fix.** For five minutes after a stall, a gateway that answers `/healthz` gets a further timeout for each 128 KiB of a body that may be in buffers (`client/watchdog.go`).
+**Fix.** In the attempt after a stall, a gateway that answers `/healthz` gets a further timeout for each 128 KiB of a body that may be in buffers (`client/watchdog.go`).
 
 **Tests.** `TestABodyThatIsSlowBehindARelayGetsThrough`. The tester's script passes.
 
-**Cost.** The first attempt is still wasted. In those five minutes, a large request may take 30 s to leave a frozen gateway, not 15.
+**Cost.** Over such a link, each large body's first attempt is still wasted. The first form of this fix had [a bug of its own](stall-makes-later-hangs-last-minutes.md).
