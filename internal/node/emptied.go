@@ -23,6 +23,8 @@ import (
 const (
 	// startedFile lies with a store's identity, which outlives its folder. It names the mount point of the last folder that was trusted.
 	startedFile = "started"
+	// joinedFile takes its place for a new store whose first folder is not trusted yet.
+	joinedFile = "joined"
 	// emptiedFile lies in the folder that was found empty or old. So it goes when the real disk is mounted, and comes back with that folder.
 	emptiedFile = store.WitnessFile + ".emptied"
 	// emptiedFor is how long an operator is given to notice that a store's disk is not mounted.
@@ -40,6 +42,11 @@ func (n *Node) noteEmptied(server *store.Server, slabs disk.Dir) {
 	found, known := readGeneration(slabs, folderGeneration)
 	trusted, _ := readGeneration(n.RosterCacheDir, identityGeneration)
 	empty, old := !errors.Is(unstarted, fs.ErrNotExist) && errors.Is(unwitnessed, fs.ErrNotExist), known && found < trusted
+	if firstMount, err := disk.ReadFile(n.RosterCacheDir, joinedFile); err == nil && errors.Is(unstarted, fs.ErrNotExist) && (old || errors.Is(unwitnessed, fs.ErrNotExist)) {
+		// This is not its first folder, so it is no new store any more.
+		formerMount, unstarted, empty = firstMount, nil, !old
+		n.noteMount(startedFile, string(firstMount))
+	}
 	added := errors.Is(unstarted, fs.ErrNotExist) && !n.Config.IsFounder()
 	mark := func() {
 		if unmarked = server.WriteFile(emptiedFile, encodeGeneration(n.incarnation)); unmarked == nil {
@@ -76,6 +83,7 @@ func (n *Node) noteEmptied(server *store.Server, slabs disk.Dir) {
 			}
 			if predecessors = n.trustedStores(); n.emptiedFolder.Load() == 0 && n.manyFoldersAreMarked() {
 				n.Logger.Warn("this store is new, and joins while three or more run on empty folders or old copies, so its own is not trusted either; check that its disk is mounted")
+				n.noteMount(joinedFile, n.DataMount)
 				mark()
 			}
 		}
@@ -138,8 +146,10 @@ func (n *Node) needsSuccessor(name string) bool {
 	return other.Draining() && !other.Emptied
 }
 
-func (n *Node) trustFolder() {
-	if err := disk.Replace(n.RosterCacheDir, startedFile, []byte(n.DataMount)); err != nil {
+func (n *Node) trustFolder() { n.noteMount(startedFile, n.DataMount) }
+
+func (n *Node) noteMount(file, mount string) {
+	if err := disk.Replace(n.RosterCacheDir, file, []byte(mount)); err != nil {
 		n.Logger.Warn("the store's start could not be noted", "cause", err)
 	}
 }

@@ -161,3 +161,25 @@ func TestOldFilesOutliveARemovalWithOneDiskBack(t *testing.T) {
 		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
 	})
 }
+
+func TestANewStoreThatIsStillMarkedDistrustsItsNextEmptyFolder(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {
+		m := unmountInTurn(c, 3)
+		c.AddStore("store-4", "rack-4")
+		c.Sleep(10 * time.Second)
+		for _, name := range []string{"store-1", "store-2", "store-3"} {
+			m.vouchFor(name)
+		}
+		c.Sleep(20 * time.Second)
+		c.CutPower("store-4")
+		c.Wipe("store-4")
+		for range 2 {
+			c.Start("store-4")
+			c.Sleep(20 * time.Second)
+			emptied := placement.Emptied(c.Meta.Roster())
+			c.Check(slices.Equal(emptied, []string{"store-4"}), "%v are emptied", emptied)
+			c.CutPower("store-4")
+		}
+	})
+}
