@@ -6,7 +6,7 @@
 
 **Cause.** Whether the destination is the source was asked only before the bytes were copied.
 
-**Fix.** The shard checks it with the commit (`Conditions.other_than`), and the copy gets 409. A completion needs no such condition, as it takes over only the name.
+**Fix.** The shard checks it with the commit (`Conditions.other_than`), and the copy gets 409. The fix overlooked [copies in parts](multipart-copy-undoes-appends-after-a-rename.md).
 
 **Tests.** `TestACopyUndoesNoAppendToItsSource`. The tester's script passes.
 

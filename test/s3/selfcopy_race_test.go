@@ -122,3 +122,20 @@ func TestACopyUndoesNoAppendToItsSource(t *testing.T) {
 		equal(t, "whether the append is kept", bytes.HasSuffix(b.native("GET", "log", nil).Body, []byte(key)), true)
 	}
 }
+
+func TestACopyInPartsUndoesNoAppendAfterItsSourceTookTheName(t *testing.T) {
+	for _, verb := range []string{"rename", "link"} {
+		t.Run(verb, func(t *testing.T) {
+			b := newBucket(t)
+			b.put("other", random(5<<20))
+			b.put("a", []byte("one"))
+			upload := b.beginPartialCopy("b")
+			upload.add("other", "bytes=0-5242879", nil)
+			upload.add("a", "bytes=0-2", nil)
+			b.native("POST", "a?"+verb+"="+*b.name+"/b", nil).Want(t, http.StatusOK)
+			b.native("POST", "b?append", []byte("two")).Want(t, http.StatusOK)
+			b.refused("ConditionalRequestConflict")(upload.complete())
+			b.want("b", []byte("onetwo"))
+		})
+	}
+}

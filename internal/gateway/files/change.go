@@ -141,7 +141,7 @@ func (s *Service) check(ctx context.Context, request *Request) error {
 const maxConditionBytes = 8 << 10
 
 func checkConditionBytes(request *Request) error {
-	if request.Conditions.SizeVT()+request.DestinationConditions.SizeVT() > maxConditionBytes {
+	if request.Conditions.Asked().SizeVT()+request.DestinationConditions.Asked().SizeVT() > maxConditionBytes {
 		return fmt.Errorf("%w: the conditions of a write have at most %d bytes", ErrInvalid, maxConditionBytes)
 	}
 	return nil

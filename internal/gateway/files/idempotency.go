@@ -36,12 +36,7 @@ func (w *write) identify() {
 		effect.Expiry, effect.Fields, expiry = expiry, r.Fields, nil
 	}
 	bare := hashWith(w.body.hash, effect)
-	asked := r.Conditions
-	if asked.GetOtherThan() != 0 {
-		asked = asked.CloneVT()
-		asked.OtherThan = 0
-	}
-	conditioned := hashWith(bare, asked, r.DestinationConditions)
+	conditioned := hashWith(bare, r.Conditions.Asked(), r.DestinationConditions)
 	w.fingerprint = hashWith(conditioned, expiry)
 	// A repeat that only leaves some of these out asks for nothing that has not been done.
 	for _, other := range [...]uint64{bare, conditioned, hashWith(bare, expiry)} {

@@ -107,7 +107,7 @@ func (x *exchange) copy() error {
 	b := newBody(from, from.length, cmp.Or(named, inherited))
 	// If a link or a rename gives the source's file this name meanwhile, its old bytes must not replace it.
 	conditions := x.conditions("")
-	conditions.OtherThan = from.info.File
+	conditions.OtherThan = []uint64{from.info.File}
 	info, err := x.store(b, fields, tier, conditions)
 	if unmet, ok := errors.AsType[*files.UnmetError](err); ok && unmet.Found.GetFile() == from.info.File {
 		return errChangedDuringCopy

@@ -157,8 +157,8 @@ func guardOriginal(parts []*catalog.Part, asked *catalog.Conditions) (*catalog.C
 		}
 	}
 	switch {
-	case original == nil:
-		return asked, nil
+	case original == nil: // A link or a rename may since have made a source that object.
+		return &catalog.Conditions{Match: asked.Match, NoneMatch: asked.NoneMatch, OtherThan: sourcesOf(parts)}, nil
 	case !asked.Met(original):
 		return nil, files.ErrConditionFailed
 	case mayCutOff && !slices.Contains(asked.Match, original.ETag()): // The client may have taken the size before an append.
@@ -190,4 +190,15 @@ func commonSource(parts []*catalog.Part) uint64 {
 	}
 	file, _ := strconv.ParseUint(source, 10, 64) // Zero if they were uploaded.
 	return file
+}
+
+// sourcesOf returns the files that some parts were copied from.
+func sourcesOf(parts []*catalog.Part) (sources []uint64) {
+	for _, part := range parts {
+		if file, err := strconv.ParseUint(part.Attributes.Field(sourceField), 10, 64); err == nil {
+			sources = append(sources, file)
+		}
+	}
+	slices.Sort(sources)
+	return slices.Compact(sources)
 }

@@ -70,5 +70,13 @@ func (c *Conditions) Met(info *Info) bool {
 	return (len(c.Match) == 0 || names(c.Match)) && !names(c.NoneMatch) &&
 		(c.Size == nil || *c.Size == info.GetSize()) &&
 		(c.File == nil || info != nil && *c.File == info.File) &&
-		(c.OtherThan == 0 || c.OtherThan != info.GetFile())
+		(info == nil || !slices.Contains(c.OtherThan, info.File))
+}
+
+// Asked leaves out what the gateway has added to a client's conditions.
+func (c *Conditions) Asked() *Conditions {
+	if len(c.GetOtherThan()) == 0 {
+		return c
+	}
+	return &Conditions{Match: c.Match, NoneMatch: c.NoneMatch, Size: c.Size, File: c.File}
 }

@@ -1250,8 +1250,8 @@ type Conditions struct {
 	NoneMatch []string `protobuf:"bytes,2,rep,name=none_match,json=noneMatch,proto3" json:"none_match,omitempty"`
 	Size      *int64   `protobuf:"varint,3,opt,name=size,proto3,oneof" json:"size,omitempty"`
 	File      *uint64  `protobuf:"varint,4,opt,name=file,proto3,oneof" json:"file,omitempty"`
-	// A file that the name must not lead to, or zero. It is the gateway's own condition, and no part of a fingerprint.
-	OtherThan     uint64 `protobuf:"varint,5,opt,name=other_than,json=otherThan,proto3" json:"other_than,omitempty"`
+	// Files that the name must not lead to. This is the gateway's own condition, and no part of a fingerprint.
+	OtherThan     []uint64 `protobuf:"varint,5,rep,packed,name=other_than,json=otherThan,proto3" json:"other_than,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1314,11 +1314,11 @@ func (x *Conditions) GetFile() uint64 {
 	return 0
 }
 
-func (x *Conditions) GetOtherThan() uint64 {
+func (x *Conditions) GetOtherThan() []uint64 {
 	if x != nil {
 		return x.OtherThan
 	}
-	return 0
+	return nil
 }
 
 // Transaction is the deciding record of a link or a rename, in the file's shard.
@@ -2625,7 +2625,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x03H\x00R\x04size\x88\x01\x01\x12\x17\n" +
 	"\x04file\x18\x04 \x01(\x04H\x01R\x04file\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"other_than\x18\x05 \x01(\x04R\totherThanB\a\n" +
+	"other_than\x18\x05 \x03(\x04R\totherThanB\a\n" +
 	"\x05_sizeB\a\n" +
 	"\x05_file\"\x8d\x04\n" +
 	"\vTransaction\x12\x0e\n" +
