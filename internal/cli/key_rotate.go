@@ -82,6 +82,9 @@ func (r rotated) describe(w io.Writer) {
 	if slices.Contains(r.Keys, config.UserKey) {
 		fmt.Fprintf(w, "Give clients %s.\n", filepath.Join(filepath.Dir(r.File), launch.ClientsFile))
 	}
+	if slices.Contains(r.Keys, config.AdminKey) && len(r.Keys) < len(config.ClusterKeys) {
+		fmt.Fprintln(w, "If the old admin_token has leaked, rotate token and s3 too: it could make secrets for them.")
+	}
 	if r.OldKeysEnded {
 		fmt.Fprintln(w, "The old secrets have ended.")
 	} else {

@@ -99,7 +99,7 @@ func (r *Rotation) Close() error { return r.lock.Close() }
 // Begin gives the keys new versions, and saves them once the gateways know them. The old versions stay valid.
 func (r *Rotation) Begin(ctx context.Context, names []string) error {
 	next := r.cluster
-	for _, name := range names {
+	for _, name := range adminFirst(names) {
 		err := r.call(r.cluster.Gateways, func(c *client.Client) error {
 			token, err := c.BeginRotation(ctx, name)
 			setToken(&next, name, token)
@@ -135,11 +135,7 @@ func (r *Rotation) Finish(ctx context.Context, names []string) error {
 		}
 	}
 	gateways := slices.DeleteFunc(slices.Clone(r.cluster.Gateways), func(gateway string) bool { return r.Lagging[gateway] != nil })
-	// Until the old admin_token has ended, whoever has it can begin versions of the other keys.
-	if i := slices.Index(names, config.AdminKey); i > 0 {
-		names = slices.Concat(names[i:i+1], names[:i], names[i+1:])
-	}
-	for _, name := range names {
+	for _, name := range adminFirst(names) {
 		err := r.call(gateways, func(c *client.Client) error { return c.FinishRotation(ctx, name, tokenOf(r.cluster, name)) })
 		if err != nil {
 			return err
@@ -155,6 +151,14 @@ func (r *Rotation) Finish(ctx context.Context, names []string) error {
 		err = errors.Join(err, fmt.Errorf(`%s has not confirmed (%w), so bring it back or run "quarry node remove %[1]s": %[3]s`, name, client.ErrUnavailable, lagging[name]))
 	}
 	return err
+}
+
+// adminFirst orders the keys of a rotation. Until the old admin_token is stopped, whoever has it can begin versions of the others.
+func adminFirst(names []string) []string {
+	if i := slices.Index(names, config.AdminKey); i > 0 {
+		return slices.Concat(names[i:i+1], names[:i], names[i+1:])
+	}
+	return names
 }
 
 // sync has the file's gateways learn of the new versions. It fails only if none does, since

@@ -44,7 +44,10 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, right Ri
 		if err != nil {
 			return nil, nil, err
 		}
-		add := &roster.Command_AddKey{AddKey: &roster.AddKey{Key: record, Revocations: current.Revocations}}
+		if From(ctx).isListed() && r.keyOf(record).cluster { // Such keys could make each other faster than they are revoked.
+			return nil, nil, fmt.Errorf("%w: only the admin_token and the authority_token make an admin key for all buckets", ErrForbidden)
+		}
+		add := &roster.Command_AddKey{AddKey: &roster.AddKey{Key: record, Revocations: current.Revocations, RotationsBelow: current.Rotations + 1}}
 		then, first, err := r.root.ChangeRosterOnce(ctx, &roster.Command{Kind: add, Receipt: receipt})
 		switch {
 		case err != nil:
@@ -57,7 +60,7 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, right Ri
 			return nil, nil, fmt.Errorf("%w: a cluster has at most %d keys; revoke some", ErrInvalid, roster.MaxKeys)
 		}
 	}
-	return nil, nil, errors.New("keys are being revoked too fast for one to be made")
+	return nil, nil, errors.New("keys are being revoked or rotated too fast for one to be made")
 }
 
 func validate(record *roster.Key) error {

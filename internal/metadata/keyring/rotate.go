@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -20,6 +21,9 @@ const (
 	keepTimeout = 5 * time.Second
 	keepPause   = 20 * time.Millisecond
 )
+
+// byAuthority starts the id of a version that the authority began. It has a digit that no random id has.
+const byAuthority = idPrefix + "1"
 
 // clusterKey is what all versions of a key of cluster.json have in common.
 type clusterKey struct {
@@ -77,12 +81,19 @@ func (r *Ring) ClusterTokens(current *roster.Roster) map[string][]string {
 
 // BeginRotation gives a key of cluster.json a new version, which is valid beside the others.
 func (r *Ring) BeginRotation(ctx context.Context, name string) (*Key, error) {
-	next := r.clusterKeyOf(name, newID(), newSalt())
+	id := newID()
+	if caller := From(ctx); caller == r.authority {
+		id = byAuthority + id[len(byAuthority):]
+	}
+	next := r.clusterKeyOf(name, id, newSalt())
 	receipt := NewReceipt(ctx, r.rt, "begin to rotate "+name, "", nil)
 	receipt.Note = []byte(next.id + next.salt)
 	first, err := r.changeVersions(ctx, name, receipt, func(valid []*Key) (kept, ended []*Key, _ error) {
 		if From(ctx).isListed() { // The version would be in no list, and would outlive the key's revocation.
 			return nil, nil, fmt.Errorf("%w: a rotation needs the admin_token or the authority_token", ErrForbidden)
+		}
+		if r.isSuperseded(From(ctx)) { // Or its thief could always put a newer version in the way of the one that is to end it.
+			return nil, nil, fmt.Errorf("%w: the authority has begun to replace this admin_token; use the new one, or the authority_token", ErrForbidden)
 		}
 		if len(valid) < roster.MaxClusterKeyVersions {
 			return append(valid, next), nil, nil
@@ -99,6 +110,15 @@ func (r *Ring) BeginRotation(ctx context.Context, name string) (*Key, error) {
 		return nil, err
 	}
 	return r.clusterKeyOf(name, string(first.Note[:idLength]), string(first.Note[idLength:])), nil
+}
+
+// isSuperseded reports whether a key is a version of admin_token after which the authority has begun another.
+func (r *Ring) isSuperseded(key *Key) bool {
+	if key == nil || key.name != config.AdminKey {
+		return false
+	}
+	ids := versionsOf(r.root.Roster(), config.AdminKey)
+	return slices.ContainsFunc(ids[slices.Index(ids, key.id)+1:], func(id string) bool { return strings.HasPrefix(id, byAuthority) })
 }
 
 // FinishRotation ends every version of a key of cluster.json but the newest. That one is

@@ -1,13 +1,16 @@
 package keyring
 
 import (
+	"context"
 	"errors"
+	"sync"
 	"testing"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/test/knownbug"
 )
 
 func rotate(t *testing.T, ring *Ring, name string) *Key {
@@ -165,6 +168,100 @@ func TestAnEndedKeyMakesNoOther(t *testing.T) {
 		rotate(t, maker, config.AdminKey)
 		if _, _, err := other.Create(With(t.Context(), admin), "", "heir", Admin, nil); !errors.Is(err, ErrUnknown) {
 			t.Errorf("an ended admin token: %v", err)
+		}
+	})
+}
+
+// The thief does all that he can between the two steps of the authority's rotation.
+func TestAnOldAdminTokenCannotHoldUpTheAuthoritysRotation(t *testing.T) {
+	play(t, func(_ *sim.Process, maker, other *Ring, _ *link, _ *Key) {
+		authority, _ := maker.ByToken(t.Context(), "authority")
+		stolen, _ := other.ByToken(t.Context(), secrets.AdminToken)
+		thiefs := []*Key{stolen}
+		for range roster.MaxClusterKeyVersions {
+			own, _ := other.BeginRotation(With(t.Context(), stolen), config.AdminKey)
+			thiefs = append(thiefs, own)
+		}
+		operator := With(t.Context(), authority)
+		next, _ := maker.BeginRotation(operator, config.AdminKey)
+		for _, thief := range thiefs {
+			ctx := With(t.Context(), thief)
+			for _, name := range config.ClusterKeys {
+				if _, err := other.BeginRotation(ctx, name); err == nil {
+					t.Errorf("an old admin_token began to rotate %s", name)
+				}
+			}
+			_ = other.FinishRotation(ctx, config.AdminKey, thief.Token())
+		}
+		if _, err := maker.BeginRotation(With(t.Context(), next), config.UserKey); err != nil {
+			t.Errorf("a rotation with the new admin_token: %v", err)
+		}
+		if err := maker.FinishRotation(operator, config.AdminKey, next.Token()); err != nil {
+			t.Errorf("finishing: %v", err)
+		}
+		if _, err := maker.ByToken(t.Context(), next.Token()); err != nil {
+			t.Errorf("the new admin_token: %v", err)
+		}
+		for _, thief := range thiefs {
+			if _, err := maker.ByToken(t.Context(), thief.Token()); !errors.Is(err, ErrUnknown) {
+				t.Errorf("a token of the thief: %v", err)
+			}
+		}
+	})
+}
+
+func TestAListedKeyMakesNoKeyThatMakesOthers(t *testing.T) {
+	play(t, func(_ *sim.Process, maker, _ *Ring, _ *link, _ *Key) {
+		admin, _ := maker.ByToken(t.Context(), secrets.AdminToken)
+		_, listed, err := maker.Create(With(t.Context(), admin), "", "monitoring", Admin, nil)
+		if err != nil {
+			t.Error(err)
+		}
+		ctx := With(t.Context(), listed)
+		if _, _, err := maker.Create(ctx, "", "heir", Admin, nil); !errors.Is(err, ErrForbidden) {
+			t.Errorf("an admin key for all buckets: %v", err)
+		}
+		for right, buckets := range map[Right][]string{Admin: {"logs"}, Write: nil} {
+			if _, key, err := maker.Create(ctx, "", "lesser", right, buckets); err != nil || key.AllowCluster() == nil {
+				t.Errorf("a key to %s in %q: %v", right, buckets, err)
+			}
+		}
+	})
+}
+
+// delayed is a way to the root group on which something happens before each command arrives.
+type delayed struct {
+	*link
+	meanwhile func()
+}
+
+func (d delayed) ChangeRosterOnce(ctx context.Context, command *roster.Command) (*roster.Roster, *roster.Receipt, error) {
+	d.meanwhile()
+	return d.link.ChangeRosterOnce(ctx, command)
+}
+
+func TestAKeyThatIsDelayedPastARotationNeedsAValidMaker(t *testing.T) {
+	for name, want := range map[string]error{config.AdminKey: ErrUnknown, config.UserKey: nil} {
+		play(t, func(p *sim.Process, maker, _ *Ring, way *link, _ *Key) {
+			slow := New(p, delayed{way, sync.OnceFunc(func() { rotate(t, maker, name) })}, secrets)
+			admin, _ := slow.ByToken(t.Context(), secrets.AdminToken)
+			before := len(way.roster.Keys)
+			_, _, err := slow.Create(With(t.Context(), admin), "", "heir", Admin, nil)
+			if made := len(way.roster.Keys) > before; !errors.Is(err, want) || made != (want == nil) {
+				t.Errorf("past a rotation of %s: made is %v, with %v", name, made, err)
+			}
+		})
+	}
+}
+
+func TestNoVersionOutlivesTheAdminTokenThatBeganIt(t *testing.T) {
+	knownbug.Open(t, "begun-version-outlives-the-admin-token")
+	play(t, func(_ *sim.Process, maker, _ *Ring, _ *link, _ *Key) {
+		thief, _ := maker.ByToken(t.Context(), secrets.AdminToken)
+		begun, _ := maker.BeginRotation(With(t.Context(), thief), config.UserKey)
+		rotate(t, maker, config.AdminKey)
+		if _, err := maker.ByToken(t.Context(), begun.Token()); !errors.Is(err, ErrUnknown) {
+			t.Errorf("the thief's version of token: %v", err)
 		}
 	})
 }

@@ -20,7 +20,8 @@ func (r *Roster) HasKey(id string) bool {
 
 func (r *Roster) addKey(c *AddKey) bool {
 	i, known := r.findKey(c.GetKey().GetId())
-	if known || c.GetKey().GetId() == "" || c.Revocations != r.Revocations || len(r.Keys) >= MaxKeys {
+	rotated := c.GetRotationsBelow() != 0 && r.Rotations >= c.RotationsBelow
+	if known || rotated || c.GetKey().GetId() == "" || c.Revocations != r.Revocations || len(r.Keys) >= MaxKeys {
 		return false
 	}
 	r.Keys = slices.Insert(slices.Clone(r.Keys), i, c.Key)

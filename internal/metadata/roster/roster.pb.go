@@ -954,11 +954,13 @@ func (x *Key) GetSalt() string {
 // AddKey counts only while the roster has this many revocations, so that a late
 // copy of it cannot bring a revoked key back.
 type AddKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Revocations   uint64                 `protobuf:"varint,2,opt,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         *Key                   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Revocations uint64                 `protobuf:"varint,2,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	// Unless it is zero, the roster must also have fewer rotations than this, so that no ended admin_token leaves a key behind.
+	RotationsBelow uint64 `protobuf:"varint,3,opt,name=rotations_below,json=rotationsBelow,proto3" json:"rotations_below,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AddKey) Reset() {
@@ -1001,6 +1003,13 @@ func (x *AddKey) GetKey() *Key {
 func (x *AddKey) GetRevocations() uint64 {
 	if x != nil {
 		return x.Revocations
+	}
+	return 0
+}
+
+func (x *AddKey) GetRotationsBelow() uint64 {
+	if x != nil {
+		return x.RotationsBelow
 	}
 	return 0
 }
@@ -2166,10 +2175,11 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\abuckets\x18\x04 \x03(\tR\abuckets\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x05 \x01(\x03R\tcreatedAt\x12\x12\n" +
-	"\x04salt\x18P \x01(\tR\x04salt\"P\n" +
+	"\x04salt\x18P \x01(\tR\x04salt\"y\n" +
 	"\x06AddKey\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.quarry.roster.KeyR\x03key\x12 \n" +
-	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\"b\n" +
+	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\x12'\n" +
+	"\x0frotations_below\x18\x03 \x01(\x04R\x0erotationsBelow\"b\n" +
 	"\n" +
 	"ClusterKey\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

@@ -305,6 +305,7 @@ func (m *AddKey) CloneVT() *AddKey {
 	r := new(AddKey)
 	r.Key = m.Key.CloneVT()
 	r.Revocations = m.Revocations
+	r.RotationsBelow = m.RotationsBelow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1237,6 +1238,9 @@ func (this *AddKey) EqualVT(that *AddKey) bool {
 		return false
 	}
 	if this.Revocations != that.Revocations {
+		return false
+	}
+	if this.RotationsBelow != that.RotationsBelow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2858,6 +2862,11 @@ func (m *AddKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RotationsBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RotationsBelow))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Revocations != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revocations))
 		i--
@@ -4323,6 +4332,9 @@ func (m *AddKey) SizeVT() (n int) {
 	}
 	if m.Revocations != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revocations))
+	}
+	if m.RotationsBelow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RotationsBelow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6980,6 +6992,25 @@ func (m *AddKey) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revocations |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RotationsBelow", wireType)
+			}
+			m.RotationsBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RotationsBelow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11564,6 +11595,25 @@ func (m *AddKey) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revocations |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RotationsBelow", wireType)
+			}
+			m.RotationsBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RotationsBelow |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
