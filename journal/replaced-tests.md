@@ -810,3 +810,8 @@ It chose a meta node that had sent the stores nothing, and panicked in histories
 
 It demanded that the roster keeps the old or the new admin token, so that the operator is not locked out. The new one cannot be had, and to keep the old one is [a bug](bugs/recover-keeps-an-admin-token-that-locks-out.md) that let no operator in.
 `TestARecoveryWithAnEarlierSaltLetsTheAuthorityMakeAnAdminToken` has the same history, and demands that the operator gets in and makes an admin token that works.
+
+## `TestANewStoreAnchorsNothingWhileThreeOthersAreEmptied`
+
+It demanded that a new store, which had marked its first folder, trusts a second empty one at once. That is [a bug](bugs/marked-new-store-trusts-its-next-folder.md).
+It now demands that exactly this store is marked, and that none is once the operator has vouched for it. Its check of the file is unchanged.

@@ -6,7 +6,7 @@
 
 **Cause.** A drain counts the copies in the folder that a store runs on, and knows nothing of its real disk.
 
-**Fix.** No store is removed while all are emptied. The drain ends as before, and gives up nothing for good, since a member's real disk is used when it returns.
+**Fix.** No store is removed while all are emptied, a rule that has since been [widened](removal-beside-a-dead-or-drained-store.md). The drain ends as before, and gives up nothing for good, since a member's real disk is used when it returns.
 The refusal says to mount all missing disks, and to delete the mark in each right folder. A dead store needs no word for itself.
 
 **Tests.** `TestOldFilesOutliveTheRemovalOfTheirEmptiedAnchor` and `TestALostStoreAmongEmptiedOnesIsRemovedOnTheOperatorsWord`. On real processes, ten files of ten were lost before.

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -21,8 +22,8 @@ import (
 var (
 	ErrNoSuchNode = roster.ErrNoSuchNode
 	ErrRefused    = roster.ErrRefused
-	// ErrAllEmptied is the refusal to remove a store before the operator has vouched for any folder.
-	ErrAllEmptied = fmt.Errorf("%w: all stores started on empty folders or old copies", ErrRefused)
+	// ErrAllEmptied is the refusal to remove a store before the operator has vouched for enough folders.
+	ErrAllEmptied = fmt.Errorf("%w: this store and too many others started on empty folders or old copies", ErrRefused)
 )
 
 var errOvertaken = errors.New("the roster changed meanwhile: try again")
@@ -81,9 +82,9 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	if node.Role == string(config.Gateway) && !node.Down && !o.anotherGatewayAnswers(ctx, current, node) {
 		return fmt.Errorf("%w: no other gateway is up, and the cluster takes no request without one: add one, or undrain %s", ErrRefused, name)
 	}
-	if node.Role == string(config.Store) && placement.AllEmptiedAt(current) != 0 {
+	if mayAnchorOldFiles(current, node) {
 		return fmt.Errorf(`%w, so the real disk of %s may have the last true copies of some files: mount all disks that are missing, `+
-			`delete "slabs/WITNESS.emptied" in each folder that is the right one, and try again`, ErrAllEmptied, name)
+			`delete "slabs/WITNESS.emptied" in each folder that is the right one, and try again after ten seconds`, ErrAllEmptied, name)
 	}
 	remove := &roster.Remove{Name: name, DrainedAt: node.DrainedAt}
 	current, _, err = o.change(ctx, "remove", "node "+name, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}, SealSalt: roster.SealSaltFor(node, o.Runtime.Random)})
@@ -91,6 +92,15 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 		return errOvertaken
 	}
 	return err
+}
+
+// mayAnchorOldFiles reports whether an emptied store's real disk may have copies whose siblings are all on wrong folders.
+// One that is down may be lost for good, and is not held back while a trusted store is in service.
+func mayAnchorOldFiles(current *roster.Roster, node *roster.Node) bool {
+	if !node.Emptied || len(placement.Emptied(current))-1 <= entry.Code_CODE_COPIES.FailuresTolerated() {
+		return false
+	}
+	return node.Serving() || !slices.ContainsFunc(current.Able(config.Store), func(other *roster.Node) bool { return !other.Emptied })
 }
 
 // anotherGatewayAnswers asks them, as the roster takes some seconds to say that one is down.

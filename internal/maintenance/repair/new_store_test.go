@@ -45,6 +45,10 @@ func TestANewStoreAnchorsNothingWhileThreeOthersAreEmptied(t *testing.T) {
 		c.Start("store-5")
 		c.Sleep(time.Minute)
 		c.Check(bytes.Equal(c.Read(old), content), "the file has changed")
+		// The new store's real disk is empty, which it cannot tell from another wrong folder.
+		c.Check(slices.Equal(placement.Emptied(c.Meta.Roster()), []string{"store-5"}), "%v are distrusted", placement.Emptied(c.Meta.Roster()))
+		m.vouchFor("store-5")
+		c.Sleep(20 * time.Second)
 		c.Check(placement.Emptied(c.Meta.Roster()) == nil, "the real disks of %v are distrusted", placement.Emptied(c.Meta.Roster()))
 	})
 }
@@ -182,4 +186,42 @@ func TestANewStoreThatIsStillMarkedDistrustsItsNextEmptyFolder(t *testing.T) {
 			c.CutPower("store-4")
 		}
 	})
+}
+
+func TestAnEmptiedAnchorIsNotRemovedBesideATrustedStoreThatHasNothing(t *testing.T) {
+	for _, fate := range []string{"stays down", "returns"} {
+		t.Run(fate, func(t *testing.T) {
+			t.Parallel()
+			rig.Play(t, rig.Shape{Stores: 5, Shards: 1}, func(c *rig.Cluster) {
+				const name = "default/old"
+				ctx, content := context.Background(), noise(1000)
+				c.CutPower("store-5")
+				c.Sleep(10 * time.Second)
+				c.Must(c.Repacker.Pause(ctx))
+				c.Must(c.Append(name, content))
+				m := mounts{c, map[string]rig.Folder{}, map[string]bool{}}
+				unmount := func(stores int) { c.Sleep(2 * time.Minute); m.unmountUpTo(stores) }
+				for stores := range 3 {
+					unmount(stores + 1)
+				}
+				c.Sleep(2 * time.Minute)
+				c.Must(c.Repacker.File(ctx, c.Stat(name))) // Of the real disks, only that of store-4 has it now.
+				unmount(4)
+				c.Sleep(time.Minute)
+				c.Must(c.Operator().Drain(ctx, "store-4"))
+				c.Sleep(2 * time.Minute)
+				if fate == "returns" {
+					c.Start("store-5")
+				} else {
+					c.CutPower("store-4")
+				}
+				c.Sleep(10 * time.Second)
+				err := c.Operator().Remove(ctx, "store-4")
+				c.Check(errors.Is(err, members.ErrAllEmptied), "the removal ended with %v", err)
+				m.mountUpTo(4)
+				c.Sleep(time.Minute)
+				c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
+			})
+		})
+	}
 }
