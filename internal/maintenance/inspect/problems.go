@@ -56,7 +56,8 @@ func (o observation) problems() []Problem {
 		case diskOf(node, report) == roster.Disk_DISK_FOREIGN:
 			problems = append(problems, Problem{node.Name + "'s folder belongs to newer metadata than the cluster runs on, or to another founding's.",
 				"It serves nothing, and leaves its folder untouched. The metadata groups stop while it answers.",
-				"If the meta nodes run on the wrong folders, stop all nodes, put the right ones back, and start again. If not, start the store on an empty directory."})
+				"If the meta nodes run on the wrong folders, stop all nodes, put the right ones back, and start again. " +
+					"If not, restart the store, and only if it is then foreign again, start it on an empty directory."})
 		case node.Disk == roster.Disk_DISK_UNUSABLE:
 			problems = append(problems, badDisk(node.Name+"'s disk cannot be used: it is read-only, gone, or fails its calls."))
 		case node.Disk == roster.Disk_DISK_STALLED:

@@ -158,3 +158,32 @@ func TestARecoveryThatTheStoresDoNotFollowOverwritesNothing(t *testing.T) {
 		})
 	}
 }
+
+// Two nodes that were paused during the recovery are a majority of the groups that were given up, and lead them for a moment.
+func TestLeadersOfAGivenUpHistoryTurnNoStoreForeignForGood(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 5, Replicas: 3, Shards: replicated.Shards}, func(c *rig.Cluster) {
+		ctx, away := context.Background(), metasOf(5)[3:]
+		c.Must(c.Repacker.Pause(ctx))
+		drainMetas(away...)(c)
+		c.Sleep(witnessWindow)
+		backup := backUpMachines(c, allMetas)
+		for _, name := range away {
+			c.Must(c.Operator().Undrain(ctx, name))
+		}
+		drainMetas(allMetas[:2]...)(c)
+		writeToEachShard(c, "lost", 1)
+		c.Until("health", time.Minute, c.Healthy)
+		forEachNode(away, func(name string) { c.Processes[name].Pause() })
+		restartMachines(c, allMetas, backup)
+		c.Sleep(10 * time.Second)
+		recoverOnce(c)
+		writeToEachShard(c, "new", 1)
+
+		forEachNode(away, func(name string) { c.Processes[name].Resume() })
+		c.Sleep(15 * time.Second)
+		c.Check(!says(c, "belongs to newer metadata")(), "the status has %v", status(c).Problems)
+		writeToEachShard(c, "er", 1)
+		c.Check(string(c.Read(c.NameIn(1))) == "newer", "the file is %q", c.Read(c.NameIn(1)))
+	})
+}

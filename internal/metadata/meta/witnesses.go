@@ -215,6 +215,8 @@ func (s *Server) chooseWitnesses(all []*witness, latest []*timeline.Point) (chos
 		case w.failed && !w.store.Serving() && (w.store.Down || w.store.Disk != roster.Disk_DISK_FOREIGN):
 		case w.seen.GetUnsaved(): // Each update has it try again.
 			chosen = append(chosen, w)
+		case w.store.Disk == roster.Disk_DISK_FOREIGN: // It may wait to hear that its point is right, also from an idle group.
+			chosen = append(chosen, w)
 		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return !precedes(w.seen.Of(p.Group), p) }):
 			chosen = append(chosen, w)
 		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return w.seen.Of(p.Group).Index < s.changedAt[p.Group].Load() }):

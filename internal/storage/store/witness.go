@@ -40,11 +40,23 @@ type witness struct {
 	changes uint64
 	// disputed holds the groups whose leaders lack the point that the store has seen.
 	// While there are any, the store's copies belong to other metadata, and it serves nobody.
-	disputed map[uint32]bool
+	disputed map[uint32]dispute
 }
 
+// dispute says who has lacked the store's point of a group.
+type dispute int
+
+const (
+	undisputed dispute = iota
+	// byEarlierHistory is for leaders from before the store's last recovery. They may be what is left of a history that was
+	// given up, so a leader that has the point overrules them. They cannot pass for one, as they never enter its timeline.
+	byEarlierHistory
+	// byAnyHistory lasts until a new timeline begins, as the same leader may later reach the point's index with other entries.
+	byAnyHistory
+)
+
 func openWitness(rt task.Runtime, engine *slab.Engine, logger *slog.Logger) (*witness, error) {
-	w := &witness{engine: engine, logger: logger, saving: flow.NewSemaphore(rt, 1), seen: &timeline.Points{}, disputed: map[uint32]bool{}}
+	w := &witness{engine: engine, logger: logger, saving: flow.NewSemaphore(rt, 1), seen: &timeline.Points{}, disputed: map[uint32]dispute{}}
 	intact := 0
 	for _, name := range []string{witnessCopy, WitnessFile} { // The file is never older than its copy.
 		content, err := engine.ReadFile(name)
@@ -111,10 +123,15 @@ func (w *witness) update(u *timeline.Update) {
 	seen := w.seen.Of(group)
 	sameTimeline, checked := seen.GetTimeline() == u.Latest.Timeline, seen != nil && seen.EqualVT(u.Checked)
 	later := cmp.Or(cmp.Compare(u.Latest.Recoveries, seen.GetRecoveries()), cmp.Compare(u.Latest.Index, seen.GetIndex())) > 0
+	if checked && !u.LacksChecked && sameTimeline && w.disputed[group] == byEarlierHistory {
+		delete(w.disputed, group)
+	}
 	switch {
+	case checked && u.LacksChecked && u.Latest.Recoveries < seen.Recoveries:
+		w.disputed[group] = max(w.disputed[group], byEarlierHistory)
 	case checked && u.LacksChecked:
-		w.disputed[group] = true
-	case seen == nil, later && checked && !sameTimeline, later && sameTimeline && !w.disputed[group] && (checked || !u.OnlyFromChecked):
+		w.disputed[group] = byAnyHistory
+	case seen == nil, later && checked && !sameTimeline, later && sameTimeline && w.disputed[group] == undisputed && (checked || !u.OnlyFromChecked):
 		w.seen.Set(u.Latest)
 		w.unsaved = true
 		w.changes++
