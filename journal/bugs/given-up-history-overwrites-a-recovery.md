@@ -21,4 +21,10 @@ random id of its entry. Replicas that differ in it do not hear each other.
 `TestGivenUpHistory` in the simulation.
 
 **Cost.** Messages, pages and the stored history have a new field (protocol 6, format 10). After a recovery each Raft message is about 20 bytes longer.
-A replica that merely lagged when a recovery committed cannot be told from one that was given up, so it takes a snapshot too. Until it has, it counts as a new disk.
+A replica that merely lagged when a recovery committed cannot be told from one that was given up, so it takes a snapshot too. Until it has, it counts as a new disk,
+which [can stop a group](laggard-of-a-recovery-counts-as-empty.md).
+
+**Review.** A tester also found [stores that turned foreign](given-up-leaders-turn-stores-foreign.md) and [a recovery that never finishes](half-done-recovery-never-finishes.md),
+and noted that `storesFollow` compares only the count of recoveries. A store's point names its latest timeline and not its recovery, so there is no more to compare.
+With two recoveries of the same count, a replica that has applied neither can thus drop itself on the word of the abandoned one's peer. By reading, that costs one replica's disk and no more:
+an empty replica is part of no confirmed majority, so the stores are asked before that peer leads with its vote. No run has shown it, and the code is unchanged.
