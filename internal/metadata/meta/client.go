@@ -71,6 +71,8 @@ type Client struct {
 	refreshes *flow.Limit
 
 	lastRootAnswer atomic.Pointer[rootAnswer]
+	// rootMissed is notified after each failed attempt at the root group.
+	rootMissed task.Signal
 }
 
 type groupClient struct {
@@ -99,6 +101,7 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 	c := &Client{rt: rt, network: redirected, redirects: redirected, groups: make([]groupClient, cluster.Shards+1), outliers: health.NewOutliers()}
 	c.breakers = health.NewBreakers[uint64](rt, avoidFor, avoidFor)
 	c.informed, c.successorWaits = make(chan struct{}), task.NewJobs[uint64](rt)
+	c.rootMissed = task.NewSignal()
 	c.detours.unreached, c.detours.checks = map[uint64]detour{}, task.NewJobs[uint64](rt)
 	c.refreshes = flow.NewLimit(rt, flow.Config{Capacity: refreshesAtOnce, OperatorRoom: refreshesAtOnce, Queue: flow.Unbounded, Wait: retryTimeout})
 	c.roster.Store(roster.Founding(cluster))
@@ -210,7 +213,7 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		// A caller that has left says nothing about a shard. Heartbeats give up sooner than an
 		// attempt does, and must still count against the root group; the next one clears that.
 		if ctx.Err() == nil || group == roster.RootGroup {
-			c.groups[group].noteMiss(c.rt.Elapsed())
+			c.noteMiss(group)
 		}
 		if c.IsDown(group) || c.isRoutineHeartbeat(request) {
 			backoff.Longest = outagePause
@@ -223,9 +226,13 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 	return nil, repeated, unavailable(group)
 }
 
-func (g *groupClient) noteMiss(now time.Duration) {
+func (c *Client) noteMiss(group uint32) {
+	g, now := &c.groups[group], c.rt.Elapsed()
 	g.lastMissedAt.Store(int64(now))
 	g.missedAt.CompareAndSwap(0, int64(now))
+	if group == roster.RootGroup {
+		c.rootMissed.Notify()
+	}
 }
 
 // found notes that a node has answered as a group's leader.

@@ -21,7 +21,7 @@ func (c *Client) Heartbeat(ctx context.Context, describe func() *roster.Node) {
 	}
 	task.All(c.rt,
 		func() { task.Every(ctx, c.rt, heartbeatPause, heartbeat) },
-		func() { task.Every(ctx, c.rt, heartbeatPause, func() { c.heartbeatAround(ctx, describe) }) })
+		func() { c.keepHeartbeatingAround(ctx, describe) })
 }
 
 // RefreshRoster returns a roster that has every change made before the call.

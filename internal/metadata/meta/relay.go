@@ -36,6 +36,19 @@ func (c *Client) heartbeatThroughRelay(ctx context.Context, account *roster.Node
 	return account.Role != string(config.Meta) && !relay.Down && known.Reflects(account) && c.heartbeatThrough(ctx, relay.Target(), account)
 }
 
+// keepHeartbeatingAround sleeps while the node is in touch with the leader.
+func (c *Client) keepHeartbeatingAround(ctx context.Context, describe func() *roster.Node) {
+	task.Every(ctx, c.rt, heartbeatPause, func() {
+		for c.InTouch() && ctx.Err() == nil {
+			// Most failures are over at once. And all nodes miss a dead leader together, but should not call the replicas together.
+			if c.rt.Wait(ctx, c.rootMissed, task.Forever) {
+				task.Sleep(ctx, c.rt, task.Jitter(c.rt, heartbeatPause-heartbeatPause/4))
+			}
+		}
+		c.heartbeatAround(ctx, describe)
+	})
+}
+
 // heartbeatAround serves a node that cannot reach the leader. A leader hears most of its replicas.
 func (c *Client) heartbeatAround(ctx context.Context, describe func() *roster.Node) {
 	if missedFor := c.missedFor(roster.RootGroup); missedFor == 0 || missedFor > retryTimeout {
