@@ -62,6 +62,8 @@ type Client struct {
 
 	adopting sync.Mutex
 	roster   atomic.Pointer[roster.Roster]
+	// adopted is notified after each change of the roster.
+	adopted task.Signal
 	// kept is the roster that the process would start with, as its RosterCache has it.
 	kept atomic.Pointer[roster.Roster]
 	// informed is closed once the root group has answered.
@@ -101,7 +103,7 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 	c := &Client{rt: rt, network: redirected, redirects: redirected, groups: make([]groupClient, cluster.Shards+1), outliers: health.NewOutliers()}
 	c.breakers = health.NewBreakers[uint64](rt, avoidFor, avoidFor)
 	c.informed, c.successorWaits = make(chan struct{}), task.NewJobs[uint64](rt)
-	c.rootMissed = task.NewSignal()
+	c.adopted, c.rootMissed = task.NewSignal(), task.NewSignal()
 	c.detours.unreached, c.detours.checks = map[uint64]detour{}, task.NewJobs[uint64](rt)
 	c.refreshes = flow.NewLimit(rt, flow.Config{Capacity: refreshesAtOnce, OperatorRoom: refreshesAtOnce, Queue: flow.Unbounded, Wait: retryTimeout})
 	c.roster.Store(roster.Founding(cluster))
@@ -139,6 +141,7 @@ func (c *Client) adopt(newer *roster.Roster) {
 	defer c.adopting.Unlock()
 	if newer.GetVersion() > c.Roster().Version {
 		c.roster.Store(newer.CloneVT())
+		c.adopted.Notify()
 	}
 }
 

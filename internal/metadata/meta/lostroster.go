@@ -21,6 +21,7 @@ func (c *Client) giveUpIfLost(ctx context.Context, known *roster.Roster, heartbe
 		c.adopting.Lock()
 		defer c.adopting.Unlock()
 		c.roster.CompareAndSwap(known, response.Roster.CloneVT())
+		c.adopted.Notify()
 	}
 }
 

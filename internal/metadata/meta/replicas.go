@@ -24,17 +24,28 @@ func (s *Server) reconcile(ctx context.Context) {
 	var calmUnder *roster.Roster
 	var calmUntil time.Duration
 	task.Every(ctx, s.rt, reconcilePause, func() {
-		current, now := s.client.Roster(), s.rt.Elapsed()
-		if current == calmUnder && now < calmUntil {
+		s.awaitOtherRoster(ctx, calmUnder, calmUntil)
+		if ctx.Err() != nil {
 			return
 		}
+		current, now := s.client.Roster(), s.rt.Elapsed()
 		statuses := s.host.Status()
 		if slices.ContainsFunc(statuses, func(status raftgroup.GroupStatus) bool { return !s.isInPlace(status, current.Groups) }) {
 			s.followRoster(ctx, statuses)
 		} else if !slices.ContainsFunc(current.Groups, func(g *roster.Group) bool { return slices.Contains(g.Joining, s.id) }) { // Or its replica is about to appear.
-			calmUnder, calmUntil = current, now+calmPause
+			calmUnder, calmUntil = current, now+task.ToGrain(s.rt, calmPause)
 		}
 	})
+}
+
+// awaitOtherRoster waits until the node's roster is not the known one, or until an elapsed time.
+func (s *Server) awaitOtherRoster(ctx context.Context, known *roster.Roster, until time.Duration) {
+	for s.client.Roster() == known && ctx.Err() == nil {
+		left := until - s.rt.Elapsed()
+		if left <= 0 || !s.rt.Wait(ctx, s.client.adopted, left) {
+			return
+		}
+	}
 }
 
 func (s *Server) isInPlace(status raftgroup.GroupStatus, groups []*roster.Group) bool {
