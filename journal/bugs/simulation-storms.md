@@ -124,3 +124,27 @@ Announcing a commit only with the next append or idle heartbeat would save about
 would save about 2 %, but the call would end when that caller leaves, and with it the search for a leader and the bound on batches under way. Starting the goroutines for the calls to the stores takes 6 %, which only a network with callbacks would save.
 
 On a11b1cd the seeds of the marked test no longer showed it. Of 800 new seeds of `TestReshaping` from 31600000 one did (31600618, with 121,330 steps for 838 requests), and was added.
+
+## A fourth attempt
+
+Seed 15 of `TestReshaping` failed again on 9342948 and 3392139. With the limit lifted, its window came to 135,000 steps for about 900 requests. A seed's workload is drawn after
+the cluster has been founded, so it changes with the product: on ccc43f8 the same window had 233 requests. Steps were counted by task and wait in seeds 101 to 500, with the limit lifted:
+
+| | steps of a seed | mean of the busiest tenth, of the limit | steps and requests of the windows with over 600 | over the limit |
+|---|---|---|---|---|
+| ccc43f8 | 168,300 | 0.74 | 74,700 for 838 | 0 |
+| 3392139 | 170,400 | 0.75 | 74,900 for 837 | 1 |
+| with the three changes below | 166,600 | 0.73 | 75,400 for 857 | 1 |
+
+Chance is 3,000 to 5,000 in the first column. **There is no new loop.** Only one count has grown beyond chance: a follower now tells the stores before it keeps a roster. That is 0.8 % of all steps, and 1.6 % of seed 15's window.
+It takes at most one poll a second, and is what keeps a lent roster from vanishing, so it stays.
+
+Three changes of the third attempt were built again, as they only leave out wakings:
+
+| change | steps saved in a window | kept |
+|---|---|---|
+| The heartbeats around an unreachable leader sleep until an attempt has failed. The first now comes within 750 ms, not a second, so there are about 30 % more of those few calls. | 390 | yes |
+| A meta node whose replicas are in place waits for a new roster, and still looks every 2 s. | 420 | yes |
+| A goroutine of the polls makes the next call itself, unless it has answers to hand out first. | about 50 | no |
+
+Together that is 3 % of a usual window, but under 1 % of the limit. **The bug stays open.** If seed 15 passes now, that is because it has another history.
