@@ -979,3 +979,20 @@ Those two passed too. The failed `faultload` also broke "heals" and "no orphans"
 
 - `make lint`, `make race` and the default seeds of `TestSeeds` and `TestReshaping` passed. So did one more run of each of the two tests that had failed on 2d9e483, which does not show their cause.
 - The whole of `.ci/run` passed on a quiet machine, in 27 minutes.
+
+## The last round of testers, from e3ffada on
+
+e3ffada has the product of ccc43f8.
+
+- **The check, seed 1059409698: all 11 parts held,** with 220 faults and 4.85 million appends. With three stores of five empty, 380 files could not be read, which it does not judge.
+- `faultload`, seed 768206, with 24 nodes and 20 faults, passed. Its slowest append took 12.2 s, with a rack cut off; that was not traced.
+- A tester's own checker explained all of 1,959 histories with about 4.1 million operations, under kills, pauses, cuts, bad disks, drains and stopped shards. It caught a planted bug.
+  Two of its runs **FAILED** at first on an answer that is intended (404 for an S3 append to a missing object), and two lost a node to a signal from the tester's shell. One showed [a wrong status](bugs/cold-status-names-a-code-that-is-not-used.md).
+  It could not judge about half of the promises. One more part of the check held, with seed 4101.
+- Two more testers tried the clients and the operator's tools. `make demo` and the runbook's procedures worked as written, but for their finds. The systemd unit, full or stalled disks and the loss of a rack were not walked.
+- Each fix then went to a new tester. They found more bugs, and eight of those had been caused by a fix. Each has an entry in [bugs](bugs).
+- Of the 123 original reproductions on 292aff4, 122 passed. restart-waits-for-dead-stores still shows.
+- Default seed 15 of `TestReshaping` **FAILED** as a storm on every commit from 9342948 to e835ad5. Two small savings followed. It passes with them because its history is another, and [that bug stays open](bugs/simulation-storms.md).
+- `TestPromisesHoldWhileTheClusterChanges` passed three runs under load. With 30 to 240 ms added to each fsync, all four runs **FAILED**, three of them on "keeps serving".
+  So slow commits are the likely cause of its earlier failures: a contended rename takes 10 to 50 in a row. No loop and no wait for the dead rack was found.
+- Neither the check nor `test/faults` has delays on the network, wrong clocks, memory snapshots, wrong folders together with drains, pipelines or stolen certificates. The simulation, the packages' tests and the testers' scripts have those.

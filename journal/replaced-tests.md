@@ -789,6 +789,7 @@ A tester who had not written the change accepts it.
 ## The operator of `TestReshaping`, among emptied stores
 
 [No store is removed while all are emptied](bugs/drain-of-an-emptied-anchor-loses-old-files.md). On that refusal alone, the operator now deletes the marks, as it advises. Its faults, limits and checks are unchanged.
+A tester read the change and finds it as strict about safety. A seed that meets the refusal runs on without those marks, and so covers a little less.
 
 ## `TestAnAbandonedRequestIsCarriedOutIfItIsTheLatest`
 
@@ -805,11 +806,13 @@ It demanded that a put is dropped for a later change of the expiry or the tier, 
 ## The keeper in `TestNoEditIsLentFromATimelineThatTheStoresDoNotKnow`
 
 It chose a meta node that had sent the stores nothing, and panicked in histories in which each led some group. It now asks which does not lead the root group. Its checks are unchanged, and both cases still fail if no store counts as trailing.
+A tester finds it as strict, by three faults planted in the fix. The panic had needed another fix to be taken out.
 
 ## `TestARecoveryWithAnEarlierSaltLeavesAnAdminTokenThatSomebodyHas`
 
 It demanded that the roster keeps the old or the new admin token, so that the operator is not locked out. The new one cannot be had, and to keep the old one is [a bug](bugs/recover-keeps-an-admin-token-that-locks-out.md) that let no operator in.
 `TestARecoveryWithAnEarlierSaltLetsTheAuthorityMakeAnAdminToken` has the same history, and demands that the operator gets in and makes an admin token that works.
+A tester accepts it. It passes without the fix too, but its sibling `TestARecoveryWithAnEarlierSaltBringsNoAdminTokenBack` does not. The way in now takes `authority.json`.
 
 ## `TestANewStoreAnchorsNothingWhileThreeOthersAreEmptied`
 

@@ -8,6 +8,6 @@
 
 **Fix.** It looks before the reading too.
 
-**Tests.** `TestNoKeptCopyIsWaivedOnTheWordOfFoldersThatAreGone`. No tester has tried this fix yet.
+**Tests.** `TestNoKeptCopyIsWaivedOnTheWordOfFoldersThatAreGone`. A tester of this fix found [what it had left](kept-copy-waived-for-a-down-store.md).
 
 **Cost.** None. A drain that waits for a trusted store still reads those slabs again at each look.

@@ -33,3 +33,6 @@ about a second at most at 20 ms, and four if its gateway is very far or fails. A
 
 **What remains.** From about 400 ms a write's round trips no longer fit into the four seconds (`TestANameThatIsOftenReplacedCanBeLinkedFromVeryFar`). A longer barrier would hold others up for longer when a gateway fails.
 A read loses the same race from about 100 ms, which is not new (`TestANameThatIsOftenReplacedCanBeReadFromFar`). It steadies nothing, or a key that may only read could hold up a bucket's writers. Both tests are expected to fail.
+
+**Review.** A tester ran it on real processes. At 20 ms, links, renames and appends took 1.2 to 1.6 s, where ccc43f8 gave 503. A killed or frozen holder delayed the publisher by at most 4.6 s, and no key stalled another bucket's file.
+It costs speed: with 40 publishers on one name, 640 to 960 renames were made in 25 s, against 1,320 to 1,460 before.

@@ -11,3 +11,5 @@
 **Tests.** `TestATokenWhoseFirstTryFailedStaysWithItsSource`, `TestARenameWhoseSuccessCannotBeNotedIsUncertain`. The tester's run on real processes was not repeated.
 
 **Cost.** One more commit for each S3 rename with a token. If that commit fails, the rename gets 503 although it was made, and its repeat succeeds.
+
+**Review.** A tester got right answers on real processes, after a 503 and 15 minutes. But ccc43f8 passed that run too, so only the test shows the fix.
