@@ -139,3 +139,22 @@ Three alternating runs of each, with the same commands. No append failed. The fi
 | 40,000 a second: an append's p50, ms | 12.4, 9.0, 10.1 | 16.5, 15.9, 14.8 |
 | a lone writer's p50, ms | 3.0, 1.9, 2.2 | 3.5, 3.4, 3.8 |
 | the machine's CPU over all four commands, s | 535, 439, 460 | 714, 704, 681 |
+
+## The last fixes
+
+Three alternating runs of each again. The last fixes added nothing that shows. Only these figures were recorded, and the host withheld some CPU in the first run of each.
+
+| | 0742b95 | 8eede47 |
+|---|---|---|
+| 40,000 a second: an append's p50 over the first ten seconds, ms | 12.2, 9.9, 9.2 | 22.7, 16.5, 15.4 |
+| a lone writer's p50, ms | 2.2, 2.0, 1.9 | 3.6, 3.8, 3.6 |
+| the machine's CPU over all four commands, s | 491, 450, 444 | 726, 709, 689 |
+
+Their other costs are in their entries. These are the largest:
+
+- [S3](bugs/s3-304-for-content-changed-in-the-same-second.md) answers 304 only for a later second than `Last-Modified`.
+- [A paused gateway](bugs/tls-request-is-dated-by-its-clients-leaving.md) drops more of the writes whose clients did not wait, so as to undo no acknowledged one.
+- [A name that many replace](bugs/often-replaced-name-starves-its-links.md) takes about half as many renames.
+- [A store](bugs/removal-beside-a-dead-or-drained-store.md) is not removed beside three other emptied ones without the operator's word.
+- [A listed admin key](bugs/thiefs-keys-outbreed-their-revocation.md) can neither begin a rotation nor make another admin key for all buckets.
+- [A recovery](bugs/follower-splices-across-a-recovery.md) ends all followers.
