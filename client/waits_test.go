@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestALongWaitLastsAsLongAsItsGatewayAnswersProbes(t *testing.T) {
@@ -173,5 +174,24 @@ func TestAStallThatIsOverLengthensNoLaterWait(t *testing.T) {
 	before := probes.Load()
 	if put(); probes.Load() != before {
 		t.Errorf("the third put asked %d times whether it should wait longer", probes.Load()-before)
+	}
+}
+
+// A tunnel with one queue for all its connections holds a probe up behind the body.
+func TestABodyThatIsSlowInATunnelWithOneQueueGetsThrough(t *testing.T) {
+	knownbug.Open(t, "slow-tunnel-with-one-queue-never-ends")
+	const stall = time.Second
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		select {
+		case <-time.After(3 * stall):
+			w.WriteHeader(http.StatusTeapot)
+		case <-r.Context().Done():
+		}
+	}))
+	defer gateway.Close()
+	c := connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{RetryFor: 5 * stall, StallTimeout: stall})
+	if _, err := c.File("default", "slow").Put(t.Context(), bytes.NewReader(make([]byte, 3<<20))); errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("the gateway's answer was not waited for: %v", err)
 	}
 }

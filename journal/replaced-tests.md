@@ -818,3 +818,4 @@ A tester accepts it. It passes without the fix too, but its sibling `TestARecove
 
 It demanded that a new store, which had marked its first folder, trusts a second empty one at once. That is [a bug](bugs/marked-new-store-trusts-its-next-folder.md).
 It now demands that exactly this store is marked, and that none is once the operator has vouched for it. Its check of the file is unchanged.
+A tester finds that right and as strict: it failed for each of three planted faults.

@@ -3,6 +3,8 @@ package cli_test
 import (
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,7 +13,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/client"
 )
@@ -69,5 +73,37 @@ func TestTailPrintsTheEndOfOneVersion(t *testing.T) {
 		if p.exits(0); p.output() != "a longer line 2\na longer line 3\n" {
 			t.Errorf("replaced before request %d, it printed %q", 2+replacedBefore, p.output())
 		}
+	}
+}
+
+// The gateway answers probes, so the attempt after the first would wait for its body as for a slow link.
+func TestASignalEndsAnAttemptThatWaitsForASlowLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for two stalls")
+	}
+	t.Parallel()
+	attempts := make(chan struct{}, 100)
+	gateway, err := url.Parse(shared.Get(t).Gateways[0])
+	check(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(w, r)
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		attempts <- struct{}{}
+		<-r.Context().Done()
+	}))
+	t.Cleanup(proxy.Close)
+	path := filepath.Join(t.TempDir(), "cluster.json")
+	check(t, os.WriteFile(path, fmt.Appendf(nil, `{"gateways": [%q], "token": %q}`, proxy.URL, shared.Get(t).Token), 0o600))
+	p := start(t, path, "append", "default/"+rand.Text(), "--unstored", os.DevNull)
+	p.write(strings.Repeat("x", 2<<20) + "\n")
+	<-attempts
+	<-attempts
+	check(t, p.Process.Signal(syscall.SIGTERM))
+	began := time.Now()
+	if p.exits(9, "perhaps not stored"); time.Since(began) > time.Minute {
+		t.Errorf("it ended %v after the signal", time.Since(began))
 	}
 }

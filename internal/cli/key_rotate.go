@@ -35,8 +35,9 @@ func (a *app) keyRotateCommand() *cobra.Command {
 and end the old ones on every gateway. Keys from "quarry key create" are not affected.
 
 The old secret ends only after the new one is saved, so an interrupted rotation
-locks nobody out: run it again. To hand the new secret out before the old one
-ends, rotate with --keep-old, and later with --finish.
+locks nobody out: run it again, beside authority.json if it began so.
+To hand the new secret out before the old one ends, rotate with --keep-old,
+and later with --finish.
 
 The command fails until every gateway has confirmed, or has been removed.`,
 		Example:   "  quarry key rotate admin_token\n  quarry key rotate token --keep-old",
