@@ -21,8 +21,8 @@ random id of its entry. Replicas that differ in it do not hear each other.
 `TestGivenUpHistory` in the simulation.
 
 **Cost.** Messages, pages and the stored history have a new field (protocol 6, format 10). After a recovery each Raft message is about 20 bytes longer.
-A replica that merely lagged when a recovery committed cannot be told from one that was given up, so it takes a snapshot too. Until it has, it counts as a new disk,
-which [can stop a group](laggard-of-a-recovery-counts-as-empty.md).
+A replica that merely lagged when a recovery committed cannot be told from one that was given up, so it takes a snapshot too. Until it had, it counted as a new disk,
+which [could stop a group](laggard-of-a-recovery-counts-as-empty.md).
 
 **Review.** A tester also found [stores that turned foreign](given-up-leaders-turn-stores-foreign.md) and [a recovery that never finishes](half-done-recovery-never-finishes.md),
 and noted that `storesFollow` compares only the count of recoveries. A store's point names its latest timeline and not its recovery, so there is no more to compare.

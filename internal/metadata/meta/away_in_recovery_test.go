@@ -2,9 +2,11 @@ package meta_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
@@ -26,11 +28,12 @@ func restartWithALaggard(c *rig.Cluster) {
 var fiveReplicas = rig.Shape{Metas: 5, Replicas: 5, Shards: replicated.Shards}
 
 func TestFourOfFiveRestartThoughOneLagsBehindARecovery(t *testing.T) {
-	knownbug.Open(t, "laggard-of-a-recovery-counts-as-empty")
 	t.Parallel()
 	rig.Play(t, fiveReplicas, func(c *rig.Cluster) {
 		restartWithALaggard(c)
 		writeToEachShard(c, "er", 1)
+		c.Start("meta-1")
+		checkEachLeads(c, metasOf(5), []byte("newer"))
 	})
 }
 
@@ -42,6 +45,51 @@ func TestAllFiveRestartThoughOneLagsBehindARecovery(t *testing.T) {
 		c.Start("meta-1")
 		checkEachLeads(c, metasOf(5), []byte("new"))
 	})
+}
+
+// Some nodes take part in a recovery, and with meta-1 and meta-2 at most they acknowledge a write. Then they get folders from
+// before the recovery, with higher terms, and identities that remember nothing since. All but meta-1 start.
+func TestFoldersFromBeforeARecoveryCountAsOldDisks(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		old, missWrite []string
+		serves         bool
+	}{
+		"one is tolerated":   {old: []string{"meta-5"}, missWrite: []string{"meta-3", "meta-4"}, serves: true},
+		"two stop the group": {old: []string{"meta-4", "meta-5"}, missWrite: []string{"meta-2", "meta-3"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rig.Play(t, fiveReplicas, func(c *rig.Cluster) {
+				metas := metasOf(5)
+				c.Must(c.Repacker.Pause(context.Background()))
+				backup := backUpMachines(c, metas)
+				for range 4 {
+					restart(c, metas, backUp(c, metas))
+					c.Until("health", time.Minute, c.Healthy)
+				}
+				writeToEachShard(c, "lost", 10)
+				givenUp := backUpMachines(c, test.old)
+				restartMachines(c, metas, backup)
+				acceptLoss(c)
+				c.Until("health", time.Minute, c.Healthy)
+				c.Sleep(witnessWindow)
+				forEachNode(test.missWrite, c.CutPower)
+				writeToEachShard(c, "new", 1)
+
+				c.CutPower("meta-1")
+				restart(c, metas[1:], backUp(c, metas[1:]))
+				restartMachines(c, test.old, givenUp)
+				c.Sleep(time.Minute)
+				for shard := range uint32(replicated.Shards) {
+					_, err := c.Files.Stat(context.Background(), c.NameIn(shard+1))
+					c.Check((err == nil) == test.serves && !errors.Is(err, files.ErrNotFound), "shard %d answers %v", shard+1, err)
+				}
+				c.Start("meta-1")
+				checkEachLeads(c, metas, []byte("new"))
+			})
+		})
+	}
 }
 
 // recoverWithoutMeta4 recovers the groups that can do without that node, from a backup since which they have grown. Then it starts on its newest folder.

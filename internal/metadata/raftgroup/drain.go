@@ -88,7 +88,7 @@ func (g *group) send(m *raftpb.Message) {
 // that waits for the disk must not gain from a confirmation in the meantime.
 func (g *group) toWire(m *raftpb.Message) *Message {
 	message := fromRaftMessage(m)
-	message.Group, message.Incarnation, message.RecoveryState = g.id, g.incarnation, uint32(g.recoveryState)
+	message.Group, message.Incarnation, message.RecoveryState = g.id, g.incarnation, uint32(g.stateTowards(g.recovery()))
 	message.Voteless, message.Slow, message.Recovery = g.voteless(), g.host.isSlow(), g.recovery()
 	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
 		message.CandidateIncarnation, message.Forgotten = g.election.candidateIncarnation, g.forgotten

@@ -25,8 +25,8 @@ func (a *applier) drop() {
 	writeState(batch, g.id, &State{Dropped: true})
 	batch.Commit()
 	a.store.Flush()
-	if g.host.forget(g); g.givenUp {
-		g.host.startEmpty(g.id)
+	if g.host.forget(g); g.droppedFor != nil {
+		g.host.startEmpty(g)
 	}
 }
 

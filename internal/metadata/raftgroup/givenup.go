@@ -29,6 +29,10 @@ func lastRecovery(history *timeline.History) *Recovery {
 	return &Recovery{Count: history.Recoveries, Timeline: history.Recovery.GetId(), Index: history.Recovery.GetFirstIndex()}
 }
 
+func (r *Recovery) is(other *Recovery) bool {
+	return r.GetCount() == other.GetCount() && r.GetTimeline() == other.GetTimeline()
+}
+
 // recovery returns the last one that the replica holds and knows to be committed.
 func (g *group) recovery() *Recovery {
 	if g.heardRecovery.GetCount() > g.history.GetRecoveries() {
@@ -42,7 +46,7 @@ func (g *group) gateRecovery(from uint64, theirs *Recovery) bool {
 	own := g.recovery()
 	later := theirs.GetCount() > own.GetCount()
 	switch {
-	case theirs.GetCount() == own.GetCount() && theirs.GetTimeline() == own.GetTimeline():
+	case theirs.is(own):
 	case g.known.lastIndex == 0, later && g.stampAt(theirs.Index) == theirs.Timeline:
 		g.heardRecovery = theirs // An empty replica fits any history.
 	default:
@@ -50,7 +54,7 @@ func (g *group) gateRecovery(from uint64, theirs *Recovery) bool {
 		// While it writes, the entry may be on its way into the log. While it applies, it may come to a later recovery.
 		if later && g.writes.idle() && g.applied.Index >= g.known.commit && g.storesFollow(theirs) {
 			g.logger.Warn("this replica has missed a recovery, so it gives up what it holds, and starts again from the others", "ended", g.known.lastIndex)
-			g.givenUp = true
+			g.droppedFor = theirs
 			g.drop()
 		}
 		return false
@@ -83,15 +87,30 @@ func (g *group) storesFollow(r *Recovery) bool {
 
 // startEmpty follows the drop of a replica that was given up. The write ends the old log, which a crash
 // during the installation of a snapshot could otherwise join to that by its terms.
-func (h *Host) startEmpty(id uint32) {
-	g := h.groupOrEmpty(id)
+func (h *Host) startEmpty(dropped *group) {
+	g := h.groupOrEmpty(dropped.id)
 	g.do(func() {
+		if dropped.recoveryState != Empty && h.config.Identity != nil { // The marks have kept its term and vote.
+			g.unconfirmedIn = dropped.droppedFor
+		}
 		if g.known.lastIndex == 0 {
 			record := g.newRecord()
 			record.Base = &Position{}
 			g.writes.submit(write{group: g, record: record}, g.ticks)
 		}
 	})
+}
+
+// stateTowards returns what the replica counts for in a message that names a recovery.
+//
+// The drop for a missed recovery breaks no promise to those who have been through it. They all hold what lies
+// before its entry, and the replica has acknowledged nothing from there on, unless its disk is an old copy, which
+// is what Unconfirmed allows for. To any other history, and after a restart, it is as empty as a new disk.
+func (g *group) stateTowards(r *Recovery) RecoveryState {
+	if g.unconfirmedIn != nil && g.unconfirmedIn.is(r) {
+		return max(g.recoveryState, Unconfirmed)
+	}
+	return g.recoveryState
 }
 
 // isEstranged reports whether the replica has no leader, and hears a peer with another history.

@@ -44,7 +44,10 @@ type group struct {
 	// heardRecovery is one that a peer knows to be committed, and that this replica may not have applied yet.
 	heardRecovery *Recovery
 	estranged     estrangement
-	givenUp       bool // it is being dropped for having missed a recovery
+	// droppedFor is the recovery that the replica has missed, while it is being dropped for that.
+	droppedFor *Recovery
+	// unconfirmedIn is the recovery for which a replica that was not empty has made way for this one.
+	unconfirmedIn *Recovery
 	// applyingTicks is for how long committed entries have waited without any being applied.
 	applyingTicks int
 
