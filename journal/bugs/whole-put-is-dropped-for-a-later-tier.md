@@ -13,7 +13,8 @@ A put is still dropped where yielding could do harm:
 
 - after a copy of the object onto itself, as those attributes describe the old content (its checksums, its encoding, rclone's time);
 - if the change may have come before the put, whose content must not end by an older expiry;
-- if another put has since replaced that expiry, or the file has expired.
+- if it has a key or conditions, or the change had conditions ([why](acknowledged-put-takes-the-old-contents-expiry.md));
+- if the file has expired, or another put has since replaced that expiry, unless [both are permanent](pipeline-loses-its-tail-and-a-later-expiry.md).
 
 An abandoned completion or rename is dropped as before.
 

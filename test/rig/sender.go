@@ -38,6 +38,8 @@ func (scriptedSender) Leeway() time.Duration { return 0 }
 
 func (scriptedSender) HeadLeeway() time.Duration { return 0 }
 
+func (s scriptedSender) LeastAge() time.Duration { return s.HeadAge() }
+
 func (s scriptedSender) Left() bool { return s.left }
 
 // Freeze pauses the gateway, and with it the script, for a time.

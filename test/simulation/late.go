@@ -38,6 +38,8 @@ func (*client) Leeway() time.Duration { return 0 }
 
 func (*client) HeadLeeway() time.Duration { return 0 }
 
+func (c *client) LeastAge() time.Duration { return c.HeadAge() }
+
 func (c *client) Left() bool { return c.left }
 
 type readerFunc func([]byte) (int, error)

@@ -939,6 +939,10 @@ type Entry struct {
 	Adjustments   *Arrivals `protobuf:"bytes,73,opt,name=adjustments,proto3" json:"adjustments,omitempty"`
 	ExpiryChanges *Arrivals `protobuf:"bytes,74,opt,name=expiry_changes,json=expiryChanges,proto3" json:"expiry_changes,omitempty"`
 	TierChanges   *Arrivals `protobuf:"bytes,75,opt,name=tier_changes,json=tierChanges,proto3" json:"tier_changes,omitempty"`
+	// Changes that no put may yield to: of an expiry that a put has since replaced, and of the tier on a condition.
+	// A change of the expiry on a condition is among the adjustments.
+	ReplacedExpiryChanges  *Arrivals `protobuf:"bytes,76,opt,name=replaced_expiry_changes,json=replacedExpiryChanges,proto3" json:"replaced_expiry_changes,omitempty"`
+	ConditionalTierChanges *Arrivals `protobuf:"bytes,77,opt,name=conditional_tier_changes,json=conditionalTierChanges,proto3" json:"conditional_tier_changes,omitempty"`
 	// How much later than created_at and modified_at it may have been, if the shard's clocks had parted.
 	CreatedDoubt  int64 `protobuf:"varint,120,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
 	ModifiedDoubt int64 `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
@@ -1161,6 +1165,20 @@ func (x *Entry) GetExpiryChanges() *Arrivals {
 func (x *Entry) GetTierChanges() *Arrivals {
 	if x != nil {
 		return x.TierChanges
+	}
+	return nil
+}
+
+func (x *Entry) GetReplacedExpiryChanges() *Arrivals {
+	if x != nil {
+		return x.ReplacedExpiryChanges
+	}
+	return nil
+}
+
+func (x *Entry) GetConditionalTierChanges() *Arrivals {
+	if x != nil {
+		return x.ConditionalTierChanges
 	}
 	return nil
 }
@@ -1463,7 +1481,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xef\b\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\x91\n" +
+	"\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1497,7 +1516,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06writes\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x128\n" +
 	"\vadjustments\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\vadjustments\x12=\n" +
 	"\x0eexpiry_changes\x18J \x01(\v2\x16.quarry.entry.ArrivalsR\rexpiryChanges\x129\n" +
-	"\ftier_changes\x18K \x01(\v2\x16.quarry.entry.ArrivalsR\vtierChanges\x12#\n" +
+	"\ftier_changes\x18K \x01(\v2\x16.quarry.entry.ArrivalsR\vtierChanges\x12N\n" +
+	"\x17replaced_expiry_changes\x18L \x01(\v2\x16.quarry.entry.ArrivalsR\x15replacedExpiryChanges\x12P\n" +
+	"\x18conditional_tier_changes\x18M \x01(\v2\x16.quarry.entry.ArrivalsR\x16conditionalTierChanges\x12#\n" +
 	"\rcreated_doubt\x18x \x01(\x03R\fcreatedDoubt\x12%\n" +
 	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubtB\x0e\n" +
 	"\f_edit_source\"l\n" +
@@ -1579,13 +1600,15 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	13, // 14: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
 	13, // 15: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
 	13, // 16: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
-	6,  // 17: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	14, // 18: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 17: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
+	13, // 18: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
+	6,  // 19: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	14, // 20: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }

@@ -270,6 +270,8 @@ func (m *Entry) CloneVT() *Entry {
 	r.Adjustments = m.Adjustments.CloneVT()
 	r.ExpiryChanges = m.ExpiryChanges.CloneVT()
 	r.TierChanges = m.TierChanges.CloneVT()
+	r.ReplacedExpiryChanges = m.ReplacedExpiryChanges.CloneVT()
+	r.ConditionalTierChanges = m.ConditionalTierChanges.CloneVT()
 	r.CreatedDoubt = m.CreatedDoubt
 	r.ModifiedDoubt = m.ModifiedDoubt
 	if rhs := m.Links; rhs != nil {
@@ -800,6 +802,12 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if !this.TierChanges.EqualVT(that.TierChanges) {
+		return false
+	}
+	if !this.ReplacedExpiryChanges.EqualVT(that.ReplacedExpiryChanges) {
+		return false
+	}
+	if !this.ConditionalTierChanges.EqualVT(that.ConditionalTierChanges) {
 		return false
 	}
 	if this.CreatedDoubt != that.CreatedDoubt {
@@ -1579,6 +1587,30 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ConditionalTierChanges != nil {
+		size, err := m.ConditionalTierChanges.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.ReplacedExpiryChanges != nil {
+		size, err := m.ReplacedExpiryChanges.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.TierChanges != nil {
 		size, err := m.TierChanges.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2323,6 +2355,14 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.TierChanges != nil {
 		l = m.TierChanges.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplacedExpiryChanges != nil {
+		l = m.ReplacedExpiryChanges.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConditionalTierChanges != nil {
+		l = m.ConditionalTierChanges.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CreatedDoubt != 0 {
@@ -4687,6 +4727,78 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.TierChanges = &Arrivals{}
 			}
 			if err := m.TierChanges.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 76:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedExpiryChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReplacedExpiryChanges == nil {
+				m.ReplacedExpiryChanges = &Arrivals{}
+			}
+			if err := m.ReplacedExpiryChanges.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 77:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConditionalTierChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ConditionalTierChanges == nil {
+				m.ConditionalTierChanges = &Arrivals{}
+			}
+			if err := m.ConditionalTierChanges.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7464,6 +7576,78 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.TierChanges = &Arrivals{}
 			}
 			if err := m.TierChanges.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 76:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedExpiryChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReplacedExpiryChanges == nil {
+				m.ReplacedExpiryChanges = &Arrivals{}
+			}
+			if err := m.ReplacedExpiryChanges.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 77:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConditionalTierChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ConditionalTierChanges == nil {
+				m.ConditionalTierChanges = &Arrivals{}
+			}
+			if err := m.ConditionalTierChanges.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -13,6 +13,8 @@ type Sender interface {
 	Ages() (first, last time.Duration)
 	// HeadAge returns how long ago the request's first bytes were sent, at the least.
 	HeadAge() time.Duration
+	// LeastAge is HeadAge without its presumptions about a client that has left: the head is known to be that old.
+	LeastAge() time.Duration
 	// Leeway returns how much later than Ages says the request counts as having begun, in the order of writes.
 	// It is zero unless the true moment is unknown. A request is then judged by the earliest only for being too old.
 	Leeway() time.Duration
@@ -43,6 +45,7 @@ type caller struct{}
 
 func (caller) Ages() (first, last time.Duration) { return 0, 0 }
 func (caller) HeadAge() time.Duration            { return 0 }
+func (caller) LeastAge() time.Duration           { return 0 }
 func (caller) Leeway() time.Duration             { return 0 }
 func (caller) HeadLeeway() time.Duration         { return 0 }
 func (caller) Left() bool                        { return false }

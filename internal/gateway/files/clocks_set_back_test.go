@@ -41,7 +41,9 @@ func (d departed) HeadAge() time.Duration            { return d.age() }
 func (d departed) Ages() (first, last time.Duration) { return d.age(), d.age() }
 func (departed) Leeway() time.Duration               { return 0 }
 func (departed) HeadLeeway() time.Duration           { return 0 }
-func (departed) Left() bool                          { return true }
+
+func (d departed) LeastAge() time.Duration { return d.HeadAge() }
+func (departed) Left() bool                { return true }
 
 func departingNow(c *rig.Cluster) context.Context {
 	sent := c.Runtime.Elapsed()

@@ -148,6 +148,9 @@ func (c *committer) commit(ctx context.Context, w *write) (_ *catalog.Info, err 
 			return result.Info, nil
 		}
 		if meta.IsLate(result.Outcome) {
+			// A put that yields is placed before a change that has been answered. Its receipt would tell a
+			// repeat that it came after that, and its conditions would be checked against a later state.
+			result.MayYield = result.MayYield && w.request.IdempotencyKey == "" && !w.request.Conditions.Any()
 			if err := w.term.Reconsider(ctx, result); err != nil {
 				return nil, err
 			}

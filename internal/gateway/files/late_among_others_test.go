@@ -45,6 +45,8 @@ func (departedSender) Leeway() time.Duration { return 0 }
 
 func (departedSender) HeadLeeway() time.Duration { return 0 }
 
+func (s departedSender) LeastAge() time.Duration { return s.HeadAge() }
+
 func (s departedSender) Left() bool { return true }
 
 func (s departedSender) HeadAge() time.Duration { return s.rt.Elapsed() - s.sentAt }

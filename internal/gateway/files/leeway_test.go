@@ -55,6 +55,8 @@ type following struct {
 
 func (s following) HeadLeeway() time.Duration { return s.by }
 
+func (s following) LeastAge() time.Duration { return s.HeadAge() }
+
 func TestARequestThatFollowsAnotherUndoesNothingOfAnotherGateway(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
 		const here, there = "default/here", "default/there"

@@ -41,6 +41,8 @@ type age struct {
 	began, placed, floor time.Time
 	// headSent is when its first bytes were sent. It may have been moved on from ownHead, to follow another request.
 	headSent, ownHead time.Time
+	// cameBy is when its head had come at the latest.
+	cameBy time.Time
 	// pausedSince is set if its head lay unread in a pause, and its client has left. It is when that began.
 	pausedSince time.Time
 	// heldUp is how long the gateway has kept the request's later bytes from being sent, by not reading.
@@ -91,6 +93,7 @@ func (a *age) begin() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	head := a.latest.Exact()
+	a.cameBy = head.At
 	a.began, a.heldUp, a.lapsing = head.At.Add(-tcp.ArrivalError), 0, 0
 	if a.hidden(head) {
 		a.began = earlier(a.began, later(head.After, a.seenAt))
@@ -159,6 +162,12 @@ func (a *age) HeadAge() time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return time.Since(a.headSent)
+}
+
+func (a *age) LeastAge() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(a.cameBy)
 }
 
 func (a *age) Leeway() time.Duration {

@@ -26,7 +26,9 @@ func (d departed) HeadAge() time.Duration            { return d.rt.Elapsed() - d
 func (d departed) Ages() (first, last time.Duration) { return d.HeadAge(), d.HeadAge() }
 func (departed) Leeway() time.Duration               { return 0 }
 func (departed) HeadLeeway() time.Duration           { return 0 }
-func (departed) Left() bool                          { return true }
+
+func (d departed) LeastAge() time.Duration { return d.HeadAge() }
+func (departed) Left() bool                { return true }
 
 // departInTurn returns the contexts of requests that have arrived 50 ms apart.
 func departInTurn(c *rig.Cluster, count int) (requests []context.Context) {

@@ -69,8 +69,10 @@ type impatient struct {
 	leave  func()
 }
 
-func (impatient) Leeway() time.Duration             { return 0 }
-func (impatient) HeadLeeway() time.Duration         { return 0 }
+func (impatient) Leeway() time.Duration     { return 0 }
+func (impatient) HeadLeeway() time.Duration { return 0 }
+
+func (i impatient) LeastAge() time.Duration         { return i.HeadAge() }
 func (impatient) HeadAge() time.Duration            { return 0 }
 func (impatient) Ages() (first, last time.Duration) { return 0, 0 }
 

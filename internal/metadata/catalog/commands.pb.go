@@ -1517,7 +1517,10 @@ type Timing struct {
 	// If the request is superseded again, newer writes are to wait for it, for so long at most (barriers.go).
 	Barrier int64 `protobuf:"varint,5,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// Its sender has left. If it is a put, it leaves alone what later requests have set (late.go).
-	Yields        bool `protobuf:"varint,6,opt,name=yields,proto3" json:"yields,omitempty"`
+	Yields bool `protobuf:"varint,6,opt,name=yields,proto3" json:"yields,omitempty"`
+	// With yields: when it had come at the latest, on the process's clock and on the shard's.
+	CameBy        int64 `protobuf:"varint,7,opt,name=came_by,json=cameBy,proto3" json:"came_by,omitempty"`
+	CameByAt      int64 `protobuf:"varint,8,opt,name=came_by_at,json=cameByAt,proto3" json:"came_by_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1592,6 +1595,20 @@ func (x *Timing) GetYields() bool {
 		return x.Yields
 	}
 	return false
+}
+
+func (x *Timing) GetCameBy() int64 {
+	if x != nil {
+		return x.CameBy
+	}
+	return 0
+}
+
+func (x *Timing) GetCameByAt() int64 {
+	if x != nil {
+		return x.CameByAt
+	}
+	return 0
 }
 
 // SteadyName sets a barrier against newer requests that would take a name from its file (barriers.go).
@@ -4384,14 +4401,17 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x03age\x18y \x01(\x03R\x03age\x12.\n" +
 	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12 \n" +
 	"\vchecked_for\x18\xa0\x01 \x01(\x04R\n" +
-	"checkedFor\"\xa7\x01\n" +
+	"checkedFor\"\xde\x01\n" +
 	"\x06Timing\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
 	"\aawaited\x18\x03 \x01(\x03R\aawaited\x12!\n" +
 	"\fcounted_from\x18\x04 \x01(\x10R\vcountedFrom\x12\x18\n" +
 	"\abarrier\x18\x05 \x01(\x03R\abarrier\x12\x16\n" +
-	"\x06yields\x18\x06 \x01(\bR\x06yields\"P\n" +
+	"\x06yields\x18\x06 \x01(\bR\x06yields\x12\x17\n" +
+	"\acame_by\x18\a \x01(\x03R\x06cameBy\x12\x1c\n" +
+	"\n" +
+	"came_by_at\x18\b \x01(\x03R\bcameByAt\"P\n" +
 	"\n" +
 	"SteadyName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +

@@ -622,6 +622,8 @@ func (m *Timing) CloneVT() *Timing {
 	r.CountedFrom = m.CountedFrom
 	r.Barrier = m.Barrier
 	r.Yields = m.Yields
+	r.CameBy = m.CameBy
+	r.CameByAt = m.CameByAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2798,6 +2800,12 @@ func (this *Timing) EqualVT(that *Timing) bool {
 		return false
 	}
 	if this.Yields != that.Yields {
+		return false
+	}
+	if this.CameBy != that.CameBy {
+		return false
+	}
+	if this.CameByAt != that.CameByAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5524,6 +5532,16 @@ func (m *Timing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CameByAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CameByAt))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.CameBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CameBy))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Yields {
 		i--
@@ -8874,6 +8892,12 @@ func (m *Timing) SizeVT() (n int) {
 	}
 	if m.Yields {
 		n += 2
+	}
+	if m.CameBy != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CameBy))
+	}
+	if m.CameByAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CameByAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12755,6 +12779,44 @@ func (m *Timing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Yields = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameBy", wireType)
+			}
+			m.CameBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CameBy |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameByAt", wireType)
+			}
+			m.CameByAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CameByAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21591,6 +21653,44 @@ func (m *Timing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Yields = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameBy", wireType)
+			}
+			m.CameBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CameBy |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameByAt", wireType)
+			}
+			m.CameByAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CameByAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

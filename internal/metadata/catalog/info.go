@@ -73,6 +73,9 @@ func (c *Conditions) Met(info *Info) bool {
 		(info == nil || !slices.Contains(c.OtherThan, info.File))
 }
 
+// Any reports whether there is a condition.
+func (c *Conditions) Any() bool { return c.SizeVT() > 0 }
+
 // Asked leaves out what the gateway has added to a client's conditions.
 func (c *Conditions) Asked() *Conditions {
 	if len(c.GetOtherThan()) == 0 {

@@ -102,19 +102,21 @@ func (c *Change) keepsAdjustments() bool {
 
 // changesOf returns all the requests that have changed a file. What the rules or a repack do to it is no request.
 func changesOf(e *entry.Entry) *entry.Arrivals {
-	return e.GetWrites().With(e.GetAdjustments()).With(e.GetExpiryChanges()).With(e.GetTierChanges())
+	return e.GetWrites().With(e.GetAdjustments()).With(e.GetExpiryChanges()).With(e.GetTierChanges()).
+		With(e.GetReplacedExpiryChanges()).With(e.GetConditionalTierChanges())
 }
 
 // A put whose sender has left is not lost for a later change of the expiry or the tier. It yields: its content is stored, and
-// the later setting stays, as if they had been carried out in order. It cannot yield to new attributes, which describe the old content.
+// the later setting stays, as if they had been carried out in order. It cannot yield to new attributes, which describe the old content,
+// nor to a change that had conditions, which the old content has met. Its gateway lets it yield only if it has no key and no conditions.
 
 // yieldsTo reports whether some requests came after a put, even if that came as late as it may have.
 // A put must not take over an expiry that was set before it was sent.
 func (c *core) yieldsTo(put *Change, requests *entry.Arrivals) bool {
 	t := put.Timing
 	refused := c.superseded(&Change{
-		AwaitedAt: max(put.AwaitedAt, put.BeganAt), HeardAt: put.HeardAt,
-		Timing: &Timing{Process: t.GetProcess(), Awaited: max(t.GetAwaited(), t.GetBegan())},
+		AwaitedAt: max(put.AwaitedAt, put.BeganAt, t.GetCameByAt()), HeardAt: put.HeardAt,
+		Timing: &Timing{Process: t.GetProcess(), Awaited: max(t.GetAwaited(), t.GetBegan(), t.GetCameBy())},
 	}, requests)
 	return refused != nil && refused.Rival == nil
 }
@@ -134,13 +136,22 @@ func (s *Shard) yielded(c *Change, e *entry.Entry) *Change {
 	return c
 }
 
+// staysPermanent reports whether a file has no expiry, and gets none from a put. That undoes nothing of an expiry that is gone already.
+func (s *Shard) staysPermanent(put *Change, e *entry.Entry) bool {
+	now := s.summary.Now
+	return e.Expiry.Deadline(now, now) == entry.Never && s.rules.expiryOf(put, put.Target.Name).Deadline(now, now) == entry.Never
+}
+
 // putSuperseded is superseded for a put that replaces a file's content.
 func (s *Shard) putSuperseded(c *Change, e *entry.Entry) *Result {
 	settings := []*entry.Arrivals{e.ExpiryChanges}
-	if c.Attributes != nil { // No other put sets the tier.
-		settings = append(settings, e.TierChanges)
-	}
 	rivals, mayYield := s.tombstone(c.Target.Name, concernedSince(c)).With(e.Writes).With(e.Adjustments), false
+	if c.Attributes != nil { // No other put sets the tier.
+		settings, rivals = append(settings, e.TierChanges), rivals.With(e.ConditionalTierChanges)
+	}
+	if !s.staysPermanent(c, e) {
+		rivals = rivals.With(e.ReplacedExpiryChanges)
+	}
 	for _, requests := range settings {
 		later := s.yieldsTo(c, requests)
 		if !later || !c.Timing.GetYields() {
@@ -174,6 +185,10 @@ func (s *Shard) changeSuperseded(c *Change, e *entry.Entry) *Result {
 // noteChange has a file remember a change that is being made. A part has a record of its own.
 func (s *Shard) noteChange(e *entry.Entry, c *Change) {
 	switch arrival := s.arrival(c.BeganAt, c.Age, c.Timing); {
+	case c.Verb == Verb_VERB_SET_EXPIRY && c.Conditions.Any():
+		e.Adjustments, e.ExpiryChanges = arrival.With(e.Adjustments).With(e.ExpiryChanges), nil
+	case c.Verb == Verb_VERB_SET_TIER && c.Conditions.Any():
+		e.ConditionalTierChanges, e.TierChanges = arrival.With(e.ConditionalTierChanges).With(e.TierChanges), nil
 	case c.Verb == Verb_VERB_SET_EXPIRY:
 		e.ExpiryChanges = arrival.With(e.ExpiryChanges)
 	case c.Verb == Verb_VERB_SET_TIER:
@@ -182,7 +197,7 @@ func (s *Shard) noteChange(e *entry.Entry, c *Change) {
 		e.Adjustments = arrival.With(e.Adjustments)
 	case c.Verb == Verb_VERB_PUT && (!c.Timing.GetYields() || !s.yieldsTo(c, e.ExpiryChanges)):
 		// The expiry is now this put's, so no other may yield to it.
-		e.Writes, e.Adjustments, e.ExpiryChanges = arrival.With(e.Writes), e.Adjustments.With(e.ExpiryChanges), nil
+		e.Writes, e.ReplacedExpiryChanges, e.ExpiryChanges = arrival.With(e.Writes), e.ReplacedExpiryChanges.With(e.ExpiryChanges), nil
 	case c.Verb != Verb_VERB_PUT_PART:
 		e.Writes = arrival.With(e.Writes)
 	}

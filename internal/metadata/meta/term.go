@@ -51,6 +51,8 @@ type Term struct {
 	grace         time.Duration
 	// yields is set once its sender has left, if a shard has said that this may get it through.
 	yields bool
+	// cameBy is when its head had come at the latest. It yields only to what came after that.
+	cameBy time.Duration
 	// barrier is how long newer writes may have to wait for its next try. barred is the shard where it has last set one.
 	barrier time.Duration
 	barred  uint32
@@ -153,6 +155,10 @@ func (t *Term) Times(group uint32) Times {
 		Process: t.client.process.Load(), Began: int64(t.began), Awaited: int64(awaitedHere),
 		Barrier: int64(t.barrier), CountedFrom: clock.readingFor(t.start).unixNanos, Yields: t.yields,
 	}
+	if t.yields {
+		times.Timing.CameBy = int64(t.cameBy)
+		_, times.Timing.CameByAt = t.client.timeAt(group, t.cameBy)
+	}
 	if p, ok := t.passes[group]; ok {
 		times.HeardAt = max(times.HeardAt, p.mark)
 		times.AwaitedAt = max(times.AwaitedAt, times.HeardAt)
@@ -194,7 +200,8 @@ func (t *Term) Reconsider(ctx context.Context, refused *catalog.Result) error {
 	case t.findSender(ctx):
 		t.confirm(refused, heardAt)
 	case refused.MayYield && !t.yields:
-		t.yields = true
+		age := t.sender.LeastAge() // Read first, so that a pause makes the moment later.
+		t.yields, t.cameBy = true, rt.Elapsed()-age
 	case rival == nil || t.awaited < t.sent-age:
 		return ErrSuperseded
 	case t.awaited >= heardAt-age || t.arrivedAfter(ctx, refused.Time, age):
