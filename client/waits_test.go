@@ -177,6 +177,30 @@ func TestAStallThatIsOverLengthensNoLaterWait(t *testing.T) {
 	}
 }
 
+// The gateway answers probes, but the connections of two attempts in a row lead nowhere.
+func TestASecondLostConnectionIsLeftAsSoonAsTheFirst(t *testing.T) {
+	knownbug.Open(t, "stall-makes-later-hangs-last-minutes")
+	const stall = time.Second
+	var puts atomic.Int32
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		switch {
+		case r.URL.Path == "/healthz":
+		case puts.Add(1) <= 2:
+			<-r.Context().Done()
+		default:
+			w.WriteHeader(http.StatusTeapot)
+		}
+	}))
+	defer gateway.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*stall)
+	defer cancel()
+	c := connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{StallTimeout: stall})
+	if _, err := c.File("default", "a").Put(ctx, bytes.NewReader(make([]byte, 3<<20))); puts.Load() < 3 {
+		t.Errorf("after ten timeouts it is still at attempt %d: %v", puts.Load(), err)
+	}
+}
+
 // A tunnel with one queue for all its connections holds a probe up behind the body.
 func TestABodyThatIsSlowInATunnelWithOneQueueGetsThrough(t *testing.T) {
 	knownbug.Open(t, "slow-tunnel-with-one-queue-never-ends")

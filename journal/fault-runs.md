@@ -987,7 +987,7 @@ e3ffada has the product of ccc43f8.
 - **The check, seed 1059409698: all 11 parts held,** with 220 faults and 4.85 million appends. With three stores of five empty, 380 files could not be read, which it does not judge.
 - `faultload`, seed 768206, with 24 nodes and 20 faults, passed. Its slowest append took 12.2 s, with a rack cut off; that was not traced.
 - A tester's own checker explained all of 1,959 histories with about 4.1 million operations, under kills, pauses, cuts, bad disks, drains and stopped shards. It caught a planted bug.
-  Two of its runs **FAILED** at first on an answer that is intended (404 for an S3 append to a missing object), and two lost a node to a signal from the tester's shell. One showed [a wrong status](bugs/cold-status-names-a-code-that-is-not-used.md).
+  Two of its runs **FAILED** at first on an answer that is intended (404 for an S3 append to a missing object), and two lost a node to a signal from the tester's shell. One showed [a wrong status](bugs/cold-status-names-an-unused-code.md).
   It could not judge about half of the promises. One more part of the check held, with seed 4101.
 - Two more testers tried the clients and the operator's tools. `make demo` and the runbook's procedures worked as written, but for their finds. The systemd unit, full or stalled disks and the loss of a rack were not walked.
 - Each fix then went to a new tester. They found more bugs, and eight of those had been caused by a fix. Each has an entry in [bugs](bugs).

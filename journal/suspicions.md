@@ -132,12 +132,25 @@ and [frozen-witness-keeps-a-frozen-gateway](bugs/frozen-witness-keeps-a-frozen-g
 - An S3 append above offset 0 to a missing object gets 404. True and intended: `TestAppendNeedsTheObjectsSize` demands `NoSuchKey`. docs/s3.md had left that case out, and now has it.
 - A rename that its shard's outage has caught blocks names in running shards. Real, and [open](bugs/caught-rename-blocks-its-destination.md).
 - A head that is cut within three bytes is dated by its rest. Real, and [fixed](bugs/cut-head-is-dated-by-its-rest.md).
+- An acknowledged `?expiry` just after `ffmpeg -http_persistent 1` has exited is reset by puts that were still in the client's socket. True, and no broken promise: they reach the gateway's machine after it,
+  and a put starts the expiry anew. [The API](../docs/api.md#late-requests) says that a request which is held back whole cannot be told from a new one.
 - An upload in parts may go wrong across `quarry recover`. Not in the simulation: a completion that names a lost or replaced part is refused, and succeeds once that is sent again (`TestAnUploadIsNotCompletedWithPartsThatARecoveryTookBack`).
   Not run: parts whose bytes were freed since the backup, and a recovery of only some shards. By reading, an upload then fares as any other file does.
 
 ## Testers' leads that nobody has followed
 
-All come from reading, and none was reproduced or refuted.
+None was refuted. Unless one says that it was seen, it was not reproduced either.
 
 - Two of four replicas in one rack, in the middle of a move, do not count against `healthy`.
 - Under `--insecure-http`, a removed gateway's answer to `quarry init` cannot be told from a member's.
+- With 100 publishers on one name, 1 to 2 % of the renames get 503. Seen.
+- A `quarry get` that cannot keep the target's group zeroes the mask of its ACL, so entries that deny a named user or group are ignored.
+- Two overlapping runs of `quarry append --split` that share one `--unstored` file can join two lines there. Seen once.
+- ffmpeg's deletions of old segments overtake their queued uploads, so those segments stay. Seen; no promise covers it.
+- Pipelined calls to the root group get no [leeway](bugs/pipelined-put-is-still-dated-by-later-bytes.md) for a date that may be that of later bytes.
+- A changed `authority_token` may lock the operator out if the gateways are restored on old identities.
+- With eight versions of a key, two interrupted rotations may evict the one in `cluster.json`.
+- In a rotation, `QUARRY_TOKEN` overrides `authority.json`.
+- A plain copy of running nodes may give a torn backup.
+- The Go client's patient wait takes a dial's timeout for a sign of life.
+- A store with an unusable disk counts as down in `mayAnchorOldFiles`.

@@ -12,3 +12,5 @@
 
 **Cost.** A gateway remembers a path for five minutes if its upload's head came over 20 ms after the connection. If such an upload is answered with 5xx and has taken effect all the same,
 one that waited for it, was sent before it, and whose client has left is dropped.
+
+**What remains.** That drop breaks the order of such uploads. `TestAOneOffUploadOfUnknownOutcomeDropsNoneThatWaitedForIt` is marked. It shows the dates that cause the drop; no run on real processes has shown the drop itself.

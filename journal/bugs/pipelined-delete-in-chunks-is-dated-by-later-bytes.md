@@ -12,3 +12,5 @@ A body that is too long for that buffer, on a request that takes none, is still 
 **Tests.** `TestARequestWhoseBodyIsNotReadIsNotDatedByTheNext`.
 
 **Cost.** None beyond that of the earlier fix. The look is taken only after a pause, and if the client has left.
+
+**What remains.** The body of over 4 KiB is listed under `cut-upload-undoes-later-write`, and `TestARequestWhoseLongBodyIsNotReadIsNotDatedByTheNext` is marked.

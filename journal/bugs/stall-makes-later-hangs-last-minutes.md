@@ -11,3 +11,5 @@
 **Tests.** `TestAStallThatIsOverLengthensNoLaterWait`. The tester's script passes.
 
 **Cost.** If that very attempt also loses its connection alone, beside a gateway that answers, it still waits as for a slow link.
+
+**What remains.** That wait can last 16 minutes, where 15 s were promised. `TestASecondLostConnectionIsLeftAsSoonAsTheFirst` is marked.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +57,14 @@ func TestARequestWhoseBodyIsNotReadIsNotDatedByTheNext(t *testing.T) {
 		if _, leeway := lyingUnread(t, "", request); leeway != 0 {
 			t.Errorf("%q: a lone request is dated %v early", body, leeway)
 		}
+	}
+}
+
+func TestARequestWhoseLongBodyIsNotReadIsNotDatedByTheNext(t *testing.T) {
+	knownbug.Open(t, "cut-upload-undoes-later-write")
+	request := "DELETE / HTTP/1.1\r\nHost: h\r\nContent-Length: 5000\r\n\r\n" + strings.Repeat(" ", 5000)
+	if age, leeway := lyingUnread(t, request, wholePut); age+leeway < cutLasts {
+		t.Errorf("its head is %v old", age+leeway)
 	}
 }
 

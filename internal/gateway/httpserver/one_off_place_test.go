@@ -8,11 +8,18 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestAOneOffUploadIsPlacedByItsHeadAndDropsNoneThatWaitedForIt(t *testing.T) {
 	t.Run("200", func(t *testing.T) { checkOneOffPlaces(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusOK) }) })
 	t.Run("no status", func(t *testing.T) { checkOneOffPlaces(t, func(http.ResponseWriter) {}) })
+}
+
+// An upload that gets 503 may have taken effect.
+func TestAOneOffUploadOfUnknownOutcomeDropsNoneThatWaitedForIt(t *testing.T) {
+	knownbug.Open(t, "one-off-put-is-backdated-to-its-connection")
+	checkOneOffPlaces(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) })
 }
 
 // checkOneOffPlaces has the first connection's head come after the second's, which has to wait for it.

@@ -37,6 +37,21 @@ func TestFourOfFiveRestartThoughOneLagsBehindARecovery(t *testing.T) {
 	})
 }
 
+// The laggard drops its replicas while too few are up to send it a snapshot, and then the power fails again.
+func TestFourOfFiveRestartTwiceThoughOneLagsBehindARecovery(t *testing.T) {
+	knownbug.Open(t, "laggard-of-a-recovery-counts-as-empty")
+	t.Parallel()
+	rig.Play(t, fiveReplicas, func(c *rig.Cluster) {
+		restartWithALaggard(c)
+		c.CutPower("meta-2")
+		c.Sleep(time.Minute)
+		forEachNode(metasOf(5)[2:], c.CutPower)
+		forEachNode(metasOf(5)[1:], c.Start)
+		c.Sleep(time.Minute)
+		writeToEachShard(c, "er", 1)
+	})
+}
+
 func TestAllFiveRestartThoughOneLagsBehindARecovery(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, fiveReplicas, func(c *rig.Cluster) {
