@@ -156,5 +156,6 @@ Their other costs are in their entries. These are the largest:
 - [A paused gateway](bugs/tls-request-is-dated-by-its-clients-leaving.md) drops more of the writes whose clients did not wait, so as to undo no acknowledged one.
 - [A name that many replace](bugs/often-replaced-name-starves-its-links.md) takes about half as many renames.
 - [A store](bugs/removal-beside-a-dead-or-drained-store.md) is not removed beside three other emptied ones without the operator's word.
+- [A store that is up](bugs/removal-outruns-the-rescue-from-a-real-disk.md) is not removed while slabs have no copy within reach.
 - [A listed admin key](bugs/thiefs-keys-outbreed-their-revocation.md) can neither begin a rotation nor make another admin key for all buckets.
 - [A recovery](bugs/follower-splices-across-a-recovery.md) ends all followers.

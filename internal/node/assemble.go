@@ -68,12 +68,12 @@ func assembleMeta(w World, identity *config.Identity, path string, registry prom
 	return n, err
 }
 
-// watchFolders ends a meta node soon after another folder has taken the place of one of its own. Without it
+// watchFolders ends a meta node soon after one of its folders has gone, or another has taken its place. Without it
 // the node would end at its next new file, perhaps days later, and at the same moment as its peers.
 func watchFolders(ctx context.Context, rt task.Runtime, folders ...disk.PinnedDir) error {
 	for task.Sleep(ctx, rt, time.Second) {
 		for _, folder := range folders {
-			if err := folder.Check(); err != nil {
+			if err := folder.CheckPresent(); err != nil {
 				return err
 			}
 		}

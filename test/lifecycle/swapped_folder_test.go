@@ -65,3 +65,30 @@ func TestAMetaNodeEndsWhenAnotherFolderTakesThePlaceOfItsOwn(t *testing.T) {
 	}
 	file.WantContent([]byte(content))
 }
+
+// An unmount, or an empty disk over the node's directory, leaves no folder at all.
+func TestAMetaNodeEndsWhenItsFolderIsGone(t *testing.T) {
+	cluster := startPaused(t, testcluster.Options{Gateways: 1})
+	file, content := cluster.File(t, "log"), ""
+	for i, part := range []string{"log", "state"} {
+		meta := cluster.Role("meta")[i]
+		folder := filepath.Join(meta.Dir, part)
+		file.Append([]byte(part))
+		content += part
+		if err := os.Rename(folder, folder+".own"); err != nil {
+			t.Fatal(err)
+		}
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
+			if meta.Running() || !strings.Contains(cluster.Log(meta.Name), folder+": another folder has taken the place") {
+				return fmt.Errorf("%s has not ended and said why", meta.Name)
+			}
+			return nil
+		})
+		if err := os.Rename(folder+".own", folder); err != nil {
+			t.Fatal(err)
+		}
+		meta.Restart(t)
+		cluster.WaitHealthy(t)
+	}
+	file.WantContent([]byte(content))
+}

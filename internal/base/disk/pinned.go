@@ -15,6 +15,8 @@ type PinnedDir interface {
 	Dir
 	// Check returns ErrOtherDirectory while the path leads to another directory.
 	Check() error
+	// CheckPresent is Check, and returns the same while the path leads nowhere, as after the unmount of a parent.
+	CheckPresent() error
 }
 
 // OpenPinned is Open for a caller that remembers what its directory holds. While the path leads to
@@ -43,6 +45,14 @@ func (d pinnedDir) Check() error {
 		return &fs.PathError{Op: "use", Path: path, Err: ErrOtherDirectory}
 	}
 	return nil
+}
+
+func (d pinnedDir) CheckPresent() error {
+	path := string(d.dir.systemDir)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return &fs.PathError{Op: "use", Path: path, Err: ErrOtherDirectory}
+	}
+	return d.Check()
 }
 
 func (d pinnedDir) Create(name string) (File, error) {

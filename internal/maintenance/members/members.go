@@ -72,7 +72,8 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	if node == nil {
 		return fmt.Errorf("%w: %s", ErrNoSuchNode, name)
 	}
-	if member := describe(current, node, o.leaders(ctx, current)); member.State != Drained {
+	leaders := o.leaders(ctx, current)
+	if member := describe(current, node, leaders); member.State != Drained {
 		return fmt.Errorf("%w: %s is %s, and only a drained node can be removed", ErrRefused, name, member.State)
 	}
 	if able := len(current.Able(config.Store)); node.Role == string(config.Store) && node.Serving() && able < config.MinStores {
@@ -84,7 +85,10 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	}
 	if mayAnchorOldFiles(current, node) {
 		return fmt.Errorf(`%w, so the real disk of %s may have the last true copies of some files: mount all disks that are missing, `+
-			`delete "slabs/WITNESS.emptied" in each folder that is the right one, and try again after ten seconds`, ErrAllEmptied, name)
+			`delete "slabs/WITNESS.emptied" in each folder that is the right one, and try again with %[2]s running`, ErrAllEmptied, name)
+	}
+	if err := o.checkNoRescue(ctx, current, node, leaders); err != nil {
+		return err
 	}
 	remove := &roster.Remove{Name: name, DrainedAt: node.DrainedAt}
 	current, _, err = o.change(ctx, "remove", "node "+name, &roster.Command{Kind: &roster.Command_Remove{Remove: remove}, SealSalt: roster.SealSaltFor(node, o.Runtime.Random)})
