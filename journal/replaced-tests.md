@@ -819,3 +819,8 @@ A tester accepts it. It passes without the fix too, but its sibling `TestARecove
 It demanded that a new store, which had marked its first folder, trusts a second empty one at once. That is [a bug](bugs/marked-new-store-trusts-its-next-folder.md).
 It now demands that exactly this store is marked, and that none is once the operator has vouched for it. Its check of the file is unchanged.
 A tester finds that right and as strict: it failed for each of three planted faults.
+
+## The marked `TestOldFilesOutliveARemovalWithOneDiskBack`
+
+It no longer showed its bug. It asked for the removal just after the store's power was cut, which [is now refused](bugs/removal-beside-a-dead-or-drained-store.md) while the roster has the store as up.
+It waits 30 s first, and fails again for the lost file. Its check is unchanged.

@@ -148,3 +148,5 @@ Three changes of the third attempt were built again, as they only leave out waki
 | A goroutine of the polls makes the next call itself, unless it has answers to hand out first. | about 50 | no |
 
 Together that is 3 % of a usual window, but under 1 % of the limit. **The bug stays open.** If seed 15 passes now, that is because it has another history.
+
+On 600f2af the marked seeds again no longer showed it. Of 160 new seeds from 41200000 one did (41200151, with 120,067 steps for 894 requests), and was added.

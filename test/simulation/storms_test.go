@@ -6,10 +6,10 @@ import (
 	"fernhill.example/quarry/test/knownbug"
 )
 
-// Any change to the product gives these seeds other histories. About one seed in 350 shows it, as the last of these did on 52ed828.
+// Any change to the product gives these seeds other histories. About one seed in 350 shows it, as the last of these did when it was added.
 func TestBusyHistoriesStayWithinTheLimitOnSteps(t *testing.T) {
 	knownbug.Open(t, "simulation-storms")
-	for _, seed := range []uint64{9720084, 12100855, 13710077, 14100216, 14100597, 31600618} {
+	for _, seed := range []uint64{9720084, 12100855, 13710077, 14100216, 14100597, 31600618, 41200151} {
 		if err := RunReshaping(seed, nil).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -156,7 +156,9 @@ func TestOldFilesOutliveARemovalWithOneDiskBack(t *testing.T) {
 		c.Start(other)
 		m.unmounted[other] = false
 		c.Sleep(time.Minute)
-		if c.CutPower("store-5"); c.Operator().Remove(ctx, "store-5") == nil {
+		c.CutPower("store-5")
+		c.Sleep(30 * time.Second) // The removal is refused until the roster has it as down.
+		if c.Operator().Remove(ctx, "store-5") == nil {
 			m.mountUpTo(4)
 		} else {
 			m.mountUpTo(5)
