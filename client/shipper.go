@@ -32,6 +32,9 @@ type Shipper struct {
 	// Waiting, if set, hears of each failure that the Shipper will wait out, and of
 	// how long the call has been failing. By returning false it makes the call give up.
 	Waiting func(cause error, failingFor time.Duration) bool
+	// Hurried, if set, is asked from other goroutines. While it returns true, an attempt that
+	// shows no progress ends after the stall timeout, even if that may be for a slow link.
+	Hurried func() bool
 
 	// client repeats nothing by itself.
 	client *Client
@@ -70,6 +73,7 @@ func (s *Shipper) AppendAll(ctx context.Context, appends []Append) []Shipped {
 	if len(s.ends) > maxKnownEnds {
 		clear(s.ends)
 	}
+	ctx = context.WithValue(ctx, hurriedKey{}, s.Hurried)
 	results, pending := make([]Shipped, len(appends)), make([]*shipment, len(appends))
 	for i, a := range appends {
 		a.File.client = s.client

@@ -84,3 +84,29 @@ func TestAShipperOutlastsItsIdempotencyKeys(t *testing.T) {
 		})
 	}
 }
+
+// slowUplink takes the body of an append in pieces, for longer than its client's stall timeout.
+type slowUplink struct{}
+
+func (slowUplink) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodPost {
+		var body strings.Builder
+		for range 24 {
+			_, _ = io.CopyN(&body, request.Body, request.ContentLength/23+1)
+			time.Sleep(time.Second / 2)
+		}
+		request = request.Clone(request.Context())
+		request.Body = io.NopCloser(strings.NewReader(body.String()))
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestAHurriedShipperEndsNoAttemptThatMakesProgress(t *testing.T) {
+	c := connect(t, sharedCluster(t), client.Options{StallTimeout: 10 * time.Second, Transport: slowUplink{}})
+	shipper := c.Shipper()
+	shipper.Hurried = func() bool { return true }
+	shipper.Waiting = func(_ error, failingFor time.Duration) bool { return failingFor < time.Minute }
+	if err := shipper.AppendAll(t.Context(), []client.Append{{File: c.File("default", rand.Text()), Data: make([]byte, 1000)}})[0].Err; err != nil {
+		t.Error(err)
+	}
+}

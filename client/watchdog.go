@@ -76,11 +76,19 @@ func (w *watchdog) extendOrEnd(ctx context.Context, probe func(context.Context) 
 	answered := probe(probeCtx)
 	switch <-probeCtx.Done(); {
 	case w.pauses.Load() != pauses || ctx.Err() != nil: // That wait is over.
-	case answered:
+	case answered && !isHurried(ctx):
 		w.timer.Reset(w.untilCheck())
 	default:
 		w.cancel(errStalled)
 	}
+}
+
+// hurriedKey holds a [Shipper]'s Hurried in a context.
+type hurriedKey struct{}
+
+func isHurried(ctx context.Context) bool {
+	hurried, _ := ctx.Value(hurriedKey{}).(func() bool)
+	return hurried != nil && hurried()
 }
 
 func (w *watchdog) untilCheck() time.Duration {

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/signal"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -24,8 +23,6 @@ const (
 	// signalEcho is how long further signals count as the first: timeout(1) and shells send theirs twice.
 	signalEcho   = time.Second
 	checkTimeout = 3 * time.Second
-	// lastAttempt is how long a repeat may go on beyond --retry-for after a signal. With the exit, that is a client's usual stall.
-	lastAttempt = 14 * time.Second
 	// longestClientRetry is within what a client accepts.
 	longestClientRetry = 8 * time.Minute
 
@@ -62,6 +59,7 @@ func (a *app) appendStream(cmd *cobra.Command, source *os.File, s *stream, work 
 	options.RetryFor = min(options.RetryFor, longestClientRetry) // The shipper outlasts longer outages by itself.
 	return a.withClientOf(options, func(c *client.Client) error {
 		s.client, s.shipper = c, c.Shipper()
+		s.shipper.Hurried = func() bool { return s.input.finishingFor() >= max(a.retryFor, 0) }
 		return work()
 	})
 }
@@ -106,9 +104,7 @@ func (s *stream) handleSignals(ctx context.Context, giveUp func()) {
 
 // ship makes appends, each to another file, and says on stderr when it has to wait.
 func (s *stream) ship(appends []client.Append) []client.Shipped {
-	ctx, cancel := context.WithCancel(s.cmd.Context())
-	defer cancel()
-	limitRepeats := sync.OnceFunc(func() { go s.cancelAfterSignal(ctx, cancel) })
+	ctx := s.cmd.Context()
 	if s.stopped != nil {
 		results := make([]client.Shipped, len(appends))
 		for i := range results {
@@ -118,7 +114,6 @@ func (s *stream) ship(appends []client.Append) []client.Shipped {
 	}
 	announced, gaveUp := false, false
 	s.shipper.Waiting = func(cause error, failingFor time.Duration) bool {
-		limitRepeats()
 		if gaveUp = !s.waitsOn(failingFor); !gaveUp && !announced && failingFor > announceAfter {
 			announced = true
 			s.cmd.PrintErrln(waitingMessage, cause)
@@ -133,14 +128,6 @@ func (s *stream) ship(appends []client.Append) []client.Shipped {
 		s.cmd.PrintErrln("quarry: the cluster answers again")
 	}
 	return results
-}
-
-// cancelAfterSignal ends the repeats of one portion in time. One that follows a stall would wait for minutes, as for a slow link.
-func (s *stream) cancelAfterSignal(ctx context.Context, cancel func()) {
-	defer cancel()
-	for began := time.Now(); ctx.Err() == nil && (s.input.finishingFor()-lastAttempt < s.app.retryFor || time.Since(began) < s.app.retryFor); {
-		time.Sleep(pollPause)
-	}
 }
 
 // waitsForever holds for a pipe, which loses data by giving up where a local file does not.

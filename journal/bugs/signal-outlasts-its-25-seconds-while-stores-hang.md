@@ -6,8 +6,8 @@
 
 **Cause.** The attempt after a stall waits longer, and the signal's limit was looked at only between attempts.
 
-**Fix.** A portion's repeats are cancelled 14 s after `--retry-for` has run out since the signal.
+**Fix.** Once `--retry-for` has run out since the signal, an attempt that shows no progress gets no more time (`Shipper.Hurried`). [A first fix](signal-cancels-a-repeat-that-is-getting-through.md) went by the clock alone.
 
 **Tests.** `TestASignalEndsAnAttemptThatWaitsForASlowLink`. The tester's script passes.
 
-**Cost.** On a slow link, a repeat that is still under way then is named as perhaps not stored.
+**Cost.** Behind a tunnel that hides its progress, a repeat that is still under way then is named as perhaps not stored.
