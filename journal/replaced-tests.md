@@ -824,3 +824,4 @@ A tester finds that right and as strict: it failed for each of three planted fau
 
 It no longer showed its bug. It asked for the removal just after the store's power was cut, which [is now refused](bugs/removal-beside-a-dead-or-drained-store.md) while the roster has the store as up.
 It waits 30 s first, and fails again for the lost file. Its check is unchanged.
+A review by someone who had not made the change accepts it.

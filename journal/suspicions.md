@@ -154,3 +154,5 @@ None was refuted. Unless one says that it was seen, it was not reproduced either
 - A plain copy of running nodes may give a torn backup.
 - The Go client's patient wait takes a dial's timeout for a sign of life.
 - A store with an unusable disk counts as down in `mayAnchorOldFiles`.
+- Three meta nodes of five on folders that a recovery gave up stop the groups, and the status gives the wrong advice. A second `quarry recover` ends it without loss. This was seen, and is beyond the one stale disk that is promised.
+- `quarry append` does not repeat a slow transfer that fails 20 s after a signal, as it counts the transfer as failing time. This was seen, on ccc43f8 too. The lines are named.

@@ -53,6 +53,8 @@ type Request struct {
 	assembly *catalog.Assembly
 	// sender is the key that the request came with, or nil for the cluster's own.
 	sender *keyring.Key
+	// yielded is set once a put has been stored under a later change's expiry or tier.
+	yielded bool
 }
 
 // Change carries a request out, atomically and durably, and describes the
@@ -62,6 +64,16 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 		return nil, err
 	}
 	return s.change(ctx, request)
+}
+
+// Serve is Change for a request whose answer goes to a client. One that has closed only its own half counts as having left,
+// and still reads that answer. So a put that was stored with other settings than it asked for is not acknowledged.
+func (s *Service) Serve(ctx context.Context, request *Request) (*catalog.Info, error) {
+	info, err := s.Change(ctx, request)
+	if err == nil && request.yielded {
+		return nil, fmt.Errorf("%w: its client seemed to have left, and a later request has set the file's expiry or tier", ErrUncertain)
+	}
+	return info, err
 }
 
 // change carries out a request that has been checked.
@@ -95,6 +107,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		return replayed.Info, nil
 	}
 	info, err := s.committer.commit(ctx, &w)
+	request.yielded = w.term.Yields()
 	return info, w.explain(err)
 }
 

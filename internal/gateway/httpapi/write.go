@@ -23,7 +23,7 @@ func (x *exchange) change(request *files.Request) (err error) {
 	if c := request.Conditions; c != nil && request.Destination != "" {
 		request.DestinationConditions, c.NoneMatch = &catalog.Conditions{NoneMatch: c.NoneMatch}, nil
 	}
-	info, err := x.Files.Change(x.ctx, request)
+	info, err := x.Files.Serve(x.ctx, request)
 	if err != nil {
 		return err
 	}

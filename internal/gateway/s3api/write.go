@@ -51,7 +51,7 @@ func (x *exchange) store(b *body, fields []*entry.Field, tier entry.Tier, condit
 	request := x.request(catalog.Verb_VERB_PUT)
 	request.Tier, request.Conditions = tier, conditions
 	b.attach(request, func() *entry.Attributes { return b.attributes(fields) })
-	info, err := x.Files.Change(x.ctx, request)
+	info, err := x.Files.Serve(x.ctx, request)
 	return info, explainCondition(conditions, b.explain(err))
 }
 

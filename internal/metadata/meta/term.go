@@ -169,6 +169,9 @@ func (t *Term) Times(group uint32) Times {
 // age is how long ago the request began, at the last call of Times. It is never zero.
 func (t *Term) age() int64 { return max(int64(t.sent-t.began), 1) }
 
+// Yields reports whether the request has agreed to keep a later change's expiry or tier.
+func (t *Term) Yields() bool { return t.yields }
+
 // IsLate reports whether an outcome is one for Reconsider.
 func IsLate(outcome catalog.Outcome) bool {
 	return outcome == catalog.Outcome_OUTCOME_TOO_LATE || outcome == catalog.Outcome_OUTCOME_SUPERSEDED
@@ -197,7 +200,7 @@ func (t *Term) Reconsider(ctx context.Context, refused *catalog.Result) error {
 	}
 	t.grace = min(firstGrace<<(2*(t.supersessions-1)), longestGrace)
 	switch age := time.Duration(rival.GetAge()) + simultaneous; {
-	case t.findSender(ctx):
+	case (!refused.MayYield || !t.sender.Left()) && t.findSender(ctx): // Each put of a pipeline would wait for the same hang-up.
 		t.confirm(refused, heardAt)
 	case refused.MayYield && !t.yields:
 		age := t.sender.LeastAge() // Read first, so that a pause makes the moment later.
