@@ -980,7 +980,7 @@ Those two passed too. The failed `faultload` also broke "heals" and "no orphans"
 - `make lint`, `make race` and the default seeds of `TestSeeds` and `TestReshaping` passed. So did one more run of each of the two tests that had failed on 2d9e483, which does not show their cause.
 - The whole of `.ci/run` passed on a quiet machine, in 27 minutes.
 
-## The last round of testers, from e3ffada on
+## More testers, from e3ffada on
 
 e3ffada has the product of ccc43f8.
 
@@ -990,9 +990,18 @@ e3ffada has the product of ccc43f8.
   Two of its runs **FAILED** at first on an answer that is intended (404 for an S3 append to a missing object), and two lost a node to a signal from the tester's shell. One showed [a wrong status](bugs/cold-status-names-an-unused-code.md).
   It could not judge about half of the promises. One more part of the check held, with seed 4101.
 - Two more testers tried the clients and the operator's tools. `make demo` and the runbook's procedures worked as written, but for their finds. The systemd unit, full or stalled disks and the loss of a rack were not walked.
-- Each fix then went to a new tester. They found more bugs, and eight of those had been caused by a fix. Each has an entry in [bugs](bugs).
+- Each fix then went to a new tester. They found more bugs, and fourteen of those had been caused by a fix. Each has an entry in [bugs](bugs).
 - Of the 123 original reproductions on 292aff4, 122 passed. restart-waits-for-dead-stores still shows.
 - Default seed 15 of `TestReshaping` **FAILED** as a storm on every commit from 9342948 to e835ad5. Two small savings followed. It passes with them because its history is another, and [that bug stays open](bugs/simulation-storms.md).
 - `TestPromisesHoldWhileTheClusterChanges` passed three runs under load. With 30 to 240 ms added to each fsync, all four runs **FAILED**, three of them on "keeps serving".
   So slow commits are the likely cause of its earlier failures: a contended rename takes 10 to 50 in a row. No loop and no wait for the dead rack was found.
 - Neither the check nor `test/faults` has delays on the network, wrong clocks, memory snapshots, wrong folders together with drains, pipelines or stolen certificates. The simulation, the packages' tests and the testers' scripts have those.
+
+## The last commits
+
+- `.ci/run` on 8eede47 passed, in 34 minutes, beside other work.
+- **The check on 9658596, seed 986151: all 11 parts held,** with 243 faults and 4.36 million appends. Three small fixes to the gateway's answers and the command line came after it.
+- `faultload` on 9658596, seed 829477, with 24 nodes and 20 faults, **FAILED** on "keeps serving", for one write of 4,363. Its other 36 promises held, and nothing was lost. It was not repeated.
+  A delete began one second into a rack's cut of 21 s, and ended just after it. Two of the four gateways were in that rack, and clients could still reach them. Its third attempt went to one of those, and probably its first two did.
+  Such a gateway holds a request until the client's own timeout, as the guarantees say. The other two answered 2,814 attempts within 0.9 s each. One forced repack timed out there, which was not traced.
+- New seeds from 52000000 on f4f2700: 900 of `TestSeeds` and 700 of `TestWrongMetadata` passed. One of 500 of `TestReshaping` **FAILED**, and is [open](bugs/moving-root-takes-nodes-for-down.md).

@@ -17,3 +17,6 @@ Beside slabs that are lost for good, a store must be stopped or cut off before i
 
 **What remains.** A store that is down, or whose disk has failed, is removed without this check, as a lost store must be replaceable.
 That is under [wrong-folders-hours-apart](wrong-folders-hours-apart.md), with `TestOldFilesOutliveTheRemovalOfAStoreThatStoppedDuringTheirRescue`.
+
+**Review.** A tester found no new loss. During a repair on a slow link, three removals of six were refused after 17 to 20 s, and had to be repeated; ccc43f8 refused none. A store that is stopped can be removed about nine seconds later.
+If the operator mounts only the leaving store's own disk, against the advice, the removal passes and twelve old files of twelve were lost, as on ccc43f8. That is open under [wrong-folders-hours-apart](wrong-folders-hours-apart.md), and no fix was tried for it.

@@ -40,6 +40,13 @@ func From(ctx context.Context) Sender {
 	return caller{}
 }
 
+// NoteStored tells the server that a request has taken effect, whatever its answer will say.
+func NoteStored(ctx context.Context) {
+	if s, ok := From(ctx).(interface{ NoteStored() }); ok {
+		s.NoteStored()
+	}
+}
+
 // caller has only just asked, and waits for its answer.
 type caller struct{}
 

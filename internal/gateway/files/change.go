@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -71,6 +72,7 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 func (s *Service) Serve(ctx context.Context, request *Request) (*catalog.Info, error) {
 	info, err := s.Change(ctx, request)
 	if err == nil && request.yielded {
+		sender.NoteStored(ctx)
 		return nil, fmt.Errorf("%w: its client seemed to have left, and a later request has set the file's expiry or tier", ErrUncertain)
 	}
 	return info, err

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/tcp"
@@ -29,6 +30,8 @@ type age struct {
 	pulse *pulse
 	// connected is when the connection was made, at the earliest.
 	connected time.Time
+	// stored is set if the request has taken effect, though its answer is no success.
+	stored atomic.Bool
 
 	mu sync.Mutex
 	// latest is the connection's last read.
@@ -191,6 +194,8 @@ func (a *age) sent(read tcp.Arrival) time.Time {
 	}
 	return later(sent, a.floor)
 }
+
+func (a *age) NoteStored() { a.stored.Store(true) }
 
 func (a *age) Left() bool { return a.socket.PeerLeft() }
 

@@ -12,18 +12,20 @@ import (
 )
 
 func TestAOneOffUploadIsPlacedByItsHeadAndDropsNoneThatWaitedForIt(t *testing.T) {
-	t.Run("200", func(t *testing.T) { checkOneOffPlaces(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusOK) }) })
-	t.Run("no status", func(t *testing.T) { checkOneOffPlaces(t, func(http.ResponseWriter) {}) })
+	t.Run("200", func(t *testing.T) {
+		checkOneOffPlaces(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) })
+	})
+	t.Run("no status", func(t *testing.T) { checkOneOffPlaces(t, func(http.ResponseWriter, *http.Request) {}) })
 }
 
 // An upload that gets 503 may have taken effect.
 func TestAOneOffUploadOfUnknownOutcomeDropsNoneThatWaitedForIt(t *testing.T) {
 	knownbug.Open(t, "one-off-put-is-backdated-to-its-connection")
-	checkOneOffPlaces(t, func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) })
+	checkOneOffPlaces(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
 }
 
 // checkOneOffPlaces has the first connection's head come after the second's, which has to wait for it.
-func checkOneOffPlaces(t *testing.T, answer func(http.ResponseWriter)) {
+func checkOneOffPlaces(t *testing.T, answer http.HandlerFunc) {
 	const upload = " HTTP/1.1\r\nHost: h\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"
 	const delay = headWait / 4
 	// Each is as late as it can be, but placedFrom.
@@ -45,7 +47,7 @@ func checkOneOffPlaces(t *testing.T, answer func(http.ResponseWriter)) {
 		head, leeway := from.HeadAge(), from.Leeway()
 		after := time.Now()
 		served[r.URL.RawQuery] <- &dates{before.Add(leeway - began), after.Add(leeway - began), after.Add(-head), after.Add(-last)}
-		answer(w)
+		answer(w, r)
 	}))
 	_, _ = io.WriteString(second, "PUT /list?second"+upload)
 	time.Sleep(delay)
@@ -61,4 +63,11 @@ func checkOneOffPlaces(t *testing.T, answer func(http.ResponseWriter)) {
 	if two.head.Before(one.placedFrom) || two.ended.Before(one.placedFrom) {
 		t.Errorf("the first supersedes the second by %v", one.placedFrom.Sub(two.head))
 	}
+}
+
+func TestAOneOffUploadThatIsStoredWithoutASuccessDropsNoneThatWaitedForIt(t *testing.T) {
+	checkOneOffPlaces(t, func(w http.ResponseWriter, r *http.Request) {
+		sender.NoteStored(r.Context())
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
 }

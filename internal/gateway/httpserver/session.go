@@ -111,7 +111,11 @@ func (s *session) serveNext(idleTime time.Duration) bool {
 	s.answer = answer{session: s, request: r}
 	s.noteFFmpeg(r)
 	s.handle(r)
-	s.arrival.end(s.answer.status)
+	status := s.answer.status
+	if s.conn.age.stored.Swap(false) {
+		status = http.StatusOK
+	}
+	s.arrival.end(status)
 	reusable := s.finish(r)
 	if s.body.discard(); !s.body.ended() {
 		s.linger()
