@@ -1005,3 +1005,6 @@ e3ffada has the product of ccc43f8.
   A delete began one second into a rack's cut of 21 s, and ended just after it. Two of the four gateways were in that rack, and clients could still reach them. Its third attempt went to one of those, and probably its first two did.
   Such a gateway holds a request until the client's own timeout, as the guarantees say. The other two answered 2,814 attempts within 0.9 s each. One forced repack timed out there, which was not traced.
 - New seeds from 52000000 on f4f2700: 900 of `TestSeeds` and 700 of `TestWrongMetadata` passed. One of 500 of `TestReshaping` **FAILED**, and is [open](bugs/moving-root-takes-nodes-for-down.md).
+- Of the 123 original reproductions on f4f2700, 122 passed. restart-waits-for-dead-stores still shows.
+- `.ci/run` on 80d5cc1 passed in a fresh clone, in 26 minutes. Only documents have changed since.
+- **The check on 80d5cc1, seed 56949: all 11 parts held,** with 254 faults and 5.87 million appends. With three stores of five empty, 364 files could not be read, which it does not judge.
