@@ -11,7 +11,10 @@ import (
 
 // FormatVersion numbers the layout of everything that a node keeps in its directory:
 // slabs, the commands in the Raft log, and the records in the key-value store.
-const FormatVersion = 10
+const FormatVersion = 11
+
+// OldestFormat is that of the first release. It and all later ones can be migrated.
+const OldestFormat = 10
 
 const (
 	formatName     = "FORMAT"
@@ -31,50 +34,66 @@ type format struct {
 	Kind    string `json:"kind"`
 	Cluster string `json:"cluster"`
 	Node    string `json:"node"`
+	// MigratingFrom is the format whose migrations have all been run, while that is not yet Version.
+	MigratingFrom int `json:"migrating_from,omitempty"`
 }
 
 func (f format) String() string {
 	return fmt.Sprintf("%s %q of cluster %q", f.Kind, f.Node, f.Cluster)
 }
 
-// Claim marks a new directory as one node's, or checks that a used one is.
-func Claim(dir Dir, kind, clusterID, nodeName string) error {
-	switch err := Check(dir, kind, clusterID, nodeName); {
+// Claim marks a new directory as one node's, or checks that a used one is and migrates it to FormatVersion.
+func Claim(dir Dir, kind, clusterID, nodeName string, migrations ...Migration) error {
+	switch found, err := checkFormat(dir, kind, clusterID, nodeName); {
 	case errors.Is(err, fs.ErrNotExist):
-		if err := writeFormat(dir, format{Version: FormatVersion, Kind: kind, Cluster: clusterID, Node: nodeName}); err != nil {
-			return fmt.Errorf("write %s: %w", formatName, err)
-		}
-		return nil
+		return writeFormat(dir, format{Version: FormatVersion, Kind: kind, Cluster: clusterID, Node: nodeName})
 	case err != nil:
 		return err
+	default:
+		// The file's writer may have died before this step.
+		if err := dir.Sync(); err != nil {
+			return err
+		}
+		return migrate(dir, found, FormatVersion, migrations)
 	}
-	// The file's writer may have died before this step.
-	return dir.Sync()
 }
 
 // Check is Claim without any change. If the directory has no mark, the error is [fs.ErrNotExist].
 func Check(dir Dir, kind, clusterID, nodeName string) error {
-	wanted := format{Version: FormatVersion, Kind: kind, Cluster: clusterID, Node: nodeName}
+	_, err := checkFormat(dir, kind, clusterID, nodeName)
+	return err
+}
+
+func checkFormat(dir Dir, kind, clusterID, nodeName string) (format, error) {
 	found, err := readFormat(dir)
+	owner, wanted := format{Kind: found.Kind, Cluster: found.Cluster, Node: found.Node}, format{Kind: kind, Cluster: clusterID, Node: nodeName}
 	switch {
 	case err != nil:
-		return fmt.Errorf("read %s: %w", formatName, err)
+		return found, fmt.Errorf("read %s: %w", formatName, err)
 	case found.Version > FormatVersion:
-		return fmt.Errorf("%w: it has format %d and this program knows %d; run the newer program",
+		return found, fmt.Errorf("%w: it has format %d and this program knows %d; run the newer program",
 			ErrNewerFormat, found.Version, FormatVersion)
-	case found.Version > 0 && found.Version < FormatVersion:
-		return fmt.Errorf("%w: it has format %d and this program reads only %d; run the program that wrote it",
-			ErrOlderFormat, found.Version, FormatVersion)
-	case found != wanted:
-		return fmt.Errorf("%w: it holds %v, and this is %v; give this node its own directory or an empty one",
+	case found.Version > 0 && found.Version < OldestFormat:
+		return found, fmt.Errorf("%w: it has format %d and this program reads %d to %d; run the program that wrote it",
+			ErrOlderFormat, found.Version, OldestFormat, FormatVersion)
+	case found.Version <= 0 || owner != wanted:
+		return found, fmt.Errorf("%w: it holds %v, and this is %v; give this node its own directory or an empty one",
 			ErrForeign, found, wanted)
 	}
-	return nil
+	return found, nil
 }
 
 // ClaimWhole is Claim for a directory in which the node takes every file for its own,
 // and may delete it. It refuses one that has files and no mark.
-func ClaimWhole(dir Dir, kind, clusterID, nodeName string) error {
+func ClaimWhole(dir Dir, kind, clusterID, nodeName string, migrations ...Migration) error {
+	if err := CheckWhole(dir, kind, clusterID, nodeName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return Claim(dir, kind, clusterID, nodeName, migrations...)
+}
+
+// CheckWhole is ClaimWhole without any change. If the directory is empty, the error is [fs.ErrNotExist].
+func CheckWhole(dir Dir, kind, clusterID, nodeName string) error {
 	names, err := dir.List()
 	if err != nil {
 		return err
@@ -83,7 +102,7 @@ func ClaimWhole(dir Dir, kind, clusterID, nodeName string) error {
 	if len(names) > 0 && !slices.Contains(names, formatName) {
 		return fmt.Errorf("%w: it holds %s, and no %s says whose that is; move it away", ErrForeign, names[0], formatName)
 	}
-	return Claim(dir, kind, clusterID, nodeName)
+	return Check(dir, kind, clusterID, nodeName)
 }
 
 func readFormat(dir Dir) (found format, err error) {
@@ -97,8 +116,11 @@ func readFormat(dir Dir) (found format, err error) {
 
 func writeFormat(dir Dir, wanted format) error {
 	text, err := json.Marshal(wanted)
-	if err != nil {
-		return err
+	if err == nil {
+		err = Replace(dir, formatName, append(text, '\n'))
 	}
-	return Replace(dir, formatName, append(text, '\n'))
+	if err != nil {
+		return fmt.Errorf("write %s: %w", formatName, err)
+	}
+	return nil
 }

@@ -15,13 +15,16 @@ import (
 func TestClaimRefusesWhatIsNotItsOwn(t *testing.T) {
 	for format, want := range map[string]error{
 		`{"version":10,"kind":"store","cluster":"c","node":"n"}`: nil,
+		`{"version":11,"kind":"store","cluster":"c","node":"n"}`: nil,
+		`{"version":11,"kind":"store","cluster":"c","node":"x"}`: disk.ErrForeign,
+		`{"kind":"store","cluster":"c","node":"n"}`:              disk.ErrForeign,
 		`{"version":10,"kind":"meta","cluster":"c","node":"n"}`:  disk.ErrForeign,
 		`{"version":10,"kind":"store","cluster":"x","node":"n"}`: disk.ErrForeign,
 		`{"version":10,"kind":"store","cluster":"c","node":"x"}`: disk.ErrForeign,
 		`{"version":5,"kind":"store","cluster":"c","node":"n"}`:  disk.ErrOlderFormat,
 		`{"some":"thing"}`: disk.ErrForeign,
 		`{"version":9,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
-		`{"version":11,"novelty":true}`:                         disk.ErrNewerFormat,
+		`{"version":12,"novelty":true}`:                         disk.ErrNewerFormat,
 	} {
 		path := t.TempDir()
 		dir, err := disk.Open(path)
@@ -30,6 +33,9 @@ func TestClaimRefusesWhatIsNotItsOwn(t *testing.T) {
 		}
 		if err := disk.Claim(dir, "store", "c", "n"); !errors.Is(err, want) {
 			t.Errorf("%s gave %v, not %v", format, err, want)
+		}
+		if after, err := disk.ReadFile(dir, "FORMAT"); want != nil && string(after) != format {
+			t.Errorf("%s was refused, and is now %s: %v", format, after, err)
 		}
 	}
 }
