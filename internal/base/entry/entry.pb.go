@@ -77,6 +77,8 @@ type Anchor int32
 const (
 	Anchor_ANCHOR_CREATED  Anchor = 0
 	Anchor_ANCHOR_MODIFIED Anchor = 1
+	// Only in a request: the anchor that the file has.
+	Anchor_ANCHOR_SAME Anchor = 2
 )
 
 // Enum value maps for Anchor.
@@ -84,10 +86,12 @@ var (
 	Anchor_name = map[int32]string{
 		0: "ANCHOR_CREATED",
 		1: "ANCHOR_MODIFIED",
+		2: "ANCHOR_SAME",
 	}
 	Anchor_value = map[string]int32{
 		"ANCHOR_CREATED":  0,
 		"ANCHOR_MODIFIED": 1,
+		"ANCHOR_SAME":     2,
 	}
 )
 
@@ -116,6 +120,57 @@ func (x Anchor) Number() protoreflect.EnumNumber {
 // Deprecated: Use Anchor.Descriptor instead.
 func (Anchor) EnumDescriptor() ([]byte, []int) {
 	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{1}
+}
+
+// ExpirySource says who decides when a file expires, or that it never does.
+type ExpirySource int32
+
+const (
+	// The rules, if the expiry is what they give to one of the file's names. That is settled when the names or their rules change.
+	ExpirySource_EXPIRY_SOURCE_UNSETTLED ExpirySource = 0
+	ExpirySource_EXPIRY_SOURCE_RULES     ExpirySource = 1
+	ExpirySource_EXPIRY_SOURCE_REQUEST   ExpirySource = 2
+)
+
+// Enum value maps for ExpirySource.
+var (
+	ExpirySource_name = map[int32]string{
+		0: "EXPIRY_SOURCE_UNSETTLED",
+		1: "EXPIRY_SOURCE_RULES",
+		2: "EXPIRY_SOURCE_REQUEST",
+	}
+	ExpirySource_value = map[string]int32{
+		"EXPIRY_SOURCE_UNSETTLED": 0,
+		"EXPIRY_SOURCE_RULES":     1,
+		"EXPIRY_SOURCE_REQUEST":   2,
+	}
+)
+
+func (x ExpirySource) Enum() *ExpirySource {
+	p := new(ExpirySource)
+	*p = x
+	return p
+}
+
+func (x ExpirySource) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ExpirySource) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_base_entry_entry_proto_enumTypes[2].Descriptor()
+}
+
+func (ExpirySource) Type() protoreflect.EnumType {
+	return &file_internal_base_entry_entry_proto_enumTypes[2]
+}
+
+func (x ExpirySource) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ExpirySource.Descriptor instead.
+func (ExpirySource) EnumDescriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{2}
 }
 
 type Tier int32
@@ -148,11 +203,11 @@ func (x Tier) String() string {
 }
 
 func (Tier) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_base_entry_entry_proto_enumTypes[2].Descriptor()
+	return file_internal_base_entry_entry_proto_enumTypes[3].Descriptor()
 }
 
 func (Tier) Type() protoreflect.EnumType {
-	return &file_internal_base_entry_entry_proto_enumTypes[2]
+	return &file_internal_base_entry_entry_proto_enumTypes[3]
 }
 
 func (x Tier) Number() protoreflect.EnumNumber {
@@ -161,7 +216,7 @@ func (x Tier) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tier.Descriptor instead.
 func (Tier) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{3}
 }
 
 // Chunk is a run of immutable bytes in a slab.
@@ -431,10 +486,12 @@ func (x *Extent) GetWrittenAt() int64 {
 
 // Expiry is a fixed moment, or a time to live from an anchor. A permanent file has none.
 type Expiry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
-	Ttl           int64                  `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	Anchor        Anchor                 `protobuf:"varint,3,opt,name=anchor,proto3,enum=quarry.entry.Anchor" json:"anchor,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	At     int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Ttl    int64                  `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Anchor Anchor                 `protobuf:"varint,3,opt,name=anchor,proto3,enum=quarry.entry.Anchor" json:"anchor,omitempty"`
+	// With a sliding expiry: the file also lives so long from its creation. That is what rules with both anchors add up to.
+	LeastLife     int64 `protobuf:"varint,4,opt,name=least_life,json=leastLife,proto3" json:"least_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +545,13 @@ func (x *Expiry) GetAnchor() Anchor {
 		return x.Anchor
 	}
 	return Anchor_ANCHOR_CREATED
+}
+
+func (x *Expiry) GetLeastLife() int64 {
+	if x != nil {
+		return x.LeastLife
+	}
+	return 0
 }
 
 // Link is one name of a file. A name's binding counts only while the entry
@@ -932,7 +996,12 @@ type Entry struct {
 	Assembled bool `protobuf:"varint,22,opt,name=assembled,proto3" json:"assembled,omitempty"`
 	// Set while an edit of the layout is pending. It names the layout that has the extents which
 	// the edit has yet to put in place. The counts of extents leave those out.
-	EditSource *uint64 `protobuf:"varint,23,opt,name=edit_source,json=editSource,proto3,oneof" json:"edit_source,omitempty"`
+	EditSource   *uint64      `protobuf:"varint,23,opt,name=edit_source,json=editSource,proto3,oneof" json:"edit_source,omitempty"`
+	ExpirySource ExpirySource `protobuf:"varint,30,opt,name=expiry_source,json=expirySource,proto3,enum=quarry.entry.ExpirySource" json:"expiry_source,omitempty"`
+	// The name whose rule gave the expiry, once the file has been linked or renamed.
+	RuledAs string `protobuf:"bytes,31,opt,name=ruled_as,json=ruledAs,proto3" json:"ruled_as,omitempty"`
+	// The file has followed its shard's changes of rules up to this number.
+	FollowedChange uint64 `protobuf:"varint,32,opt,name=followed_change,json=followedChange,proto3" json:"followed_change,omitempty"`
 	// The requests that have changed the content or the names,
 	// and those that have changed only the attributes (and the tier with them), the expiry or the tier.
 	Writes        *Arrivals `protobuf:"bytes,72,opt,name=writes,proto3" json:"writes,omitempty"`
@@ -1141,6 +1210,27 @@ func (x *Entry) GetEditSource() uint64 {
 	return 0
 }
 
+func (x *Entry) GetExpirySource() ExpirySource {
+	if x != nil {
+		return x.ExpirySource
+	}
+	return ExpirySource_EXPIRY_SOURCE_UNSETTLED
+}
+
+func (x *Entry) GetRuledAs() string {
+	if x != nil {
+		return x.RuledAs
+	}
+	return ""
+}
+
+func (x *Entry) GetFollowedChange() uint64 {
+	if x != nil {
+		return x.FollowedChange
+	}
+	return 0
+}
+
 func (x *Entry) GetWrites() *Arrivals {
 	if x != nil {
 		return x.Writes
@@ -1276,12 +1366,14 @@ type Rule struct {
 	Prefix string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// A label for people.
 	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	// For a new file that asks for none: a time to live, never a fixed moment.
+	// For a file that asks for none: a time to live, or Permanent. Without one, that is left to other rules.
 	Expiry *Expiry `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	// How long a file stays hot without a write. Zero leaves that to other rules.
+	// How long a file stays hot without a write, or Never. Zero leaves that to other rules.
 	ColdAfter int64 `protobuf:"varint,5,opt,name=cold_after,json=coldAfter,proto3" json:"cold_after,omitempty"`
 	// How long after its start a new upload in parts is given up. Zero leaves that to other rules.
-	AbortAfter    int64 `protobuf:"varint,6,opt,name=abort_after,json=abortAfter,proto3" json:"abort_after,omitempty"`
+	AbortAfter int64 `protobuf:"varint,6,opt,name=abort_after,json=abortAfter,proto3" json:"abort_after,omitempty"`
+	// The rule is kept, and decides nothing.
+	Disabled      bool `protobuf:"varint,7,opt,name=disabled,proto3" json:"disabled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1358,12 +1450,24 @@ func (x *Rule) GetAbortAfter() int64 {
 	return 0
 }
 
+func (x *Rule) GetDisabled() bool {
+	if x != nil {
+		return x.Disabled
+	}
+	return false
+}
+
 // RuleSet is the rules of all buckets. One that has been shared is never changed.
 type RuleSet struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Sorted by bucket.
-	Rules         []*Rule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	Rules []*Rule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	// Files that exist follow the change to this set. Sets from before protocol 7, which logs still replay, lack this.
+	Followed bool `protobuf:"varint,3,opt,name=followed,proto3" json:"followed,omitempty"`
+	// The changes of lifetimes that some shard may have missed, oldest first. A later revision does
+	// not make up for them, as a rule that was long for a moment has kept the files of that moment.
+	Unannounced   []*RuleChange `protobuf:"bytes,4,rep,name=unannounced,proto3" json:"unannounced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1516,180 @@ func (x *RuleSet) GetRules() []*Rule {
 	return nil
 }
 
+func (x *RuleSet) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
+}
+
+func (x *RuleSet) GetUnannounced() []*RuleChange {
+	if x != nil {
+		return x.Unannounced
+	}
+	return nil
+}
+
+// RuleChange is what one revision made of the lifetimes in a bucket.
+type RuleChange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Bucket   string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The bucket's rules from then on, with only what decides a lifetime.
+	Rules []*Rule `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
+	// The prefixes whose rules were also to shorten the lives of files that existed.
+	Existing      []string `protobuf:"bytes,4,rep,name=existing,proto3" json:"existing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleChange) Reset() {
+	*x = RuleChange{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleChange) ProtoMessage() {}
+
+func (x *RuleChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
+func (*RuleChange) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RuleChange) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RuleChange) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *RuleChange) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *RuleChange) GetExisting() []string {
+	if x != nil {
+		return x.Existing
+	}
+	return nil
+}
+
+// LifetimeChange is what a change of rules means for the names under a prefix, unless it has a longer prefix for them too.
+type LifetimeChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It begins with the bucket, as a name does.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// What a new file got, and gets. Each is Permanent if a rule says so, and absent if none says anything.
+	Before *Expiry `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	After  *Expiry `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// It may also shorten a file's life.
+	Existing bool `protobuf:"varint,4,opt,name=existing,proto3" json:"existing,omitempty"`
+	// Which of its shard's changes it belongs to, and when the shard made that.
+	Number        uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	At            int64  `protobuf:"varint,6,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LifetimeChange) Reset() {
+	*x = LifetimeChange{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LifetimeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LifetimeChange) ProtoMessage() {}
+
+func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
+func (*LifetimeChange) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LifetimeChange) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *LifetimeChange) GetBefore() *Expiry {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *LifetimeChange) GetAfter() *Expiry {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *LifetimeChange) GetExisting() bool {
+	if x != nil {
+		return x.Existing
+	}
+	return false
+}
+
+func (x *LifetimeChange) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *LifetimeChange) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 var File_internal_base_entry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_base_entry_entry_proto_rawDesc = "" +
@@ -1441,11 +1719,13 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x03R\x04skip\x12)\n" +
 	"\x05chunk\x18\x04 \x01(\v2\x13.quarry.entry.ChunkR\x05chunk\x12\x1d\n" +
 	"\n" +
-	"written_at\x18\x05 \x01(\x03R\twrittenAt\"X\n" +
+	"written_at\x18\x05 \x01(\x03R\twrittenAt\"w\n" +
 	"\x06Expiry\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12,\n" +
-	"\x06anchor\x18\x03 \x01(\x0e2\x14.quarry.entry.AnchorR\x06anchor\"\xa0\x01\n" +
+	"\x06anchor\x18\x03 \x01(\x0e2\x14.quarry.entry.AnchorR\x06anchor\x12\x1d\n" +
+	"\n" +
+	"least_life\x18\x04 \x01(\x03R\tleastLife\"\xa0\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -1481,8 +1761,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\x91\n" +
-	"\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\x96\v\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1512,7 +1791,10 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x0fpermanent_holds\x18\x15 \x01(\bR\x0epermanentHolds\x12\x1c\n" +
 	"\tassembled\x18\x16 \x01(\bR\tassembled\x12$\n" +
 	"\vedit_source\x18\x17 \x01(\x04H\x00R\n" +
-	"editSource\x88\x01\x01\x12.\n" +
+	"editSource\x88\x01\x01\x12?\n" +
+	"\rexpiry_source\x18\x1e \x01(\x0e2\x1a.quarry.entry.ExpirySourceR\fexpirySource\x12\x19\n" +
+	"\bruled_as\x18\x1f \x01(\tR\aruledAs\x12'\n" +
+	"\x0ffollowed_change\x18  \x01(\x04R\x0efollowedChange\x12.\n" +
 	"\x06writes\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x128\n" +
 	"\vadjustments\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\vadjustments\x12=\n" +
 	"\x0eexpiry_changes\x18J \x01(\v2\x16.quarry.entry.ArrivalsR\rexpiryChanges\x129\n" +
@@ -1526,7 +1808,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06latest\x18\x01 \x01(\x10R\x06latest\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x16\n" +
 	"\x06moment\x18\x03 \x01(\x03R\x06moment\x12\x16\n" +
-	"\x06others\x18\x04 \x01(\x10R\x06others\"\xb8\x01\n" +
+	"\x06others\x18\x04 \x01(\x10R\x06others\"\xd4\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -1535,17 +1817,38 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\n" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
-	"abortAfter\"O\n" +
+	"abortAfter\x12\x1a\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xa7\x01\n" +
 	"\aRuleSet\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
-	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules*3\n" +
+	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
+	"\bfollowed\x18\x03 \x01(\bR\bfollowed\x12:\n" +
+	"\vunannounced\x18\x04 \x03(\v2\x18.quarry.entry.RuleChangeR\vunannounced\"\x86\x01\n" +
+	"\n" +
+	"RuleChange\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12(\n" +
+	"\x05rules\x18\x03 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
+	"\bexisting\x18\x04 \x03(\tR\bexisting\"\xc6\x01\n" +
+	"\x0eLifetimeChange\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12,\n" +
+	"\x06before\x18\x02 \x01(\v2\x14.quarry.entry.ExpiryR\x06before\x12*\n" +
+	"\x05after\x18\x03 \x01(\v2\x14.quarry.entry.ExpiryR\x05after\x12\x1a\n" +
+	"\bexisting\x18\x04 \x01(\bR\bexisting\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x0e\n" +
+	"\x02at\x18\x06 \x01(\x03R\x02at*3\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vCODE_COPIES\x10\x00\x12\f\n" +
 	"\bCODE_4_2\x10\x01\x12\f\n" +
-	"\bCODE_6_3\x10\x02*1\n" +
+	"\bCODE_6_3\x10\x02*B\n" +
 	"\x06Anchor\x12\x12\n" +
 	"\x0eANCHOR_CREATED\x10\x00\x12\x13\n" +
-	"\x0fANCHOR_MODIFIED\x10\x01*#\n" +
+	"\x0fANCHOR_MODIFIED\x10\x01\x12\x0f\n" +
+	"\vANCHOR_SAME\x10\x02*_\n" +
+	"\fExpirySource\x12\x1b\n" +
+	"\x17EXPIRY_SOURCE_UNSETTLED\x10\x00\x12\x17\n" +
+	"\x13EXPIRY_SOURCE_RULES\x10\x01\x12\x19\n" +
+	"\x15EXPIRY_SOURCE_REQUEST\x10\x02*#\n" +
 	"\x04Tier\x12\f\n" +
 	"\bTIER_HOT\x10\x00\x12\r\n" +
 	"\tTIER_COLD\x10\x01B-Z+fernhill.example/quarry/internal/base/entryb\x06proto3"
@@ -1562,53 +1865,61 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 	return file_internal_base_entry_entry_proto_rawDescData
 }
 
-var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_base_entry_entry_proto_goTypes = []any{
-	(Code)(0),           // 0: quarry.entry.Code
-	(Anchor)(0),         // 1: quarry.entry.Anchor
-	(Tier)(0),           // 2: quarry.entry.Tier
-	(*Chunk)(nil),       // 3: quarry.entry.Chunk
-	(*Compression)(nil), // 4: quarry.entry.Compression
-	(*Extent)(nil),      // 5: quarry.entry.Extent
-	(*Expiry)(nil),      // 6: quarry.entry.Expiry
-	(*Link)(nil),        // 7: quarry.entry.Link
-	(*Progress)(nil),    // 8: quarry.entry.Progress
-	(*Field)(nil),       // 9: quarry.entry.Field
-	(*PartRun)(nil),     // 10: quarry.entry.PartRun
-	(*Attributes)(nil),  // 11: quarry.entry.Attributes
-	(*Entry)(nil),       // 12: quarry.entry.Entry
-	(*Arrivals)(nil),    // 13: quarry.entry.Arrivals
-	(*Rule)(nil),        // 14: quarry.entry.Rule
-	(*RuleSet)(nil),     // 15: quarry.entry.RuleSet
+	(Code)(0),              // 0: quarry.entry.Code
+	(Anchor)(0),            // 1: quarry.entry.Anchor
+	(ExpirySource)(0),      // 2: quarry.entry.ExpirySource
+	(Tier)(0),              // 3: quarry.entry.Tier
+	(*Chunk)(nil),          // 4: quarry.entry.Chunk
+	(*Compression)(nil),    // 5: quarry.entry.Compression
+	(*Extent)(nil),         // 6: quarry.entry.Extent
+	(*Expiry)(nil),         // 7: quarry.entry.Expiry
+	(*Link)(nil),           // 8: quarry.entry.Link
+	(*Progress)(nil),       // 9: quarry.entry.Progress
+	(*Field)(nil),          // 10: quarry.entry.Field
+	(*PartRun)(nil),        // 11: quarry.entry.PartRun
+	(*Attributes)(nil),     // 12: quarry.entry.Attributes
+	(*Entry)(nil),          // 13: quarry.entry.Entry
+	(*Arrivals)(nil),       // 14: quarry.entry.Arrivals
+	(*Rule)(nil),           // 15: quarry.entry.Rule
+	(*RuleSet)(nil),        // 16: quarry.entry.RuleSet
+	(*RuleChange)(nil),     // 17: quarry.entry.RuleChange
+	(*LifetimeChange)(nil), // 18: quarry.entry.LifetimeChange
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
-	4,  // 1: quarry.entry.Chunk.compression:type_name -> quarry.entry.Compression
-	3,  // 2: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
+	5,  // 1: quarry.entry.Chunk.compression:type_name -> quarry.entry.Compression
+	4,  // 2: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
 	1,  // 3: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
 	0,  // 4: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
-	9,  // 5: quarry.entry.Attributes.fields:type_name -> quarry.entry.Field
-	9,  // 6: quarry.entry.Attributes.sums:type_name -> quarry.entry.Field
-	10, // 7: quarry.entry.Attributes.parts:type_name -> quarry.entry.PartRun
-	6,  // 8: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
-	7,  // 9: quarry.entry.Entry.links:type_name -> quarry.entry.Link
-	8,  // 10: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
-	2,  // 11: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	11, // 12: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
-	13, // 13: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
-	13, // 14: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
-	13, // 15: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
-	13, // 16: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
-	13, // 17: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
-	13, // 18: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
-	6,  // 19: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	14, // 20: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 5: quarry.entry.Attributes.fields:type_name -> quarry.entry.Field
+	10, // 6: quarry.entry.Attributes.sums:type_name -> quarry.entry.Field
+	11, // 7: quarry.entry.Attributes.parts:type_name -> quarry.entry.PartRun
+	7,  // 8: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
+	8,  // 9: quarry.entry.Entry.links:type_name -> quarry.entry.Link
+	9,  // 10: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
+	3,  // 11: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
+	12, // 12: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
+	2,  // 13: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
+	14, // 14: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
+	14, // 15: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
+	14, // 16: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
+	14, // 17: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
+	14, // 18: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
+	14, // 19: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
+	7,  // 20: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	15, // 21: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	17, // 22: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	15, // 23: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	7,  // 24: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	7,  // 25: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -1622,8 +1933,8 @@ func file_internal_base_entry_entry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   13,
+			NumEnums:      4,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

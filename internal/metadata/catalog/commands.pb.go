@@ -1288,7 +1288,9 @@ type Change struct {
 	Age     int64   `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
 	Timing  *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
 	// The latest demand for a check that the writer had heard of before it last found all copies of a long body.
-	CheckedFor    uint64 `protobuf:"varint,160,opt,name=checked_for,json=checkedFor,proto3" json:"checked_for,omitempty"`
+	CheckedFor uint64 `protobuf:"varint,160,opt,name=checked_for,json=checkedFor,proto3" json:"checked_for,omitempty"`
+	// The request names the expiry, so no rule is to change that. Changes from before protocol 7 lack this.
+	OwnExpiry     bool `protobuf:"varint,30,opt,name=own_expiry,json=ownExpiry,proto3" json:"own_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,6 +1505,13 @@ func (x *Change) GetCheckedFor() uint64 {
 		return x.CheckedFor
 	}
 	return 0
+}
+
+func (x *Change) GetOwnExpiry() bool {
+	if x != nil {
+		return x.OwnExpiry
+	}
+	return false
 }
 
 // Timing is what a gateway knows of a request's times without asking the shard's clock.
@@ -2178,6 +2187,8 @@ type Decide struct {
 	Unmet bool `protobuf:"varint,5,opt,name=unmet,proto3" json:"unmet,omitempty"`
 	// Present if the file is an upload, which the rename completes.
 	Assembly *Assembly `protobuf:"bytes,6,opt,name=assembly,proto3" json:"assembly,omitempty"`
+	// The file comes under the rule of its new name, and stays under the old one's. Commands from before protocol 7 lack this.
+	FollowsRules bool `protobuf:"varint,30,opt,name=follows_rules,json=followsRules,proto3" json:"follows_rules,omitempty"`
 	// As in a Change.
 	Deadline      int64   `protobuf:"varint,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	BeganAt       int64   `protobuf:"varint,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
@@ -2259,6 +2270,13 @@ func (x *Decide) GetAssembly() *Assembly {
 		return x.Assembly
 	}
 	return nil
+}
+
+func (x *Decide) GetFollowsRules() bool {
+	if x != nil {
+		return x.FollowsRules
+	}
+	return false
 }
 
 func (x *Decide) GetDeadline() int64 {
@@ -2405,10 +2423,14 @@ type Lifespan struct {
 	Linked bool `protobuf:"varint,6,opt,name=linked,proto3" json:"linked,omitempty"`
 	Guest  bool `protobuf:"varint,7,opt,name=guest,proto3" json:"guest,omitempty"`
 	// As in an Entry.
-	CreatedDoubt  int64 `protobuf:"varint,120,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
-	ModifiedDoubt int64 `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CreatedDoubt  int64              `protobuf:"varint,120,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
+	ModifiedDoubt int64              `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
+	ExpirySource  entry.ExpirySource `protobuf:"varint,30,opt,name=expiry_source,json=expirySource,proto3,enum=quarry.entry.ExpirySource" json:"expiry_source,omitempty"`
+	RuledAs       string             `protobuf:"bytes,31,opt,name=ruled_as,json=ruledAs,proto3" json:"ruled_as,omitempty"`
+	// The revision of the rules that the file has followed.
+	FollowedRevision uint64 `protobuf:"varint,32,opt,name=followed_revision,json=followedRevision,proto3" json:"followed_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Lifespan) Reset() {
@@ -2493,6 +2515,27 @@ func (x *Lifespan) GetCreatedDoubt() int64 {
 func (x *Lifespan) GetModifiedDoubt() int64 {
 	if x != nil {
 		return x.ModifiedDoubt
+	}
+	return 0
+}
+
+func (x *Lifespan) GetExpirySource() entry.ExpirySource {
+	if x != nil {
+		return x.ExpirySource
+	}
+	return entry.ExpirySource(0)
+}
+
+func (x *Lifespan) GetRuledAs() string {
+	if x != nil {
+		return x.RuledAs
+	}
+	return ""
+}
+
+func (x *Lifespan) GetFollowedRevision() uint64 {
+	if x != nil {
+		return x.FollowedRevision
 	}
 	return 0
 }
@@ -4015,6 +4058,8 @@ type Result struct {
 	Lifespan *Lifespan `protobuf:"bytes,20,opt,name=lifespan,proto3" json:"lifespan,omitempty"`
 	// After a sweep: there is work for another.
 	SweepAgain bool `protobuf:"varint,12,opt,name=sweep_again,json=sweepAgain,proto3" json:"sweep_again,omitempty"`
+	// To adopt_rules: the shard's files have many changes of rules to catch up with, so no more should come for now.
+	RulesBacklog bool `protobuf:"varint,31,opt,name=rules_backlog,json=rulesBacklog,proto3" json:"rules_backlog,omitempty"`
 	// The file whose edit is pending: with EDIT_PENDING, or with the DONE of the change that began it.
 	Editing uint64 `protobuf:"varint,30,opt,name=editing,proto3" json:"editing,omitempty"`
 	// To Renew, and with TOO_LATE and SUPERSEDED: the shard's time, unless it cannot tell.
@@ -4164,6 +4209,13 @@ func (x *Result) GetLifespan() *Lifespan {
 func (x *Result) GetSweepAgain() bool {
 	if x != nil {
 		return x.SweepAgain
+	}
+	return false
+}
+
+func (x *Result) GetRulesBacklog() bool {
+	if x != nil {
+		return x.RulesBacklog
 	}
 	return false
 }
@@ -4367,7 +4419,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xa9\a\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xc8\a\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -4401,7 +4453,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x03age\x18y \x01(\x03R\x03age\x12.\n" +
 	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12 \n" +
 	"\vchecked_for\x18\xa0\x01 \x01(\x04R\n" +
-	"checkedFor\"\xde\x01\n" +
+	"checkedFor\x12\x1d\n" +
+	"\n" +
+	"own_expiry\x18\x1e \x01(\bR\townExpiry\"\xde\x01\n" +
 	"\x06Timing\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
@@ -4460,7 +4514,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"conditions\x12\x1b\n" +
 	"\bconfined\x18\xab\x01 \x01(\bR\bconfined\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x9d\x03\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xc2\x03\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -4468,7 +4522,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"mayReplace\x12\x1c\n" +
 	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x14\n" +
 	"\x05unmet\x18\x05 \x01(\bR\x05unmet\x124\n" +
-	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\x12\x1a\n" +
+	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\x12#\n" +
+	"\rfollows_rules\x18\x1e \x01(\bR\ffollowsRules\x12\x1a\n" +
 	"\bdeadline\x18F \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x1d\n" +
 	"\n" +
@@ -4484,7 +4539,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\acopy_of\x18\x03 \x01(\x04R\x06copyOf\x126\n" +
 	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\x12\x1a\n" +
 	"\bverbatim\x18\x05 \x01(\bR\bverbatim\x12(\n" +
-	"\x04kept\x18\x06 \x01(\v2\x14.quarry.catalog.InfoR\x04kept\"\x8d\x02\n" +
+	"\x04kept\x18\x06 \x01(\v2\x14.quarry.catalog.InfoR\x04kept\"\x96\x03\n" +
 	"\bLifespan\x12,\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
 	"\n" +
@@ -4495,7 +4550,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06linked\x18\x06 \x01(\bR\x06linked\x12\x14\n" +
 	"\x05guest\x18\a \x01(\bR\x05guest\x12#\n" +
 	"\rcreated_doubt\x18x \x01(\x03R\fcreatedDoubt\x12%\n" +
-	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubt\"6\n" +
+	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubt\x12?\n" +
+	"\rexpiry_source\x18\x1e \x01(\x0e2\x1a.quarry.entry.ExpirySourceR\fexpirySource\x12\x19\n" +
+	"\bruled_as\x18\x1f \x01(\tR\aruledAs\x12+\n" +
+	"\x11followed_revision\x18  \x01(\x04R\x10followedRevision\"6\n" +
 	"\n" +
 	"ChosenPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x10\n" +
@@ -4606,7 +4664,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xfe\x06\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xa3\a\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -4627,7 +4685,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rchanged_input\x18\v \x01(\rR\fchangedInput\x124\n" +
 	"\blifespan\x18\x14 \x01(\v2\x18.quarry.catalog.LifespanR\blifespan\x12\x1f\n" +
 	"\vsweep_again\x18\f \x01(\bR\n" +
-	"sweepAgain\x12\x18\n" +
+	"sweepAgain\x12#\n" +
+	"\rrules_backlog\x18\x1f \x01(\bR\frulesBacklog\x12\x18\n" +
 	"\aediting\x18\x1e \x01(\x04R\aediting\x12\x12\n" +
 	"\x04time\x18F \x01(\x03R\x04time\x121\n" +
 	"\areceipt\x18G \x01(\v2\x17.quarry.catalog.ReceiptR\areceipt\x12.\n" +
@@ -4760,12 +4819,13 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*entry.Attributes)(nil), // 52: quarry.entry.Attributes
 	(*entry.Field)(nil),      // 53: quarry.entry.Field
 	(*Info)(nil),             // 54: quarry.catalog.Info
-	(*Relabel)(nil),          // 55: quarry.catalog.Relabel
-	(*Lease)(nil),            // 56: quarry.catalog.Lease
-	(*Binding)(nil),          // 57: quarry.catalog.Binding
-	(*Transaction)(nil),      // 58: quarry.catalog.Transaction
-	(*Hold)(nil),             // 59: quarry.catalog.Hold
-	(*Receipt)(nil),          // 60: quarry.catalog.Receipt
+	(entry.ExpirySource)(0),  // 55: quarry.entry.ExpirySource
+	(*Relabel)(nil),          // 56: quarry.catalog.Relabel
+	(*Lease)(nil),            // 57: quarry.catalog.Lease
+	(*Binding)(nil),          // 58: quarry.catalog.Binding
+	(*Transaction)(nil),      // 59: quarry.catalog.Transaction
+	(*Hold)(nil),             // 60: quarry.catalog.Hold
+	(*Receipt)(nil),          // 61: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -4830,32 +4890,33 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	16, // 59: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
 	54, // 60: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
 	50, // 61: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	46, // 62: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	55, // 63: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	47, // 64: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	49, // 65: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	42, // 66: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	56, // 67: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	43, // 68: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 69: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	46, // 70: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 71: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	54, // 72: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	46, // 73: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	39, // 74: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	57, // 75: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	58, // 76: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	43, // 77: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	59, // 78: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	16, // 79: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	60, // 80: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	47, // 81: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	41, // 82: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	55, // 62: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	46, // 63: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	56, // 64: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	47, // 65: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	49, // 66: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	42, // 67: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	57, // 68: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	43, // 69: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 70: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	46, // 71: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 72: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	54, // 73: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	46, // 74: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	39, // 75: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	58, // 76: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	59, // 77: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	43, // 78: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	60, // 79: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	16, // 80: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	61, // 81: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	47, // 82: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	41, // 83: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }

@@ -558,6 +558,7 @@ func (m *Change) CloneVT() *Change {
 	r.Age = m.Age
 	r.Timing = m.Timing.CloneVT()
 	r.CheckedFor = m.CheckedFor
+	r.OwnExpiry = m.OwnExpiry
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -810,6 +811,7 @@ func (m *Decide) CloneVT() *Decide {
 	r.Displaced = m.Displaced
 	r.Unmet = m.Unmet
 	r.Assembly = m.Assembly.CloneVT()
+	r.FollowsRules = m.FollowsRules
 	r.Deadline = m.Deadline
 	r.BeganAt = m.BeganAt
 	r.AwaitedAt = m.AwaitedAt
@@ -873,6 +875,9 @@ func (m *Lifespan) CloneVT() *Lifespan {
 	r.Guest = m.Guest
 	r.CreatedDoubt = m.CreatedDoubt
 	r.ModifiedDoubt = m.ModifiedDoubt
+	r.ExpirySource = m.ExpirySource
+	r.RuledAs = m.RuledAs
+	r.FollowedRevision = m.FollowedRevision
 	if rhs := m.Expiry; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Expiry }); ok {
 			r.Expiry = vtpb.CloneVT()
@@ -1391,6 +1396,7 @@ func (m *Result) CloneVT() *Result {
 	r.ChangedInput = m.ChangedInput
 	r.Lifespan = m.Lifespan.CloneVT()
 	r.SweepAgain = m.SweepAgain
+	r.RulesBacklog = m.RulesBacklog
 	r.Editing = m.Editing
 	r.Time = m.Time
 	r.Receipt = m.Receipt.CloneVT()
@@ -2744,6 +2750,9 @@ func (this *Change) EqualVT(that *Change) bool {
 			return false
 		}
 	}
+	if this.OwnExpiry != that.OwnExpiry {
+		return false
+	}
 	if this.Deadline != that.Deadline {
 		return false
 	}
@@ -3062,6 +3071,9 @@ func (this *Decide) EqualVT(that *Decide) bool {
 	if !this.Assembly.EqualVT(that.Assembly) {
 		return false
 	}
+	if this.FollowsRules != that.FollowsRules {
+		return false
+	}
 	if this.Deadline != that.Deadline {
 		return false
 	}
@@ -3168,6 +3180,15 @@ func (this *Lifespan) EqualVT(that *Lifespan) bool {
 		return false
 	}
 	if this.Guest != that.Guest {
+		return false
+	}
+	if this.ExpirySource != that.ExpirySource {
+		return false
+	}
+	if this.RuledAs != that.RuledAs {
+		return false
+	}
+	if this.FollowedRevision != that.FollowedRevision {
 		return false
 	}
 	if this.CreatedDoubt != that.CreatedDoubt {
@@ -3870,6 +3891,9 @@ func (this *Result) EqualVT(that *Result) bool {
 		return false
 	}
 	if this.Editing != that.Editing {
+		return false
+	}
+	if this.RulesBacklog != that.RulesBacklog {
 		return false
 	}
 	if this.RenewSoon != that.RenewSoon {
@@ -5309,6 +5333,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.OwnExpiry {
+		i--
+		if m.OwnExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.OtherFingerprints) > 0 {
 		for iNdEx := len(m.OtherFingerprints) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -6167,6 +6203,18 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.FollowsRules {
+		i--
+		if m.FollowsRules {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Assembly != nil {
 		size, err := m.Assembly.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6365,6 +6413,29 @@ func (m *Lifespan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.FollowedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedRevision))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.RuledAs) > 0 {
+		i -= len(m.RuledAs)
+		copy(dAtA[i:], m.RuledAs)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RuledAs)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.ExpirySource != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpirySource))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Guest {
 		i--
@@ -7856,6 +7927,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.RulesBacklog {
+		i--
+		if m.RulesBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Editing != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Editing))
 		i--
@@ -8840,6 +8923,9 @@ func (m *Change) SizeVT() (n int) {
 	if len(m.OtherFingerprints) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OtherFingerprints)*8)) + len(m.OtherFingerprints)*8
 	}
+	if m.OwnExpiry {
+		n += 3
+	}
 	if m.Deadline != 0 {
 		n += 10
 	}
@@ -9122,6 +9208,9 @@ func (m *Decide) SizeVT() (n int) {
 		l = m.Assembly.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FollowsRules {
+		n += 3
+	}
 	if m.Deadline != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Deadline))
 	}
@@ -9215,6 +9304,16 @@ func (m *Lifespan) SizeVT() (n int) {
 	}
 	if m.Guest {
 		n += 2
+	}
+	if m.ExpirySource != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpirySource))
+	}
+	l = len(m.RuledAs)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FollowedRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowedRevision))
 	}
 	if m.CreatedDoubt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedDoubt))
@@ -9779,6 +9878,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.Editing != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Editing))
+	}
+	if m.RulesBacklog {
+		n += 3
 	}
 	if m.RenewSoon {
 		n += 3
@@ -12498,6 +12600,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherFingerprints", wireType)
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnExpiry = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
@@ -14243,6 +14365,26 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsRules = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
@@ -14797,6 +14939,76 @@ func (m *Lifespan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Guest = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpirySource", wireType)
+			}
+			m.ExpirySource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpirySource |= entry.ExpirySource(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RuledAs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RuledAs = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowedRevision", wireType)
+			}
+			m.FollowedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CreatedDoubt", wireType)
@@ -18346,6 +18558,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RulesBacklog = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RenewSoon", wireType)
@@ -21372,6 +21604,26 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherFingerprints", wireType)
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnExpiry = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
@@ -23125,6 +23377,26 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsRules = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
@@ -23679,6 +23951,80 @@ func (m *Lifespan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Guest = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpirySource", wireType)
+			}
+			m.ExpirySource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpirySource |= entry.ExpirySource(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RuledAs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RuledAs = stringValue
+			iNdEx = postIndex
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowedRevision", wireType)
+			}
+			m.FollowedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CreatedDoubt", wireType)
@@ -27245,6 +27591,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RulesBacklog = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RenewSoon", wireType)

@@ -170,6 +170,10 @@ type Summary struct {
 	RepacksFrom int64 `protobuf:"varint,20,opt,name=repacks_from,json=repacksFrom,proto3" json:"repacks_from,omitempty"`
 	// The scrub's current round reads no slab after this one.
 	ScrubEnd uint64 `protobuf:"varint,21,opt,name=scrub_end,json=scrubEnd,proto3" json:"scrub_end,omitempty"`
+	// How many changes of rules have concerned a lifetime.
+	RuleChanges uint64 `protobuf:"varint,50,opt,name=rule_changes,json=ruleChanges,proto3" json:"rule_changes,omitempty"`
+	// Absent once every file has followed them all.
+	RuleWalk *RuleWalk `protobuf:"bytes,51,opt,name=rule_walk,json=ruleWalk,proto3" json:"rule_walk,omitempty"`
 	// The log index at which a hold last lost its last live byte.
 	LastHoldDiedAt uint64 `protobuf:"varint,40,opt,name=last_hold_died_at,json=lastHoldDiedAt,proto3" json:"last_hold_died_at,omitempty"`
 	// The latest time that any tombstone has.
@@ -370,6 +374,20 @@ func (x *Summary) GetScrubEnd() uint64 {
 	return 0
 }
 
+func (x *Summary) GetRuleChanges() uint64 {
+	if x != nil {
+		return x.RuleChanges
+	}
+	return 0
+}
+
+func (x *Summary) GetRuleWalk() *RuleWalk {
+	if x != nil {
+		return x.RuleWalk
+	}
+	return nil
+}
+
 func (x *Summary) GetLastHoldDiedAt() uint64 {
 	if x != nil {
 		return x.LastHoldDiedAt
@@ -516,6 +534,78 @@ func (x *Barrier) GetSteadiesName() bool {
 	return false
 }
 
+// RuleWalk is a pass over all of a shard's files, which has them follow its changes of rules (rulechanges.go).
+type RuleWalk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The changes that came before the pass began are kept under this number, and those since under the next.
+	Pass uint64 `protobuf:"varint,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	// How many records each of the two has.
+	Records     int64 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
+	NextRecords int64 `protobuf:"varint,3,opt,name=next_records,json=nextRecords,proto3" json:"next_records,omitempty"`
+	// The last file that it has come to.
+	After         uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleWalk) Reset() {
+	*x = RuleWalk{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleWalk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleWalk) ProtoMessage() {}
+
+func (x *RuleWalk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleWalk.ProtoReflect.Descriptor instead.
+func (*RuleWalk) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RuleWalk) GetPass() uint64 {
+	if x != nil {
+		return x.Pass
+	}
+	return 0
+}
+
+func (x *RuleWalk) GetRecords() int64 {
+	if x != nil {
+		return x.Records
+	}
+	return 0
+}
+
+func (x *RuleWalk) GetNextRecords() int64 {
+	if x != nil {
+		return x.NextRecords
+	}
+	return 0
+}
+
+func (x *RuleWalk) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 // Pointer leads from a name to one link of a file.
 type Pointer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -527,7 +617,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +629,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +642,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Pointer) GetFile() uint64 {
@@ -581,7 +671,7 @@ type PreviousShard struct {
 
 func (x *PreviousShard) Reset() {
 	*x = PreviousShard{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +683,7 @@ func (x *PreviousShard) String() string {
 func (*PreviousShard) ProtoMessage() {}
 
 func (x *PreviousShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +696,7 @@ func (x *PreviousShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousShard.ProtoReflect.Descriptor instead.
 func (*PreviousShard) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PreviousShard) GetShard() uint32 {
@@ -637,7 +727,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +739,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +752,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Binding) GetPointer() *Pointer {
@@ -722,7 +812,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +824,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +837,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Info) GetFile() uint64 {
@@ -862,7 +952,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +964,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +977,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ending) GetSize() int64 {
@@ -934,7 +1024,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1036,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1049,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -1014,7 +1104,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1116,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1129,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -1061,7 +1151,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1163,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1176,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -1122,7 +1212,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1224,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1237,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -1186,7 +1276,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1288,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1301,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -1258,7 +1348,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1360,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1373,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -1348,7 +1438,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1450,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1463,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -1489,7 +1579,7 @@ type Relabel struct {
 
 func (x *Relabel) Reset() {
 	*x = Relabel{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1591,7 @@ func (x *Relabel) String() string {
 func (*Relabel) ProtoMessage() {}
 
 func (x *Relabel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1604,7 @@ func (x *Relabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
 func (*Relabel) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Relabel) GetVersion() uint64 {
@@ -1571,7 +1661,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1673,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1686,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -1702,7 +1792,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1804,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1817,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -1846,7 +1936,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1948,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1961,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -1902,7 +1992,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2004,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2017,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -1968,7 +2058,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2070,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2083,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Copy) GetStore() string {
@@ -2021,7 +2111,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2123,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2136,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -2101,7 +2191,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2203,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2216,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -2274,7 +2364,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2376,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2389,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -2332,7 +2422,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2434,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2447,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -2401,7 +2491,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2503,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2516,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -2457,7 +2547,7 @@ type SetBack struct {
 
 func (x *SetBack) Reset() {
 	*x = SetBack{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2559,7 @@ func (x *SetBack) String() string {
 func (*SetBack) ProtoMessage() {}
 
 func (x *SetBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2572,7 @@ func (x *SetBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
 func (*SetBack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetBack) GetFrom() int64 {
@@ -2510,7 +2600,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\x9c\b\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xf6\b\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2536,7 +2626,9 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x0funstriped_files\x18\x12 \x01(\x03R\x0eunstripedFiles\x12#\n" +
 	"\rexpiries_from\x18\x13 \x01(\fR\fexpiriesFrom\x12!\n" +
 	"\frepacks_from\x18\x14 \x01(\x03R\vrepacksFrom\x12\x1b\n" +
-	"\tscrub_end\x18\x15 \x01(\x04R\bscrubEnd\x12)\n" +
+	"\tscrub_end\x18\x15 \x01(\x04R\bscrubEnd\x12!\n" +
+	"\frule_changes\x182 \x01(\x04R\vruleChanges\x125\n" +
+	"\trule_walk\x183 \x01(\v2\x18.quarry.catalog.RuleWalkR\bruleWalk\x12)\n" +
 	"\x11last_hold_died_at\x18( \x01(\x04R\x0elastHoldDiedAt\x12)\n" +
 	"\x10latest_tombstone\x18F \x01(\x03R\x0flatestTombstone\x12?\n" +
 	"\x0frepack_switches\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x0erepackSwitches\x12\x14\n" +
@@ -2551,7 +2643,12 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\x03R\x04from\x12\x16\n" +
 	"\x06length\x18\x06 \x01(\x03R\x06length\x12#\n" +
-	"\rsteadies_name\x18\a \x01(\bR\fsteadiesName\"=\n" +
+	"\rsteadies_name\x18\a \x01(\bR\fsteadiesName\"q\n" +
+	"\bRuleWalk\x12\x12\n" +
+	"\x04pass\x18\x01 \x01(\x04R\x04pass\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\x03R\arecords\x12!\n" +
+	"\fnext_records\x18\x03 \x01(\x03R\vnextRecords\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +
@@ -2768,78 +2865,80 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
 	(*Summary)(nil),          // 2: quarry.catalog.Summary
 	(*Barrier)(nil),          // 3: quarry.catalog.Barrier
-	(*Pointer)(nil),          // 4: quarry.catalog.Pointer
-	(*PreviousShard)(nil),    // 5: quarry.catalog.PreviousShard
-	(*Binding)(nil),          // 6: quarry.catalog.Binding
-	(*Info)(nil),             // 7: quarry.catalog.Info
-	(*Ending)(nil),           // 8: quarry.catalog.Ending
-	(*Part)(nil),             // 9: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 10: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 11: quarry.catalog.Edit
-	(*Move)(nil),             // 12: quarry.catalog.Move
-	(*Receipt)(nil),          // 13: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 14: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 15: quarry.catalog.Transaction
-	(*Relabel)(nil),          // 16: quarry.catalog.Relabel
-	(*Lease)(nil),            // 17: quarry.catalog.Lease
-	(*Hold)(nil),             // 18: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 19: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 20: quarry.catalog.BackRef
-	(*Copy)(nil),             // 21: quarry.catalog.Copy
-	(*Gap)(nil),              // 22: quarry.catalog.Gap
-	(*Slab)(nil),             // 23: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 24: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 25: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 26: quarry.catalog.CordonedStores
-	(*SetBack)(nil),          // 27: quarry.catalog.SetBack
-	(*entry.Arrivals)(nil),   // 28: quarry.entry.Arrivals
-	(entry.Tier)(0),          // 29: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 30: quarry.entry.Attributes
-	(*entry.Extent)(nil),     // 31: quarry.entry.Extent
-	(entry.Code)(0),          // 32: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 33: quarry.entry.Chunk
+	(*RuleWalk)(nil),         // 4: quarry.catalog.RuleWalk
+	(*Pointer)(nil),          // 5: quarry.catalog.Pointer
+	(*PreviousShard)(nil),    // 6: quarry.catalog.PreviousShard
+	(*Binding)(nil),          // 7: quarry.catalog.Binding
+	(*Info)(nil),             // 8: quarry.catalog.Info
+	(*Ending)(nil),           // 9: quarry.catalog.Ending
+	(*Part)(nil),             // 10: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 11: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 12: quarry.catalog.Edit
+	(*Move)(nil),             // 13: quarry.catalog.Move
+	(*Receipt)(nil),          // 14: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 15: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 16: quarry.catalog.Transaction
+	(*Relabel)(nil),          // 17: quarry.catalog.Relabel
+	(*Lease)(nil),            // 18: quarry.catalog.Lease
+	(*Hold)(nil),             // 19: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 20: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 21: quarry.catalog.BackRef
+	(*Copy)(nil),             // 22: quarry.catalog.Copy
+	(*Gap)(nil),              // 23: quarry.catalog.Gap
+	(*Slab)(nil),             // 24: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 25: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 26: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 27: quarry.catalog.CordonedStores
+	(*SetBack)(nil),          // 28: quarry.catalog.SetBack
+	(*entry.Arrivals)(nil),   // 29: quarry.entry.Arrivals
+	(entry.Tier)(0),          // 30: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 31: quarry.entry.Attributes
+	(*entry.Extent)(nil),     // 32: quarry.entry.Extent
+	(entry.Code)(0),          // 33: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 34: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
-	28, // 0: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
-	27, // 1: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
-	3,  // 2: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
-	4,  // 3: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
-	5,  // 4: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	29, // 5: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	30, // 6: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	30, // 7: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	28, // 8: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
-	31, // 9: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	12, // 10: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	7,  // 11: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	4,  // 12: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	14, // 13: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	4,  // 14: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	16, // 15: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	30, // 16: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	29, // 17: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	28, // 18: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	32, // 19: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	19, // 20: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 21: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 22: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	21, // 23: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	21, // 24: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	22, // 25: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	32, // 26: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	21, // 27: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	33, // 28: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	4,  // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
+	29, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
+	28, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	3,  // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
+	5,  // 4: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
+	6,  // 5: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
+	30, // 6: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	31, // 7: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	31, // 8: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	29, // 9: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	32, // 10: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	13, // 11: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	8,  // 12: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	5,  // 13: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	15, // 14: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	5,  // 15: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	17, // 16: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	31, // 17: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	30, // 18: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	29, // 19: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	33, // 20: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	20, // 21: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 22: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 23: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	22, // 24: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	22, // 25: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	23, // 26: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	33, // 27: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	22, // 28: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	34, // 29: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -2847,15 +2946,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[12].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1158,6 +1158,7 @@ type Command struct {
 	//	*Command_CancelDeleteBucket
 	//	*Command_DeleteBucket
 	//	*Command_ForgetLeftovers
+	//	*Command_RulesAnnounced
 	//	*Command_Drain
 	//	*Command_Undrain
 	//	*Command_Remove
@@ -1174,6 +1175,8 @@ type Command struct {
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If it is set, the command takes effect only if none with this key has lately.
 	Receipt *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Files that exist are to follow what it changes of the rules. Commands from before protocol 7 lack this.
+	FilesFollow bool `protobuf:"varint,52,opt,name=files_follow,json=filesFollow,proto3" json:"files_follow,omitempty"`
 	// What a command with a receipt changes, such as a bucket. Commands on one subject can undo each other.
 	Subject string `protobuf:"bytes,70,opt,name=subject,proto3" json:"subject,omitempty"`
 	// For a command with a receipt. They mean what a catalog.Change's do.
@@ -1285,6 +1288,15 @@ func (x *Command) GetForgetLeftovers() *DeleteIntent {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetRulesAnnounced() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RulesAnnounced); ok {
+			return x.RulesAnnounced
+		}
+	}
+	return 0
 }
 
 func (x *Command) GetDrain() string {
@@ -1411,6 +1423,13 @@ func (x *Command) GetReceipt() *Receipt {
 	return nil
 }
 
+func (x *Command) GetFilesFollow() bool {
+	if x != nil {
+		return x.FilesFollow
+	}
+	return false
+}
+
 func (x *Command) GetSubject() string {
 	if x != nil {
 		return x.Subject
@@ -1526,6 +1545,11 @@ type Command_ForgetLeftovers struct {
 	ForgetLeftovers *DeleteIntent `protobuf:"bytes,50,opt,name=forget_leftovers,json=forgetLeftovers,proto3,oneof"`
 }
 
+type Command_RulesAnnounced struct {
+	// Every shard has the rules of this revision.
+	RulesAnnounced uint64 `protobuf:"varint,51,opt,name=rules_announced,json=rulesAnnounced,proto3,oneof"`
+}
+
 type Command_Drain struct {
 	// The operator's. The first two name a node.
 	Drain string `protobuf:"bytes,6,opt,name=drain,proto3,oneof"`
@@ -1594,6 +1618,8 @@ func (*Command_CancelDeleteBucket) isCommand_Kind() {}
 func (*Command_DeleteBucket) isCommand_Kind() {}
 
 func (*Command_ForgetLeftovers) isCommand_Kind() {}
+
+func (*Command_RulesAnnounced) isCommand_Kind() {}
 
 func (*Command_Drain) isCommand_Kind() {}
 
@@ -1808,7 +1834,11 @@ type PutBucket struct {
 	// Unset, it leaves them as they are. Its revision is ignored.
 	Rules *entry.RuleSet `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
 	// If there are any, the bucket must exist, and one of them must be "*" or the ETag of its rules.
-	Match         []string `protobuf:"bytes,4,rep,name=match,proto3" json:"match,omitempty"`
+	Match []string `protobuf:"bytes,4,rep,name=match,proto3" json:"match,omitempty"`
+	// As in a RuleChange.
+	Existing []string `protobuf:"bytes,5,rep,name=existing,proto3" json:"existing,omitempty"`
+	// The sender cannot say "never". So a prefix keeps such a setting, unless the new rules give it a time instead.
+	KeepsNever    bool `protobuf:"varint,6,opt,name=keeps_never,json=keepsNever,proto3" json:"keeps_never,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1869,6 +1899,20 @@ func (x *PutBucket) GetMatch() []string {
 		return x.Match
 	}
 	return nil
+}
+
+func (x *PutBucket) GetExisting() []string {
+	if x != nil {
+		return x.Existing
+	}
+	return nil
+}
+
+func (x *PutBucket) GetKeepsNever() bool {
+	if x != nil {
+		return x.KeepsNever
+	}
+	return false
 }
 
 // Remove takes out a node that was found empty after this draining.
@@ -2189,8 +2233,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xea\n" +
-	"\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xb8\v\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -2198,7 +2241,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x13begin_delete_bucket\x18\x03 \x01(\tH\x00R\x11beginDeleteBucket\x122\n" +
 	"\x14cancel_delete_bucket\x18\x04 \x01(\tH\x00R\x12cancelDeleteBucket\x12B\n" +
 	"\rdelete_bucket\x18\x05 \x01(\v2\x1b.quarry.roster.DeleteIntentH\x00R\fdeleteBucket\x12H\n" +
-	"\x10forget_leftovers\x182 \x01(\v2\x1b.quarry.roster.DeleteIntentH\x00R\x0fforgetLeftovers\x12\x16\n" +
+	"\x10forget_leftovers\x182 \x01(\v2\x1b.quarry.roster.DeleteIntentH\x00R\x0fforgetLeftovers\x12)\n" +
+	"\x0frules_announced\x183 \x01(\x04H\x00R\x0erulesAnnounced\x12\x16\n" +
 	"\x05drain\x18\x06 \x01(\tH\x00R\x05drain\x12\x1a\n" +
 	"\aundrain\x18\a \x01(\tH\x00R\aundrain\x12/\n" +
 	"\x06remove\x18\b \x01(\v2\x15.quarry.roster.RemoveH\x00R\x06remove\x12\x1c\n" +
@@ -2214,7 +2258,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\bkeep_out\x18( \x01(\v2\x1a.quarry.roster.LostRostersH\x00R\akeepOut\x12K\n" +
 	"\x10excuse_witnesses\x18) \x01(\v2\x1e.quarry.roster.ExcuseWitnessesH\x00R\x0fexcuseWitnesses\x12>\n" +
 	"\x0frevoke_identity\x18P \x01(\v2\x13.quarry.roster.NodeH\x00R\x0erevokeIdentity\x120\n" +
-	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12\x18\n" +
+	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12!\n" +
+	"\ffiles_follow\x184 \x01(\bR\vfilesFollow\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12\x1a\n" +
 	"\bdeadline\x18G \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18H \x01(\x03R\abeganAt\x12\x1d\n" +
@@ -2243,12 +2288,15 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aReceipt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x04R\vfingerprint\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04note\"\x9b\x01\n" +
+	"\x04note\x18\x03 \x01(\fR\x04note\"\xd8\x01\n" +
 	"\tPutBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
 	"\bexpected\x18\x02 \x01(\x0e2\x17.quarry.roster.ExpectedR\bexpected\x12+\n" +
 	"\x05rules\x18\x03 \x01(\v2\x15.quarry.entry.RuleSetR\x05rules\x12\x14\n" +
-	"\x05match\x18\x04 \x03(\tR\x05match\";\n" +
+	"\x05match\x18\x04 \x03(\tR\x05match\x12\x1a\n" +
+	"\bexisting\x18\x05 \x03(\tR\bexisting\x12\x1f\n" +
+	"\vkeeps_never\x18\x06 \x01(\bR\n" +
+	"keepsNever\";\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2379,6 +2427,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_CancelDeleteBucket)(nil),
 		(*Command_DeleteBucket)(nil),
 		(*Command_ForgetLeftovers)(nil),
+		(*Command_RulesAnnounced)(nil),
 		(*Command_Drain)(nil),
 		(*Command_Undrain)(nil),
 		(*Command_Remove)(nil),

@@ -378,6 +378,7 @@ func (m *Command) CloneVT() *Command {
 	}
 	r := new(Command)
 	r.Receipt = m.Receipt.CloneVT()
+	r.FilesFollow = m.FilesFollow
 	r.Subject = m.Subject
 	r.Deadline = m.Deadline
 	r.BeganAt = m.BeganAt
@@ -455,6 +456,15 @@ func (m *Command_ForgetLeftovers) CloneVT() isCommand_Kind {
 	}
 	r := new(Command_ForgetLeftovers)
 	r.ForgetLeftovers = m.ForgetLeftovers.CloneVT()
+	return r
+}
+
+func (m *Command_RulesAnnounced) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_RulesAnnounced)(nil)
+	}
+	r := new(Command_RulesAnnounced)
+	r.RulesAnnounced = m.RulesAnnounced
 	return r
 }
 
@@ -666,6 +676,7 @@ func (m *PutBucket) CloneVT() *PutBucket {
 	r := new(PutBucket)
 	r.Bucket = m.Bucket
 	r.Expected = m.Expected
+	r.KeepsNever = m.KeepsNever
 	if rhs := m.Rules; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.RuleSet }); ok {
 			r.Rules = vtpb.CloneVT()
@@ -677,6 +688,11 @@ func (m *PutBucket) CloneVT() *PutBucket {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Match = tmpContainer
+	}
+	if rhs := m.Existing; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Existing = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1343,6 +1359,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if !this.Receipt.EqualVT(that.Receipt) {
 		return false
 	}
+	if this.FilesFollow != that.FilesFollow {
+		return false
+	}
 	if this.Subject != that.Subject {
 		return false
 	}
@@ -1791,6 +1810,23 @@ func (this *Command_ForgetLeftovers) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_RulesAnnounced) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_RulesAnnounced)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RulesAnnounced != that.RulesAnnounced {
+		return false
+	}
+	return true
+}
+
 func (this *Command_RevokeIdentity) EqualVT(thatIface isCommand_Kind) bool {
 	that, ok := thatIface.(*Command_RevokeIdentity)
 	if !ok {
@@ -1955,6 +1991,18 @@ func (this *PutBucket) EqualVT(that *PutBucket) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if len(this.Existing) != len(that.Existing) {
+		return false
+	}
+	for i, vx := range this.Existing {
+		vy := that.Existing[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.KeepsNever != that.KeepsNever {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3139,6 +3187,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.FilesFollow {
+		i--
+		if m.FilesFollow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Receipt != nil {
 		size, err := m.Receipt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3532,6 +3592,20 @@ func (m *Command_ForgetLeftovers) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_RulesAnnounced) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RulesAnnounced) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesAnnounced))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0x98
+	return len(dAtA) - i, nil
+}
 func (m *Command_RevokeIdentity) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3753,6 +3827,25 @@ func (m *PutBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsNever {
+		i--
+		if m.KeepsNever {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Existing) > 0 {
+		for iNdEx := len(m.Existing) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Existing[iNdEx])
+			copy(dAtA[i:], m.Existing[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Existing[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
 	}
 	if len(m.Match) > 0 {
 		for iNdEx := len(m.Match) - 1; iNdEx >= 0; iNdEx-- {
@@ -4405,6 +4498,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Receipt.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FilesFollow {
+		n += 3
+	}
 	l = len(m.Subject)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4674,6 +4770,15 @@ func (m *Command_ForgetLeftovers) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_RulesAnnounced) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesAnnounced))
+	return n
+}
 func (m *Command_RevokeIdentity) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4784,6 +4889,15 @@ func (m *PutBucket) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Existing) > 0 {
+		for _, s := range m.Existing {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.KeepsNever {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8078,6 +8192,46 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_ForgetLeftovers{ForgetLeftovers: v}
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesAnnounced", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_RulesAnnounced{RulesAnnounced: v}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FilesFollow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FilesFollow = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
@@ -8933,6 +9087,58 @@ func (m *PutBucket) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Match = append(m.Match, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Existing", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Existing = append(m.Existing, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsNever", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsNever = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12712,6 +12918,46 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_ForgetLeftovers{ForgetLeftovers: v}
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesAnnounced", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_RulesAnnounced{RulesAnnounced: v}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FilesFollow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FilesFollow = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subject", wireType)
@@ -13585,6 +13831,62 @@ func (m *PutBucket) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Match = append(m.Match, stringValue)
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Existing", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Existing = append(m.Existing, stringValue)
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsNever", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsNever = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
