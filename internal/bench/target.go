@@ -3,8 +3,9 @@ package bench
 import (
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
+
+	"fernhill.example/quarry/internal/base/input"
 )
 
 // Target is a bound on one figure of a report.
@@ -18,9 +19,9 @@ const atMost, atLeast = "<=", ">="
 // ParseTarget reads a target such as "append_p50_ms<=2.5".
 func ParseTarget(text string) (Target, error) {
 	for _, relation := range []string{atMost, atLeast} {
-		figure, number, _ := strings.Cut(text, relation)
-		if bound, err := strconv.ParseFloat(strings.TrimSpace(number), 64); err == nil {
-			return Target{strings.TrimSpace(figure), relation, bound}, nil
+		if figure, number, found := strings.Cut(text, relation); found {
+			bound, err := input.Number(number)
+			return Target{strings.TrimSpace(figure), relation, bound}, err
 		}
 	}
 	return Target{}, errors.New("want a figure's name, then <= or >=, then a number")

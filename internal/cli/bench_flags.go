@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
 
 	"github.com/dustin/go-humanize"
 
+	"fernhill.example/quarry/internal/base/input"
 	"fernhill.example/quarry/internal/bench"
 	"fernhill.example/quarry/internal/bench/ledger"
 )
@@ -21,32 +21,14 @@ func (f positiveFlag[T]) Type() string   { return "number" }
 func (f positiveFlag[T]) String() string { return fmt.Sprint(*f.value) }
 
 func (f positiveFlag[T]) Set(text string) error {
-	number, err := strconv.ParseFloat(text, 64)
-	if err != nil || !(number > 0 && number <= math.MaxInt32) || float64(T(number)) != number {
+	number, err := input.Number(text)
+	if err != nil {
+		return err
+	}
+	if number == 0 || number > math.MaxInt32 || float64(T(number)) != number {
 		return errors.New("want a number above zero, and a whole one for a count")
 	}
 	*f.value = T(number)
-	return nil
-}
-
-// byteCount is a flag such as 4GB or 512MiB.
-type byteCount int64
-
-func (f *byteCount) Type() string { return "size" }
-
-func (f *byteCount) String() string {
-	if *f%1000 == 0 {
-		return humanize.Bytes(uint64(*f))
-	}
-	return humanize.IBytes(uint64(*f))
-}
-
-func (f *byteCount) Set(text string) error {
-	bytes, err := humanize.ParseBytes(text)
-	if err != nil || bytes > math.MaxInt64 {
-		return errors.New("want a size such as 4GB or 512MiB")
-	}
-	*f = byteCount(bytes)
 	return nil
 }
 
@@ -71,8 +53,11 @@ func (f *recordSize) Set(text string) error {
 		*f = recordSize(size)
 		return nil
 	}
-	bytes, err := humanize.ParseBytes(text)
-	if err != nil || bytes < uint64(ledger.MinSize) || bytes > uint64(ledger.MaxSize) {
+	bytes, err := input.Size(text)
+	if err != nil {
+		return fmt.Errorf("want mixed, long or a size: %w", err)
+	}
+	if bytes < int64(ledger.MinSize) || bytes > int64(ledger.MaxSize) {
 		return fmt.Errorf("want mixed, long, or a size from %d B to %s", ledger.MinSize, humanize.IBytes(uint64(ledger.MaxSize)))
 	}
 	*f = recordSize(bytes)

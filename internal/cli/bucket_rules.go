@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/input"
 )
 
 func (a *app) bucketRuleCommand() *cobra.Command {
@@ -75,9 +76,9 @@ func ruleSeconds(flag, text string) (int64, error) {
 	if text == "none" {
 		return 0, nil
 	}
-	span, err := parseLifetime(text)
-	if err != nil || span <= 0 {
-		return 0, usagef("%s %q is not a time like 90s, 12h or 30d", flag, text)
+	span, err := input.Lifetime(text)
+	if err != nil {
+		return 0, usagef("%s %w", flag, err)
 	}
 	return int64(math.Ceil(span.Seconds())), nil
 }

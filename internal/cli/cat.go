@@ -23,14 +23,11 @@ func (a *app) catCommand() *cobra.Command {
 			if !cmd.Flags().Changed("length") {
 				length = toTheEnd
 			}
-			if offset < 0 || length < 0 {
-				return usagef("--offset and --length cannot be negative")
-			}
 			return a.withFiles(cmd, args, func(file client.File) error { return copyRange(cmd, file, offset, length) })
 		},
 	}
-	cmd.Flags().Int64Var(&offset, "offset", 0, "begin at this `byte`")
-	cmd.Flags().Int64Var(&length, "length", 0, "print at most this many `bytes`")
+	cmd.Flags().Var((*byteCount)(&offset), "offset", "begin at this `byte`")
+	cmd.Flags().Var((*byteCount)(&length), "length", "print at most this many `bytes`")
 	return cmd
 }
 

@@ -1,13 +1,12 @@
 package cli
 
 import (
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/input"
 )
 
 // expiryFlags are the ways to say when a file is gone.
@@ -16,9 +15,9 @@ type expiryFlags struct {
 }
 
 func (f *expiryFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.ttl, "ttl", "", "`lifetime`, such as 90s, 12h or 30d, or \"none\"")
+	cmd.Flags().StringVar(&f.ttl, "ttl", "", "`lifetime`, such as 90s, 12h, 30d, 2w or 1y, or \"none\"")
 	cmd.Flags().StringVar(&f.anchor, "anchor", "created", "`time` that --ttl counts from: \"created\", or \"modified\" so that each write moves the expiry")
-	cmd.Flags().StringVar(&f.at, "expires-at", "", "fixed `time` of expiry, in RFC 3339")
+	cmd.Flags().StringVar(&f.at, "expires-at", "", "fixed `time` of expiry, in RFC 3339, or a date for its start in UTC")
 	cmd.MarkFlagsMutuallyExclusive("ttl", "expires-at")
 	cmd.MarkFlagsMutuallyExclusive("anchor", "expires-at")
 }
@@ -28,9 +27,14 @@ func (f *expiryFlags) expiry() (client.Expiry, error) {
 		return client.Expiry{}, usagef("--anchor is \"created\" or \"modified\", and goes with --ttl")
 	}
 	if f.at != "" {
-		moment, err := time.Parse(time.RFC3339, f.at)
-		if err != nil || moment.IsZero() {
-			return client.Expiry{}, usagef("--expires-at %q is not a time like 2030-01-31T12:00:00Z", f.at)
+		moment, err := input.Time(f.at)
+		switch {
+		case err != nil:
+			return client.Expiry{}, usagef("--expires-at %w", err)
+		case moment.IsZero():
+			return client.Expiry{}, usagef("--expires-at %q is not a time, but what a program prints for none", f.at)
+		case input.IsDate(f.at) && moment.Before(time.Now()): // Whoever names today may mean its end.
+			return client.Expiry{}, usagef("--expires-at %q means 00:00 UTC, which has passed: name a later day, or add the time of day", f.at)
 		}
 		return client.At(moment), nil
 	}
@@ -40,24 +44,12 @@ func (f *expiryFlags) expiry() (client.Expiry, error) {
 	case "none":
 		return client.Never(), nil
 	}
-	ttl, err := parseLifetime(f.ttl)
-	if err != nil || ttl <= 0 {
-		return client.Expiry{}, usagef("--ttl %q is not a lifetime like 90s, 12h or 30d", f.ttl)
+	ttl, err := input.Lifetime(f.ttl)
+	if err != nil {
+		return client.Expiry{}, usagef("--ttl %w", err)
 	}
 	if f.anchor == "modified" {
 		return client.AfterModification(ttl), nil
 	}
 	return client.AfterCreation(ttl), nil
-}
-
-// parseLifetime adds days to Go's durations, and reads a bare number as seconds, as the API does.
-func parseLifetime(text string) (time.Duration, error) {
-	if days, ok := strings.CutSuffix(text, "d"); ok {
-		count, err := strconv.ParseUint(days, 10, 16)
-		return time.Duration(count) * 24 * time.Hour, err
-	}
-	if seconds, err := strconv.ParseUint(text, 10, 32); err == nil {
-		return time.Duration(seconds) * time.Second, nil
-	}
-	return time.ParseDuration(text)
 }

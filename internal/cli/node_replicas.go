@@ -3,11 +3,11 @@ package cli
 import (
 	"fmt"
 	"io"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/input"
 )
 
 func (a *app) nodeReplicasCommand() *cobra.Command {
@@ -18,12 +18,12 @@ func (a *app) nodeReplicasCommand() *cobra.Command {
 	}
 	noWait := noWaitFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		count, err := strconv.Atoi(args[0])
-		if err != nil || count < 0 {
-			return usagef("%q is not a number of replicas", args[0])
+		count, err := input.Count(args[0])
+		if err != nil {
+			return usageError{err}
 		}
 		return a.withClient(func(c *client.Client) error {
-			if err := c.SetReplicas(cmd.Context(), count); err != nil || *noWait {
+			if err := c.SetReplicas(cmd.Context(), int(count)); err != nil || *noWait {
 				return err
 			}
 			list, err := watch(cmd, c, groupsSettled)

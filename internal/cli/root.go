@@ -100,6 +100,7 @@ there is one of that name, and otherwise a key in the bucket "default".
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())
 	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.recoverCommand())
 	group("Run one node", roleCommands()...)
+	readValuesStrictly(root)
 	return root
 }
 

@@ -19,7 +19,7 @@ const (
 )
 
 func (a *app) tailCommand() *cobra.Command {
-	var lines uint16
+	var lines int
 	var lastBytes, from int64
 	var follow bool
 	cmd := &cobra.Command{
@@ -31,9 +31,6 @@ goes before its last bytes could be read, the exit code is 1.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeEach(a.completeName),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if lastBytes < 0 || from < 0 {
-				return usagef("--bytes and --from cannot be negative")
-			}
 			start := func(file client.File, version client.Info) (int64, error) {
 				switch {
 				case cmd.Flags().Changed("bytes"):
@@ -41,7 +38,7 @@ goes before its last bytes could be read, the exit code is 1.`,
 				case cmd.Flags().Changed("from"):
 					return from, nil
 				default:
-					return startOfLastLines(cmd.Context(), file, version, int(lines))
+					return startOfLastLines(cmd.Context(), file, version, lines)
 				}
 			}
 			open := openEnd
@@ -63,9 +60,9 @@ goes before its last bytes could be read, the exit code is 1.`,
 		},
 	}
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "wait for appends")
-	cmd.Flags().Uint16VarP(&lines, "lines", "n", 10, "begin this `many` lines before the end")
-	cmd.Flags().Int64VarP(&lastBytes, "bytes", "c", 0, "begin this `many` bytes before the end")
-	cmd.Flags().Int64Var(&from, "from", 0, "begin at this `byte`")
+	cmd.Flags().IntVarP(&lines, "lines", "n", 10, "begin this `many` lines before the end")
+	cmd.Flags().VarP((*byteCount)(&lastBytes), "bytes", "c", "begin this `many` bytes before the end")
+	cmd.Flags().Var((*byteCount)(&from), "from", "begin at this `byte`")
 	cmd.MarkFlagsMutuallyExclusive("lines", "bytes", "from")
 	return cmd
 }

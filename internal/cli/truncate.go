@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"math/big"
-	"regexp"
-
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/input"
 )
 
 func (a *app) truncateCommand() *cobra.Command {
@@ -18,31 +15,13 @@ func (a *app) truncateCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeEach(a.completeName),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			size, ok := parseExactSize(args[1])
-			if !ok {
-				return usagef("%q is not a whole number of bytes like 4096, 4.1MB or 10MiB", args[1])
+			size, err := input.Size(args[1])
+			if err != nil {
+				return usageError{err}
 			}
 			return a.changeFile(cmd, args[0], func(file client.File) (client.Info, error) {
 				return file.Truncate(cmd.Context(), size)
 			})
 		},
 	}
-}
-
-// exactSize has no commas and no bare K or M, which mean different sizes to different people.
-var exactSize = regexp.MustCompile(`(?i)^([0-9]+(?:\.[0-9]+)?) ?(|B|[KMGTPE](?:B|iB|i))$`)
-
-// parseExactSize rounds nothing, because a byte too few is a byte cut off.
-func parseExactSize(text string) (int64, bool) {
-	parts := exactSize.FindStringSubmatch(text)
-	if parts == nil {
-		return 0, false
-	}
-	size, ok := new(big.Rat).SetString(parts[1])
-	unit, err := humanize.ParseBigBytes("1" + parts[2])
-	if !ok || err != nil {
-		return 0, false
-	}
-	size.Mul(size, new(big.Rat).SetInt(unit))
-	return size.Num().Int64(), size.IsInt() && size.Num().IsInt64()
 }
