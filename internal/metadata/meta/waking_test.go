@@ -15,7 +15,14 @@ import (
 
 // One meta node is down, so the leader keeps the lead. The write reaches it before any word from the third.
 func TestAWriteThatMeetsALeaderAsItWakesGetsTheRightTime(t *testing.T) {
-	const pause, ttl = time.Minute, 5 * time.Minute
+	// Only after a short pause is the write so quick that nothing but the leader's heartbeat holds it back.
+	for _, pause := range []time.Duration{1500 * time.Millisecond, 2 * time.Second, 3 * time.Second, 5 * time.Second, 10 * time.Second, time.Minute} {
+		t.Run(pause.String(), func(t *testing.T) { writeAsTheLeaderWakes(t, pause) })
+	}
+}
+
+func writeAsTheLeaderWakes(t *testing.T, pause time.Duration) {
+	const ttl = 5 * time.Minute
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 3}, func(c *rig.Cluster) {
 		c.Sleep(10 * time.Second)
 		var names []string
