@@ -825,3 +825,21 @@ A tester finds that right and as strict: it failed for each of three planted fau
 It no longer showed its bug. It asked for the removal just after the store's power was cut, which [is now refused](bugs/removal-beside-a-dead-or-drained-store.md) while the roster has the store as up.
 It waits 30 s first, and fails again for the lost file. Its check is unchanged.
 A review by someone who had not made the change accepts it.
+
+## Three tests of suspensions while a node is down
+
+They demanded the exact time after a suspension. That [cannot be known](bugs/two-clocks-part-while-a-node-is-down.md), as a racing counter looks the same.
+
+- `TestAPlainSuspensionRaisesNoDoubt` is now `TestASuspensionRaisesDoubtUntilItsClockIsSet`. It and `TestSuspensionsInTurnDoNotMoveTheTime` demand that the true time lies between two bounds
+  which are no further apart than the suspension was long, and the exact time once the clock is set.
+- `TestALeaderWhoseMachineWasSuspendedDoesNotExpireFilesEarly` accepts the refusal of a file that would expire between the bounds, but not in its control. It now also demands that a file with a longer life
+  is taken, that each has the right expiry, and that the short one is taken once the clock is set.
+
+## `TestNoAppendOutlivesItsReceiptAfterASetback` and its two siblings
+
+They sent one command by hand, and demanded success. They now ask again after the refusal that brings the time, as a gateway does. The check that the held-up copy is not made twice is unchanged.
+
+## `TestAWriteThatMeetsALeaderAsItWakesGetsTheRightTime`
+
+With `Proposal.Dated` ignored, its pause of a minute still passed, and so does one of ten seconds. It now also pauses for 1.5, 2, 3 and 5 seconds. All four fail with that fault planted:
+the file's life is short by the pause.

@@ -23,7 +23,7 @@ A leader that is paused again before each answer arrives starts its check over, 
 cheap, a group goes on as soon as most of its own voters have seen no gain. Smaller steps are caught by the round trips, which now bound each peer's reading from above.
 See `TestALeadersShortLeapDoesNotMoveTheTime`, `TestShortLeapsDoNotAddUpWhileANodeIsDown` and `TestAFastCounterDoesNotMoveTheTime`. The review below is of the longer limit.
 
-**What remains.** [With a node down](two-clocks-part-while-a-node-is-down.md), a counter that runs steadily too fast is believed.
+**What remained, and is now closed.** [With a node down](two-clocks-part-while-a-node-is-down.md), a counter that runs steadily too fast is believed.
 
 **Review.** Groups of three and five were simulated under a stream of commands, with pauses of 0.4 to 0.9 s again and again. No command was lost, reordered or left
 without an answer, and the time was never ahead. Pauses of the whole machine cost nothing more than before (`TestHeldCommandsCommitInTheirOrderOnAStarvedMachine`).

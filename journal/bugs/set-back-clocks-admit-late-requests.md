@@ -1,4 +1,4 @@
-# After the clocks were set back, late requests undid newer writes (partly open)
+# After the clocks were set back, late requests undid newer writes
 
 **Found by** a review of the fix of [short-pause-undoes-rclones-writes](short-pause-undoes-rclones-writes.md).
 
@@ -26,7 +26,7 @@ That no wanted write is lost: `TestASetbackMakesNoTimelyRequestLate`,
 **Short setbacks.** Those of under half a second went unnoticed, and let requests change places. Now the shard treats every request as one from before a setback, and its time rises with every entry.
 That became possible with [an exact order within one gateway](slow-round-trips-blur-the-order.md), which has the costs. Tests: `TestAnAbandonedRequestUndoesNothingAfterAShortSetback`, `TestAShortSetbackBetweenTwoTriesUndoesNothing`.
 
-**What remains.** All of this is about a majority of clocks that was wrong, which the guarantees exclude. The test below is expected to fail.
+**What remained at first.** All of this is about a majority of clocks that was wrong, which the guarantees exclude.
 
 *Deadlines* (`TestNoAppendOutlivesItsReceiptAfterASetbackInAnOutage`). A deadline is still too generous by a setback that the crawl does not show. That is one during an outage of the shard, or one that a second setback or a restart has
 followed. It matters only if the gateway had not heard the shard when the request arrived, and the request is then held up for over twelve minutes.
@@ -54,3 +54,8 @@ One new refusal was found, and it needs a setback of over ten minutes. A renewed
 reading, but the end of a checksum for S3's copy onto itself does not. One that took 605 seconds got 503 and changed nothing; 600 and 630 seconds did not, as a reading of over ten minutes ago is soon dropped.
 `TestALongPreparationIsNotTooLateWhileTheClocksCatchUp` showed it. Now the deadline names a reading of its own, the one that it was counted from. That also covers a setback whose end the gateway heard between
 a request's first byte and its last (`TestNoAppendWithASlowBodyOutlivesItsReceiptAfterASetback`).
+
+**Closed.** The failed attempt refused; asking is enough. No term starts more than a minute past a time that its shard has told (`freshFor` in `meta/shardtime.go`). Without such a reading the gateway sends a
+deadline that has passed, and the refusal brings the time. A deadline is so at most 11 minutes past a time that the shard has reached, and receipts last 12, whatever the clocks do. Renewals of the lease
+bring readings all the time, so only a gateway that was out of touch pays a commit. A first version measured the reading's age from its arrival. But an answer may itself have waited through a pause, so the distance
+is now taken on the shard's clock. The marked test passes, and so does the case that sank the attempt (`TestAGatewayThatSleptThroughARestartRefusesNoNewAppend`).

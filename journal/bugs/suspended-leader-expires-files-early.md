@@ -24,7 +24,7 @@ a gateway is often suspended with the meta node.
 **Cost.** About 40 bytes in each envelope. **Each commit of a user's change waits for one more round trip between the meta nodes,** without an fsync. Like a read it asks only
 the quickest quorum at first, so a round of such commits needs about half as many envelopes more. Commits that arrive together share it. A leader that wakes holds writes for up to two seconds if a peer has just died.
 
-**What remains.** [With a node down](two-clocks-part-while-a-node-is-down.md), the suspension goes unnoticed if the only follower was paused for most of it.
+**What remained, and is now closed.** [With a node down](two-clocks-part-while-a-node-is-down.md), the suspension goes unnoticed if the only follower was paused for most of it.
 
 **Review.** The fix caused a new loss. With one node down, a jump of both clocks of the other follower passed for a suspension of the leader, and moved the time ahead by any amount.
 Envelopes now say how far the sender's monotonic clock has leapt between ticks, and a node believes only a suspension through which some peer has ticked.

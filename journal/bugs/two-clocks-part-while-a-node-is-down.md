@@ -1,4 +1,4 @@
-# Two monotonic clocks parted while the third node was down (partly open)
+# Two monotonic clocks parted while the third node was down
 
 **Found by** someone who is not recorded. It was first noted as what remained after the fixes of [leaps](leaping-leader-expires-files-early.md) and [suspensions](suspended-leader-expires-files-early.md).
 
@@ -14,14 +14,14 @@ Between a file's earliest and latest expiry it gets 503 (`catalog/doubt.go`). Al
 
 **Tests.** `TestNoFileExpiresEarlyOrIsServedLateWhileTwoClocksPart`, `TestTwoClocksFarApartRefuseOnlyWhatDependsOnThem`, `TestTheTimeLiesBetweenTwoClocksThatPart`,
 `TestAFastCounterDoesNotMoveTheTimeWhileANodeIsDown`, and `TestASuspensionIsNoticedThoughTheOnlyFollowerWasPaused`, which was [replaced](../replaced-tests.md).
-`TestAPlainSuspensionRaisesNoDoubt` and `TestClocksThatPartRaiseNoNeedlessDoubt` guard availability.
+`TestASuspensionRaisesDoubtUntilItsClockIsSet` and `TestClocksThatPartRaiseNoNeedlessDoubt` guard availability.
 
 **Cost.** The twins pay too: after a counter's leap with a node down, files that would expire within the leap get 503 until that clock is set or the node is back. Files and receipts
 of that time take their space for longer. A new kind of log entry and two fields of an entry change the format.
 
-**What remains.** A counter that loses over a tenth of the time, and over 150 ms between two heartbeats, is taken for a suspended machine. If it is really the other that gains so much, in steps
+**What remained at first.** A counter that loses over a tenth of the time, and over 150 ms between two heartbeats, was taken for a suspended machine. If it is really the other that gains so much, in steps
 that none of its ticks shows, nothing tells the two apart, and to doubt every suspension would refuse what is served rightly today.
-`TestARacingCounterDoesNotMoveTheTimeWhileANodeIsDown` shows it, and is expected to fail.
+`TestARacingCounterDoesNotMoveTheTimeWhileANodeIsDown` showed it.
 
 The attempt raised `fastestDrift` from a tenth. At a half, that test passes, but the limit has only moved, and a plain suspension of one second can already raise doubt (`TestAPlainSuspensionRaisesNoDoubt`).
 With no limit at all, a suspension of ten seconds does so too, and suspensions in turn put the time 20 seconds back (`TestSuspensionsInTurnDoNotMoveTheTime`). Neither was kept: a racing counter needs broken hardware,
@@ -43,3 +43,7 @@ comparison must reach back before the fault. And the guarantees say that the clo
 **Review.** On real processes with one node down, the other two were paused at random for 200 seconds: singly, together, and in stutters. None of 455 files with a life of two seconds expired early, was served
 late or got 503, and the status never spoke of the time. With bounds five minutes apart, files were appended to, renamed, linked and given a longer life, with the third node back and without. None was gone
 early or served late, `fsck` found no short-lived chunk, and all space returned. Such a file can get 503 before its true expiry too, even once the clocks agree again; the guarantees now say so.
+
+**Closed.** The first attempt was right, and was turned down for the wrong reason: it weighed a 503 against a lost file. `fastestDrift` is deleted, so every suspension counts as a parting.
+The "20 seconds back" were only the earlier bound; the true time lay between the two. The racing counter's test passes. The cost: with one node down and another's clock ten minutes behind after
+a suspension, a put that is to live five gets 503, and one that is to live fifteen is taken. Five seconds after the clock is set, nothing is in doubt. Three tests [were replaced](../replaced-tests.md).
