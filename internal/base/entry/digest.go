@@ -79,11 +79,15 @@ func (d *Digester) Sum(e *Entry, end int64) Digest {
 	for _, link := range e.Links {
 		links = numbers(links, int64(link.Generation))
 	}
+	expiry := numbers(nil, e.Expiry.GetAt(), e.Expiry.GetTtl(), int64(e.Expiry.GetAnchor()))
+	if least := e.Expiry.GetLeastLife(); least != 0 { // Logs have swaps from before there was this setting.
+		expiry = numbers(expiry, least)
+	}
 	inputs := [inputCount][]byte{
 		InputFile:    numbers(nil, int64(e.Id)),
 		InputCreated: numbers(nil, e.CreatedAt),
 		InputSize:    numbers(nil, min(e.Size, end)),
-		InputExpiry:  numbers(nil, e.Expiry.GetAt(), e.Expiry.GetTtl(), int64(e.Expiry.GetAnchor())),
+		InputExpiry:  expiry,
 		InputHorizon: numbers(nil, e.Horizon),
 		InputLinks:   links,
 		InputTier:    numbers(nil, int64(e.Tier)),

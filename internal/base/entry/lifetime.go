@@ -36,10 +36,17 @@ func (x *Expiry) Deadline(createdAt, modifiedAt int64) int64 {
 	case x.At != 0:
 		return x.At
 	case x.Slides():
-		return later(modifiedAt, x.Ttl)
+		return max(later(modifiedAt, x.Ttl), x.leastDeadline(createdAt))
 	default:
 		return later(createdAt, x.Ttl)
 	}
+}
+
+func (x *Expiry) leastDeadline(createdAt int64) int64 {
+	if x.LeastLife == 0 {
+		return 0
+	}
+	return later(createdAt, x.LeastLife)
 }
 
 // Slides reports whether each change of content moves the expiry.

@@ -11,7 +11,7 @@ import (
 // MaxRules bounds the rules of all buckets together, which are sent whole. The roster keeps a few more in reserve.
 const MaxRules = 1000
 
-// Permanent asks for no expiry, whatever a rule says. A request with a nil expiry
+// Permanent asks for no expiry, whatever a rule or a wider rule says. A request with a nil expiry
 // gets the rule's instead.
 func Permanent() *Expiry { return &Expiry{At: Never} }
 
@@ -44,10 +44,14 @@ func (s *RuleSet) With(bucket string, rules []*Rule) *RuleSet {
 // DefaultExpiry is the expiry of a file that is made under a name and asks for none.
 func (s *RuleSet) DefaultExpiry(name string) *Expiry {
 	if IsUpload(name) {
-		return s.uploadExpiry(name)
+		name, _ = CutUploadID(name)
+		return uploadExpiry(s.deciding(strings.TrimPrefix(name, UploadMark), (*Rule).GetAbortAfter))
 	}
-	return s.deciding(name, func(r *Rule) int64 { return r.Expiry.GetTtl() }).GetExpiry().CloneVT()
+	return s.deciding(name, (*Rule).TTL).GetExpiry().forFile()
 }
+
+// TTL is how long the rule lets files live: Never if they are permanent, and zero if it leaves that to others.
+func (r *Rule) TTL() int64 { return max(r.Expiry.GetTtl(), r.Expiry.GetAt()) }
 
 // ColdAfter is how long a file of this name stays hot without a write, or Never.
 func (s *RuleSet) ColdAfter(name string) int64 {
@@ -57,10 +61,9 @@ func (s *RuleSet) ColdAfter(name string) int64 {
 	return Never
 }
 
-// uploadExpiry is when an upload is taken to be abandoned.
-func (s *RuleSet) uploadExpiry(upload string) *Expiry {
-	name, _ := CutUploadID(upload)
-	if rule := s.deciding(strings.TrimPrefix(name, UploadMark), (*Rule).GetAbortAfter); rule != nil {
+// uploadExpiry is when an upload is taken to be abandoned, under a rule or under none.
+func uploadExpiry(rule *Rule) *Expiry {
+	if rule != nil {
 		return &Expiry{Ttl: rule.AbortAfter}
 	}
 	return &Expiry{Ttl: int64(abandonedAfter), Anchor: Anchor_ANCHOR_MODIFIED}
@@ -80,12 +83,15 @@ func (s *RuleSet) TransitionsAt(e *Entry) int64 {
 func (s *RuleSet) deciding(name string, setting func(*Rule) int64) (best *Rule) {
 	bucket, key, _ := strings.Cut(name, "/")
 	for _, rule := range s.In(bucket) {
-		if setting(rule) <= 0 || !strings.HasPrefix(key, rule.Prefix) {
-			continue
-		}
-		if best == nil || len(rule.Prefix) > len(best.Prefix) || rule.Prefix == best.Prefix && setting(rule) < setting(best) {
+		if strings.HasPrefix(key, rule.Prefix) && rule.beats(best, setting) {
 			best = rule
 		}
 	}
 	return best
+}
+
+// beats compares two rules that match one name. The other may be nil.
+func (r *Rule) beats(other *Rule, setting func(*Rule) int64) bool {
+	return setting(r) > 0 && !r.Disabled &&
+		(other == nil || len(r.Prefix) > len(other.Prefix) || r.Prefix == other.Prefix && setting(r) < setting(other))
 }

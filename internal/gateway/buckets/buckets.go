@@ -64,6 +64,10 @@ type Call struct {
 	IdempotencyKey string
 	// Match, unless it is empty, lets a call set the rules only if it has "*" or the ETag of the present ones.
 	Match []string
+	// Existing has the prefixes whose rules are also to shorten the lives of files that exist.
+	Existing []string
+	// KeepsNever is for a caller who cannot see the settings that say "never". Those stay, unless the new rules have a time instead.
+	KeepsNever bool
 }
 
 func (c Call) subject() string { return "bucket " + c.Bucket }
@@ -78,7 +82,8 @@ func (s *Service) Create(ctx context.Context, call Call) error {
 	return s.put(ctx, call, roster.Expected_EXPECTED_ABSENT, nil)
 }
 
-// SetRules replaces a bucket's rules. Once it has returned, every shard applies them.
+// SetRules replaces a bucket's rules. Once it has returned, every shard applies them,
+// and no file expires by a rule that they have lengthened or removed.
 func (s *Service) SetRules(ctx context.Context, call Call, rules []*entry.Rule) error {
 	if roster.CheckBucketName(call.Bucket) != nil {
 		return noSuchBucket(call.Bucket)
@@ -90,10 +95,10 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if err := roster.CheckBucketName(call.Bucket); err != nil {
 		return fmt.Errorf("%w: %w", ErrName, err)
 	}
-	if err := checkRules(rules); err != nil {
+	if err := checkRules(rules, call.Existing); err != nil {
 		return err
 	}
-	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected, Match: call.Match}
+	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected, Match: call.Match, Existing: call.Existing, KeepsNever: call.KeepsNever}
 	if rules != nil {
 		put.Rules = (&entry.RuleSet{Rules: rules}).CloneVT()
 		for _, rule := range put.Rules.Rules {
@@ -106,10 +111,15 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	}
 	defer permit.Release()
 	receipt := keyring.NewReceipt(ctx, s.rt, fmt.Sprintf("put %s %d", call.Bucket, expected), call.IdempotencyKey, rpc.Marshal(put))
-	command := &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt, Subject: call.subject()}
+	command := &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt, Subject: call.subject(), FilesFollow: true}
 	then, first, err := s.meta.ChangeRosterOnce(ctx, command)
 	for err == nil && first == nil && expected != roster.Expected_EXPECTED_PRESENT && then.LeftoversOf(call.Bucket) != nil {
 		if err = s.discardLeftovers(ctx, then.LeftoversOf(call.Bucket)); err == nil {
+			then, first, err = s.meta.ChangeRosterOnce(ctx, command)
+		}
+	}
+	for deadline := s.rt.Elapsed() + backlogWait; err == nil && first == nil && rules != nil && then.RulesBacklogged(call.Bucket); {
+		if err = s.clearBacklog(ctx, then, deadline); err == nil {
 			then, first, err = s.meta.ChangeRosterOnce(ctx, command)
 		}
 	}

@@ -37,7 +37,7 @@ func (s *Service) Delete(ctx context.Context, call Call) error {
 		return err
 	}
 	defer permit.Release()
-	command := &roster.Command{Receipt: keyring.NewReceipt(ctx, s.rt, "delete "+call.Bucket, call.IdempotencyKey, nil), Subject: call.subject()}
+	command := &roster.Command{Receipt: keyring.NewReceipt(ctx, s.rt, "delete "+call.Bucket, call.IdempotencyKey, nil), Subject: call.subject(), FilesFollow: true}
 	command.Receipt.Note = binary.LittleEndian.AppendUint64(nil, s.rt.Random()) // Tells this attempt from others.
 	intent, obstacle := s.prepareDelete(ctx, call.Bucket)
 	switch {
@@ -95,7 +95,7 @@ func (s *Service) prepareDelete(ctx context.Context, bucket string) (*roster.Del
 	case intent == nil:
 		return nil, ErrNotEmpty
 	}
-	if err := s.meta.DoEverywhere(ctx, &catalog.Command{Kind: &catalog.Command_RequireRoster{RequireRoster: intent.Version}}); err != nil {
+	if _, err := s.meta.DoEverywhere(ctx, &catalog.Command{Kind: &catalog.Command_RequireRoster{RequireRoster: intent.Version}}); err != nil {
 		return nil, err
 	}
 	if err := s.checkEmpty(ctx, bucket); err != nil {

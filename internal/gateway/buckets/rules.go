@@ -3,15 +3,23 @@ package buckets
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-const maxRuleNameBytes = 255
+const (
+	maxRuleNameBytes = 255
+	// A change of rules waits so long for the shards to catch up with earlier ones, and asks them so often.
+	backlogWait, backlogPause = 10 * time.Second, 250 * time.Millisecond
+)
 
 // Rules returns a bucket's rules, which the caller must not change.
 func (s *Service) Rules(ctx context.Context, bucket string) ([]*entry.Rule, error) {
@@ -28,39 +36,79 @@ func RulesBytes(rules []*entry.Rule) (bytes int64) {
 	return bytes
 }
 
-// announceRules hands the rules to every shard. One that this misses gets them from its reclaimer.
+// announceRules hands the rules to every shard. One that this misses gets them from its reclaimer, and
+// until then its files expire as before. So that is no success.
 func (s *Service) announceRules(ctx context.Context, current *roster.Roster) error {
-	if current.RuleSet == nil {
-		return nil
-	}
-	adopt := &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: current.RuleSet}}
-	if err := s.meta.DoEverywhere(ctx, adopt); err != nil {
-		return fmt.Errorf("%w: %s", files.ErrUncertain, err.Error())
+	if _, err := s.handOver(ctx, current.RuleSet); err != nil {
+		return fmt.Errorf("%w: the rules are stored, but a shard that does not answer still goes by the old ones: %s", files.ErrUncertain, err.Error())
 	}
 	return nil
+}
+
+// handOver gives every shard a rule set, and then has the roster forget the changes that led to it. While a shard's files
+// have many changes to catch up with, it leaves them there, so that the roster soon refuses more for the same bucket.
+func (s *Service) handOver(ctx context.Context, rules *entry.RuleSet) (backlog bool, err error) {
+	if rules == nil {
+		return false, nil
+	}
+	results, err := s.meta.DoEverywhere(ctx, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: rules}})
+	if backlog = slices.ContainsFunc(results, (*catalog.Result).GetRulesBacklog); err == nil && !backlog && len(rules.Unannounced) > 0 {
+		ctx, cancel := s.rt.WithTimeout(ctx, time.Second)
+		defer cancel()
+		announced := &roster.Command{Kind: &roster.Command_RulesAnnounced{RulesAnnounced: rules.Revision}}
+		_, _ = s.meta.ChangeRoster(ctx, announced) // If this fails, the next change of rules makes up for it.
+	}
+	return backlog, err
+}
+
+// clearBacklog tries to make room in the roster for another change of rules.
+func (s *Service) clearBacklog(ctx context.Context, current *roster.Roster, deadline time.Duration) error {
+	if s.rt.Elapsed() > deadline {
+		return fmt.Errorf("%w: the shards are still applying earlier changes of the rules", meta.ErrUnavailable)
+	}
+	backlog, err := s.handOver(ctx, current.RuleSet)
+	if backlog {
+		task.Sleep(ctx, s.rt, backlogPause)
+	}
+	return err
 }
 
 var errManyRules = fmt.Errorf("%w: all buckets together have at most %d rules", files.ErrInvalid, entry.MaxRules)
 
 // checkRules returns files.ErrInvalid for rules that no bucket can have.
-func checkRules(rules []*entry.Rule) error {
+func checkRules(rules []*entry.Rule, existing []string) error {
 	if len(rules) > entry.MaxRules {
 		return errManyRules
 	}
+	expiring := map[string]bool{}
+	for _, rule := range rules {
+		expiring[rule.Prefix] = expiring[rule.Prefix] || rule.Expiry.GetTtl() > 0 && !rule.Disabled
+	}
 	for i, rule := range rules {
-		ttl := rule.Expiry.GetTtl()
 		var flaw string
 		switch {
 		case len(rule.Prefix) > files.MaxKeyBytes || len(rule.Name) > maxRuleNameBytes || !utf8.ValidString(rule.Prefix) || !utf8.ValidString(rule.Name):
 			flaw = fmt.Sprintf("a prefix is at most %d bytes of UTF-8, and a name at most %d", files.MaxKeyBytes, maxRuleNameBytes)
 		case rule.Expiry == nil && rule.ColdAfter == 0 && rule.AbortAfter == 0:
 			flaw = "it needs a TTL, or a time after which files go cold or uploads are aborted"
-		case rule.Expiry != nil && (ttl <= 0 || rule.Expiry.At != 0), min(rule.ColdAfter, rule.AbortAfter) < 0, max(ttl, rule.ColdAfter, rule.AbortAfter) > int64(entry.MaxTTL):
+		case !hasSoundTimes(rule):
 			flaw = "its times must be spans of more than zero, up to a hundred years"
+		case rule.TTL() == entry.Never && !rule.Disabled && expiring[rule.Prefix]:
+			flaw = "it says that files never expire, and another rule gives the same prefix a TTL"
 		default:
 			continue
 		}
 		return fmt.Errorf("%w: rule %d: %s", files.ErrInvalid, i+1, flaw)
 	}
+	if i := slices.IndexFunc(existing, func(prefix string) bool { return !expiring[prefix] }); i >= 0 {
+		return fmt.Errorf("%w: the prefix %q has no TTL to apply to existing files", files.ErrInvalid, existing[i])
+	}
 	return nil
+}
+
+func hasSoundTimes(rule *entry.Rule) bool {
+	fits := func(span int64) bool { return 0 <= span && span <= int64(entry.MaxTTL) }
+	ttl := rule.Expiry.GetTtl()
+	return (rule.Expiry == nil || rule.Expiry.EqualVT(entry.Permanent()) || rule.Expiry.At == 0 && ttl > 0 && fits(ttl)) &&
+		(fits(rule.ColdAfter) || rule.ColdAfter == entry.Never) && fits(rule.AbortAfter)
 }

@@ -34,7 +34,7 @@ func (v *View) audit(q *Audit) *Answer {
 		}
 		use.Extents++
 		use.Bytes += x.Length
-		if v.holds.get(use.Slab).GetUntil() < e.ExpiresAt() {
+		if v.heldFor(e, v.holds.get(use.Slab)) < e.ExpiresAt() {
 			use.ShortLived++
 		}
 	})
@@ -55,7 +55,7 @@ func (v *View) walkExtents(q *Audit, a *Answer, visit func(*entry.Entry, *entry.
 		if e.Id == q.GetFile() {
 			from = q.GetOffset()
 		}
-		if full(e.Id, from) || e.ExpiresAt() <= v.summary.Now {
+		if v.followRules(e); full(e.Id, from) || e.ExpiresAt() <= v.summary.Now {
 			return !a.More
 		}
 		v.pages.scanExtents(e, from, entry.MaxSize, func(x *entry.Extent) bool {

@@ -43,7 +43,7 @@ func (s *Shard) change(c *Change) *Result {
 	if superseded != nil && c.Timing.GetBarrier() == 0 {
 		return superseded
 	}
-	c = s.yielded(c, e)
+	c = s.yielded(c, e).withAnchorOf(e)
 	if c.Confined && link.GetGuest() && c.Verb != Verb_VERB_DELETE {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
 	}
@@ -81,7 +81,7 @@ func (s *Shard) change(c *Change) *Result {
 
 	if e == nil {
 		e = s.create(c.Target.Name, s.rules.expiryOf(c, c.Target.Name))
-		e.Attributes = c.newAttributes()
+		e.Attributes, e.ExpirySource = c.newAttributes(), c.expirySource()
 	}
 	s.noteChange(e, c)
 	offset := s.alter(e, c)
@@ -132,8 +132,8 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		s.write(e, offset, c)
 	case Verb_VERB_PUT:
 		s.layouts.empty(e)
-		e.CreatedAt, e.Expiry, e.Horizon = s.summary.Now, s.rules.expiryOf(c, c.Target.Name), 0
-		e.CreatedDoubt = s.doubt()
+		e.CreatedAt, e.CreatedDoubt, e.Horizon = s.summary.Now, s.doubt(), 0
+		e.SetExpiry(s.rules.expiryOf(c, c.Target.Name), c.expirySource())
 		markRewritten(e, 0)
 		s.write(e, 0, c)
 	case Verb_VERB_OVERWRITE:
@@ -147,7 +147,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		s.layouts.truncate(e, c.Offset)
 		s.write(e, c.Offset, c)
 	case Verb_VERB_SET_EXPIRY:
-		e.Expiry = s.rules.expiryOf(c, c.Target.Name)
+		e.SetExpiry(s.rules.expiryOf(c, c.Target.Name), c.expirySource())
 		s.coverExpiry(e)
 	case Verb_VERB_SET_TIER:
 		s.repacks.setTier(e, c.Tier)
@@ -219,6 +219,9 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 		Id: id, CreatedAt: s.summary.Now, ModifiedAt: s.summary.Now, CreatedDoubt: s.doubt(), ModifiedDoubt: s.doubt(), Expiry: expiry,
 		Links:    []*entry.Link{{Name: name, Generation: id, Origin: id}},
 		Progress: &entry.Progress{Round: 1, Marks: 1},
+	}
+	if s.behindRules(e) {
+		e.FollowedChange = s.summary.RuleChanges
 	}
 	s.rules.planTransition(e)
 	return e

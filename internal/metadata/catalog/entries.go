@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math"
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -13,7 +14,37 @@ type entryTable struct {
 	budget  namesBudget
 }
 
-func (t *entryTable) get(file uint64) *entry.Entry { return t.records.get(t.r, file) }
+// get returns an entry that has followed all changes of rules.
+func (t *entryTable) get(file uint64) *entry.Entry {
+	e := t.records.get(t.r, file)
+	if t.behindRules(e) {
+		t.followRules(e)
+		t.put(file, e) // Otherwise only those replicas would store it that have yet to flush an earlier change.
+	}
+	return e
+}
+
+// scan visits copies of the entries behind a file, as they were last put, until visit returns false.
+func (t *entryTable) scan(after uint64, visit func(*entry.Entry) bool) {
+	unflushed := slices.DeleteFunc(slices.Clone(t.records.changed), func(file uint64) bool { return file <= after })
+	slices.Sort(unflushed)
+	more := true
+	visitUnflushed := func(through uint64) (last uint64) {
+		for ; more && len(unflushed) > 0 && unflushed[0] <= through; unflushed = unflushed[1:] {
+			last = unflushed[0]
+			e := t.records.get(t.r, last)
+			more = e == nil || visit(e.CloneVT())
+		}
+		return last
+	}
+	t.r.Scan(entrySpace.key(after+1), entrySpace.end(), func(key, value []byte) bool {
+		if file := number(key, 0); visitUnflushed(file) != file && more {
+			more = visit(decode[entry.Entry](key, value))
+		}
+		return more
+	})
+	visitUnflushed(math.MaxUint64)
+}
 
 // put notes a new or changed entry; nil deletes it.
 func (t *entryTable) put(file uint64, e *entry.Entry) { t.records.put(file, e) }

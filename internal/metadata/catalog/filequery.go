@@ -30,7 +30,11 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 	if q.Detail {
 		a.Entry, a.Now = e, v.now
 		for _, slab := range entry.Slabs(a.Extents) {
-			a.Holds = append(a.Holds, v.holds.records.load(v.r, slab)) // The table would grow with each page of a scan.
+			hold := v.holds.records.load(v.r, slab) // The table would grow with each page of a scan.
+			if hold != nil {
+				hold.Until = v.heldFor(e, hold)
+			}
+			a.Holds = append(a.Holds, hold)
 		}
 	}
 	return a, !a.More || len(a.Extents) == limit

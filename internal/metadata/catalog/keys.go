@@ -33,6 +33,8 @@ const (
 	transitionQueue space = 'C' // time, file
 	prefixQueue     space = 'W' // bucket/prefix          → the last name checked under a changed rule
 	recheckQueue    space = 'Q' // revision, file
+	// The changes of rules that some file has yet to follow (rulechanges.go).
+	lifetimeChangeSpace space = 'X' // pass, length, prefix, number → LifetimeChange
 	// repackScheduler.
 	repackQueue space = 'R' // due, file              → round
 	codeQueue   space = 'Y' // code, file               cold files that wait for more stores

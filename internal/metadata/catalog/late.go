@@ -129,6 +129,7 @@ func (s *Shard) yielded(c *Change, e *entry.Entry) *Change {
 	c = c.CloneVT()
 	if s.yieldsTo(c, e.ExpiryChanges) {
 		c.Expiry = cmp.Or(e.Expiry, &entry.Expiry{At: entry.Never})
+		c.OwnExpiry = e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_REQUEST
 	}
 	if s.yieldsTo(c, e.TierChanges) {
 		c.Tier = e.Tier

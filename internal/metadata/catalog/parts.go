@@ -80,9 +80,11 @@ func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string
 		size += part.Length
 	}
 	s.layouts.prepareToGrow(e, 2*len(edit.Moves)) // A repack may have joined a part with both its neighbours.
-	e.CreatedAt, e.Expiry, e.Assembled = s.summary.Now, s.rules.current().DefaultExpiry(name), true
+	e.CreatedAt, e.Assembled = s.summary.Now, true
+	e.SetExpiry(s.rules.current().DefaultExpiry(name), entry.ExpirySource_EXPIRY_SOURCE_UNSETTLED)
 	if e.CreatedDoubt = s.doubt(); a.Inherited != nil {
 		e.CreatedAt, e.CreatedDoubt, e.Expiry = a.Inherited.CreatedAt, a.Inherited.CreatedDoubt, a.Inherited.Expiry
+		e.ExpirySource, e.RuledAs = a.Inherited.ExpirySource, a.Inherited.RuledAs
 	}
 	markRewritten(e, 0)
 	s.write(e, e.Size, &Change{})

@@ -38,11 +38,31 @@ func (t *ruleTable) expiryOf(c *Change, name string) *entry.Expiry {
 	return c.Expiry
 }
 
-// adopt takes a newer rule set. If a transition rule was added or removed, it queues
-// the rule's prefix, so that sweeps check the names under it.
+// expirySource is that of the expiry which expiryOf returns.
+func (c *Change) expirySource() entry.ExpirySource {
+	if c.OwnExpiry {
+		return entry.ExpirySource_EXPIRY_SOURCE_REQUEST
+	}
+	return entry.ExpirySource_EXPIRY_SOURCE_UNSETTLED
+}
+
+// withAnchorOf returns a change that names the anchor, if it asked for the same as the file has. There may be no file.
+func (c *Change) withAnchorOf(e *entry.Entry) *Change {
+	if c.Expiry.GetAnchor() == entry.Anchor_ANCHOR_SAME {
+		c = c.CloneVT()
+		c.Expiry.Anchor = e.GetExpiry().GetAnchor()
+	}
+	return c
+}
+
+// adopt takes a newer rule set, which holds for the expiries of all files from now on (rulechanges.go). If a transition
+// rule was added or removed, it queues the rule's prefix, so that sweeps check the names under it.
 func (t *ruleTable) adopt(rules *entry.RuleSet) {
 	if rules.GetRevision() <= t.current().GetRevision() {
 		return
+	}
+	if rules.Followed {
+		t.recordChanges(rules)
 	}
 	before := t.current()
 	if rules.GetRevision() > before.GetRevision()+1 {
@@ -66,8 +86,10 @@ func (t *ruleTable) giveUp(revision uint64) bool {
 
 func (t *ruleTable) queueChanged(these, others *entry.RuleSet) {
 	for _, rule := range these.GetRules() {
-		same := func(r *entry.Rule) bool { return r.Prefix == rule.Prefix && r.ColdAfter == rule.ColdAfter }
-		if rule.ColdAfter > 0 && !slices.ContainsFunc(others.In(rule.Bucket), same) {
+		same := func(r *entry.Rule) bool {
+			return r.Prefix == rule.Prefix && r.ColdAfter == rule.ColdAfter && !r.Disabled
+		}
+		if rule.ColdAfter > 0 && !rule.Disabled && !slices.ContainsFunc(others.In(rule.Bucket), same) {
 			t.w.Set(append(prefixQueue.key(), rule.Bucket+"/"+rule.Prefix...), nil)
 		}
 	}
@@ -129,7 +151,7 @@ func (t *ruleTable) dueRechecks(limit int) [][]byte {
 
 func (t *ruleTable) sweepDue(now int64) bool {
 	return len(t.dueKeys(transitionQueue, now, 1)) > 0 || len(t.dueRechecks(1)) > 0 ||
-		len(t.queued(prefixQueue, 1)) > 0
+		len(t.queued(prefixQueue, 1)) > 0 || t.summary.RuleWalk != nil
 }
 
 func (s *Shard) sweepRules() {

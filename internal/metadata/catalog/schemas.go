@@ -24,6 +24,7 @@ var recordSchemas = sync.OnceValue(func() map[space]*protocol.Schema {
 		partSpace:            protocol.SchemaOf(&Part{}),
 		cordonedSpace:        protocol.SchemaOf(&CordonedStores{}),
 		ruleSetSpace:         protocol.SchemaOf(&entry.RuleSet{}),
+		lifetimeChangeSpace:  protocol.SchemaOf(&entry.LifetimeChange{}),
 		endingSpace:          protocol.SchemaOf(&Ending{}),
 		tombstoneSpace:       protocol.SchemaOf(&entry.Arrivals{}),
 		editQueue:            protocol.SchemaOf(&Edit{}),

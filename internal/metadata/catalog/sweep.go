@@ -39,6 +39,7 @@ func (s *Shard) sweep() *Result {
 	}
 	s.holds.sweepUsageSamples()
 	spend(sweepLimit, s.holds.evacuableSlabs(sweepLimit), s.evacuate)
+	s.walkFiles()
 	return &Result{SweepAgain: s.sweepDue(s.summary.Now)}
 }
 

@@ -38,7 +38,7 @@ func (r *Roster) Recover(floor uint64) *Roster {
 	next.Revocations, next.Rotations = max(r.Revocations, floor)+1, max(r.Rotations, floor)+1
 	next.Version = max(r.Version, floor) + 1
 	next.DrainsChangedAt = next.Version
-	next.RuleSet = &entry.RuleSet{Revision: max(r.RuleSet.GetRevision(), floor) + 1, Rules: r.RuleSet.GetRules()}
+	next.RuleSet = &entry.RuleSet{Revision: max(r.RuleSet.GetRevision(), floor) + 1, Rules: r.RuleSet.GetRules(), Followed: r.RuleSet.GetFollowed()}
 	return next
 }
 
@@ -72,15 +72,17 @@ func (r *Roster) change(command *Command) bool {
 		r.Rebalance = c.Rebalance
 		return follows
 	case *Command_PutBucket:
-		return r.putBucket(c.PutBucket)
+		return r.putBucket(command)
 	case *Command_BeginDeleteBucket:
 		return r.beginDelete(c.BeginDeleteBucket)
 	case *Command_CancelDeleteBucket:
 		return r.cancelDelete(c.CancelDeleteBucket)
 	case *Command_DeleteBucket:
-		return r.deleteBucket(c.DeleteBucket)
+		return r.deleteBucket(command)
 	case *Command_ForgetLeftovers:
 		return r.forgetLeftovers(c.ForgetLeftovers)
+	case *Command_RulesAnnounced:
+		return r.forgetRuleChanges(c.RulesAnnounced)
 	case *Command_AddKey:
 		return r.addKey(c.AddKey)
 	case *Command_SetClusterKey:

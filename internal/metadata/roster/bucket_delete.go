@@ -26,7 +26,8 @@ func (r *Roster) cancelDelete(bucket string) bool {
 	return deleteIntent != nil
 }
 
-func (r *Roster) deleteBucket(deleteIntent *DeleteIntent) bool {
+func (r *Roster) deleteBucket(command *Command) bool {
+	deleteIntent := command.GetDeleteBucket()
 	if standing := r.DeleteIntentOf(deleteIntent.GetBucket()); standing == nil || standing.Version != deleteIntent.Version {
 		return false
 	}
@@ -35,7 +36,7 @@ func (r *Roster) deleteBucket(deleteIntent *DeleteIntent) bool {
 	}
 	r.Buckets = slices.DeleteFunc(slices.Clone(r.Buckets), func(name string) bool { return name == deleteIntent.Bucket })
 	if len(r.RuleSet.In(deleteIntent.Bucket)) > 0 {
-		r.RuleSet = r.RuleSet.With(deleteIntent.Bucket, nil)
+		r.setRules(command, deleteIntent.Bucket, nil)
 	}
 	return r.cancelDelete(deleteIntent.Bucket)
 }

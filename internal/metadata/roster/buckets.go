@@ -28,7 +28,8 @@ func (r *Roster) RulesMatch(bucket string, match []string) bool {
 	return len(match) == 0 || r.HasBucket(bucket) && (slices.Contains(match, "*") || slices.Contains(match, entry.ETagOfRules(r.RuleSet.In(bucket))))
 }
 
-func (r *Roster) putBucket(c *PutBucket) bool {
+func (r *Roster) putBucket(command *Command) bool {
+	c := command.GetPutBucket()
 	i, known := slices.BinarySearch(r.Buckets, c.GetBucket())
 	switch {
 	case !r.RulesMatch(c.GetBucket(), c.GetMatch()), known && c.Expected == Expected_EXPECTED_ABSENT,
@@ -37,12 +38,18 @@ func (r *Roster) putBucket(c *PutBucket) bool {
 	case !known:
 		r.Buckets = slices.Insert(slices.Clone(r.Buckets), i, c.Bucket)
 	}
-	before := r.RuleSet.In(c.Bucket)
-	if c.Rules == nil || slices.EqualFunc(before, c.Rules.Rules, (*entry.Rule).EqualVT) {
+	before, rules := r.RuleSet.In(c.Bucket), c.Rules.GetRules()
+	if c.KeepsNever {
+		rules = keepingNever(before, rules)
+	}
+	if c.Rules == nil || len(c.Existing) == 0 && slices.EqualFunc(before, rules, (*entry.Rule).EqualVT) {
 		return true
 	}
-	r.RuleSet = r.RuleSet.With(c.Bucket, c.Rules.Rules)
-	own, all := len(c.Rules.Rules), len(r.RuleSet.Rules)
+	if r.RulesBacklogged(c.Bucket) {
+		return false
+	}
+	r.setRules(command, c.Bucket, rules)
+	own, all := len(rules), len(r.RuleSet.Rules)
 	return own <= len(before) || all <= entry.MaxRules || own <= FewRules && all <= entry.MaxRules+spareRules
 }
 

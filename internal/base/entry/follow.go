@@ -1,0 +1,186 @@
+package entry
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// No file expires by a rule that no longer says so. A file whose expiry no request has set lives as long as the
+// longest of the rules that one of its names has been under. Only a change that is marked as Existing shortens that.
+
+// LifetimeChanges compares two lists of a bucket's rules. It returns a change for each prefix, of files or of uploads,
+// whose lifetime differs or is among the existing ones. It returns one for each longer prefix too, to set its names apart.
+func LifetimeChanges(before []*Rule, change *RuleChange) []*LifetimeChange {
+	files := lifetimeChanges(before, change, change.Bucket+"/", (*Rule).TTL, (*Rule).GetExpiry)
+	uploads := lifetimeChanges(before, &RuleChange{Rules: change.Rules}, UploadMark+change.Bucket+"/", (*Rule).GetAbortAfter, uploadExpiry)
+	return append(files, uploads...)
+}
+
+func lifetimeChanges(before []*Rule, change *RuleChange, root string, setting func(*Rule) int64, expiry func(*Rule) *Expiry) (changes []*LifetimeChange) {
+	type scope struct {
+		prefix        string
+		before, after *Rule
+		changed       bool
+	}
+	old, current := decidingByPrefix(before, setting), decidingByPrefix(change.Rules, setting)
+	var prefixes []string
+	for _, rule := range slices.Concat(before, change.Rules) {
+		if old[rule.Prefix] != nil || current[rule.Prefix] != nil {
+			prefixes = append(prefixes, rule.Prefix)
+		}
+	}
+	slices.Sort(prefixes)
+	existing := slices.Sorted(slices.Values(change.Existing))
+	around := []scope{{}} // Sorted, each prefix follows those that include it.
+	for _, prefix := range slices.Compact(prefixes) {
+		for !strings.HasPrefix(prefix, around[len(around)-1].prefix) {
+			around = around[:len(around)-1]
+		}
+		wider := around[len(around)-1]
+		s := scope{prefix: prefix, before: cmp.Or(old[prefix], wider.before), after: cmp.Or(current[prefix], wider.after)}
+		c := &LifetimeChange{Prefix: root + prefix, Before: expiry(s.before), After: expiry(s.after)}
+		if s.after != nil {
+			_, c.Existing = slices.BinarySearch(existing, s.after.Prefix)
+		}
+		if s.changed = wider.changed || c.matters(); s.changed {
+			changes = append(changes, c)
+		}
+		around = append(around, s)
+	}
+	return changes
+}
+
+func decidingByPrefix(rules []*Rule, setting func(*Rule) int64) map[string]*Rule {
+	byPrefix := map[string]*Rule{}
+	for _, rule := range rules {
+		if rule.beats(byPrefix[rule.Prefix], setting) {
+			byPrefix[rule.Prefix] = rule
+		}
+	}
+	return byPrefix
+}
+
+func (c *LifetimeChange) matters() bool {
+	return c != nil && (c.Existing || !c.Before.EqualVT(c.After))
+}
+
+// RuledNames returns the names whose rules may keep a file. A guest link gives its bucket no say.
+func (e *Entry) RuledNames() (names []string) {
+	if e.ExpirySource == ExpirySource_EXPIRY_SOURCE_REQUEST {
+		return nil
+	}
+	names = e.ownNames()
+	if e.RuledAs != "" && !slices.Contains(names, e.RuledAs) {
+		names = append(names, e.RuledAs)
+	}
+	return names
+}
+
+func (e *Entry) ownNames() (names []string) {
+	for _, link := range e.Links {
+		if !link.Guest {
+			names = append(names, link.Name)
+		}
+	}
+	return names
+}
+
+// SetExpiry starts a file's lifetime anew, with an expiry of its own or else one that the rules gave it.
+func (e *Entry) SetExpiry(expiry *Expiry, source ExpirySource) {
+	e.Expiry, e.ExpirySource, e.RuledAs = expiry, source, ""
+}
+
+// Follow applies one change of rules, given as what it means for each of RuledNames, and reports whether it concerns the file.
+// The entry must be as it was when the change was made. Then the result is the same whenever it is worked out.
+func (e *Entry) Follow(changes map[string]*LifetimeChange) bool {
+	names := slices.DeleteFunc(e.RuledNames(), func(name string) bool { return !changes[name].matters() })
+	if len(names) == 0 || e.ExpiresAt() <= changes[names[0]].At {
+		return false
+	}
+	if e.ExpirySource == ExpirySource_EXPIRY_SOURCE_UNSETTLED {
+		switch {
+		case slices.ContainsFunc(names, func(name string) bool { return e.has(changes[name].Before) }):
+			e.ExpirySource = ExpirySource_EXPIRY_SOURCE_RULES
+		case len(names) < len(e.ownNames()): // It may have the expiry of another name.
+			return false
+		default:
+			e.ExpirySource = ExpirySource_EXPIRY_SOURCE_REQUEST
+			return true
+		}
+	}
+	if own := e.ownNames(); len(own) > 0 && !slices.ContainsFunc(own, func(name string) bool { return !changes[name].GetExisting() }) {
+		names = own
+		e.SetExpiry(changes[own[0]].After.forFile(), ExpirySource_EXPIRY_SOURCE_RULES)
+	}
+	for _, name := range names {
+		e.lengthen(name, changes[name].After)
+	}
+	return true
+}
+
+// SettleExpiry goes before a link or a rename of a name, after which the names no longer tell where the expiry came from.
+func (e *Entry) SettleExpiry(rules *RuleSet, name string) {
+	if e.ExpirySource == ExpirySource_EXPIRY_SOURCE_UNSETTLED {
+		e.ExpirySource = ExpirySource_EXPIRY_SOURCE_REQUEST
+		for _, link := range e.Links {
+			if e.has(rules.DefaultExpiry(link.Name)) {
+				e.ExpirySource, name = ExpirySource_EXPIRY_SOURCE_RULES, link.Name
+				break
+			}
+		}
+	}
+	if e.ExpirySource == ExpirySource_EXPIRY_SOURCE_RULES && e.Expiry != nil {
+		e.RuledAs = cmp.Or(e.RuledAs, name)
+	}
+}
+
+// ComeUnder keeps a file for as long as the rule of a new name says, if there is one.
+func (e *Entry) ComeUnder(rules *RuleSet, link *Link) {
+	if rule := rules.deciding(link.Name, (*Rule).TTL); rule != nil && !link.Guest && e.ExpirySource == ExpirySource_EXPIRY_SOURCE_RULES {
+		e.lengthen(link.Name, rule.Expiry)
+	}
+}
+
+// has reports whether a file's expiry is that of a rule.
+func (e *Entry) has(ruled *Expiry) bool { return e.Expiry.EqualVT(ruled.forFile()) }
+
+func (e *Entry) lengthen(name string, ruled *Expiry) {
+	switch longer := e.Expiry.longer(ruled.forFile()); {
+	case longer == nil:
+		e.Expiry, e.RuledAs = nil, ""
+	case !longer.EqualVT(e.Expiry):
+		if e.Expiry = longer; e.RuledAs != "" {
+			e.RuledAs = name
+		}
+	}
+}
+
+// forFile returns a copy of a rule's expiry in the form that a file has: none if it is permanent.
+func (x *Expiry) forFile() *Expiry {
+	if x.GetAt() == Never {
+		return nil
+	}
+	return x.CloneVT()
+}
+
+// longer returns the expiry that comes when two times to live have both run out.
+func (x *Expiry) longer(other *Expiry) *Expiry {
+	if x == nil || other == nil {
+		return nil
+	}
+	var fromCreation, fromChange int64
+	for _, each := range []*Expiry{x, other} {
+		if fromCreation = max(fromCreation, each.Ttl, each.LeastLife); each.Slides() {
+			fromChange = max(fromChange, each.Ttl)
+		}
+	}
+	switch fromChange {
+	case 0:
+		return &Expiry{Ttl: fromCreation}
+	case fromCreation:
+		return &Expiry{Ttl: fromChange, Anchor: Anchor_ANCHOR_MODIFIED}
+	default:
+		return &Expiry{Ttl: fromChange, Anchor: Anchor_ANCHOR_MODIFIED, LeastLife: fromCreation}
+	}
+}

@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// A change of rules moves the expiries of any number of files in one commit, and visits none of them. It only records
+// what has changed for which prefix. Whoever loads an entry applies the changes that it has not followed yet, so
+// nothing ever sees or acts on an expiry that is out of date.
+//
+// Sweeps then walk through all files, store their new expiries, raise their horizons and holds, and at the end drop the
+// records. Until the walk reaches a file, those records stand in for the longer holds (heldFor). That is safe
+// because a hold is released when its last byte dies, whatever its lifetime.
+
+const (
+	// filesPerWalk is how many files a sweep looks at. They lie together, and it changes at most sweepLimit of them.
+	filesPerWalk = 16 * sweepLimit
+	// manyLifetimeChanges is the number of records from which a shard asks for a pause in the changes of rules.
+	manyLifetimeChanges = 4 * entry.MaxRules
+)
+
+// lifetimeChangeKey has the prefix's length first, so that a name needs one seek for each length that is in use.
+func lifetimeChangeKey(pass uint64, prefix string) []byte {
+	return append(lifetimeChangeSpace.key(pass, uint64(len(prefix))), prefix...)
+}
+
+// recordChanges notes how the lifetimes change on the way to a newer rule set.
+func (t *ruleTable) recordChanges(next *entry.RuleSet) {
+	reached := t.current()
+	for _, change := range next.Unannounced {
+		if change.Revision > t.current().Revision {
+			t.record(entry.LifetimeChanges(reached.In(change.Bucket), change))
+			reached = reached.With(change.Bucket, change.Rules)
+		}
+	}
+	// That leaves a difference only if the shard or the root group has been recovered from an older copy.
+	var buckets []string
+	for _, rule := range slices.Concat(reached.Rules, next.Rules) {
+		buckets = append(buckets, rule.Bucket)
+	}
+	slices.Sort(buckets)
+	for _, bucket := range slices.Compact(buckets) {
+		t.record(entry.LifetimeChanges(reached.In(bucket), &entry.RuleChange{Bucket: bucket, Rules: next.In(bucket)}))
+	}
+}
+
+func (t *ruleTable) record(changes []*entry.LifetimeChange) {
+	if len(changes) == 0 || t.summary.Files == 0 {
+		return
+	}
+	t.summary.RuleChanges++
+	t.summary.RuleWalk = cmp.Or(t.summary.RuleWalk, &RuleWalk{Pass: t.summary.RuleChanges})
+	walk := t.summary.RuleWalk
+	pass, records := walk.Pass, &walk.Records
+	if walk.After != 0 {
+		pass, records = walk.Pass+1, &walk.NextRecords
+	}
+	*records += int64(len(changes))
+	t.charge(len(changes))
+	for _, c := range changes {
+		c.Number, c.At = t.summary.RuleChanges, t.summary.Now
+		save(t.w, binary.BigEndian.AppendUint64(lifetimeChangeKey(pass, c.Prefix), c.Number), c)
+	}
+}
+
+func (t *ruleTable) backlogged() bool {
+	return t.summary.RuleWalk.GetRecords()+t.summary.RuleWalk.GetNextRecords() >= manyLifetimeChanges
+}
+
+// followRules brings an entry up to date with the recorded changes, and reports whether any concerned it.
+func (c *core) followRules(e *entry.Entry) (concerned bool) {
+	if !c.behindRules(e) {
+		return false
+	}
+	byNumber := map[uint64]map[string]*entry.LifetimeChange{}
+	for _, name := range e.RuledNames() {
+		c.scanLifetimeChanges(name, e.FollowedChange, func(change *entry.LifetimeChange) {
+			if byNumber[change.Number] == nil {
+				byNumber[change.Number] = map[string]*entry.LifetimeChange{}
+			}
+			byNumber[change.Number][name] = change // The longest prefix comes last.
+		})
+	}
+	for _, number := range slices.Sorted(maps.Keys(byNumber)) {
+		concerned = e.Follow(byNumber[number]) || concerned
+	}
+	e.FollowedChange = c.summary.RuleChanges
+	return concerned
+}
+
+func (c *core) behindRules(e *entry.Entry) bool {
+	return c.summary.RuleWalk != nil && e != nil && e.FollowedChange < c.summary.RuleChanges
+}
+
+// scanLifetimeChanges visits the changes with numbers beyond one whose prefixes include a name.
+func (c *core) scanLifetimeChanges(name string, after uint64, visit func(*entry.LifetimeChange)) {
+	first := c.summary.RuleWalk.Pass
+	c.r.SkipScan(lifetimeChangeSpace.key(first), lifetimeChangeSpace.key(first+2), func(key, value []byte) ([]byte, bool) {
+		c.charge(1)
+		pass, length := number(key, 0), number(key, 1)
+		if length > uint64(len(name)) {
+			return lifetimeChangeSpace.key(pass + 1), true
+		}
+		prefix := lifetimeChangeKey(pass, name[:length])
+		switch wanted := binary.BigEndian.AppendUint64(prefix, after+1); {
+		case bytes.Compare(key, wanted) < 0:
+			return wanted, true
+		case !bytes.HasPrefix(key, prefix):
+			return lifetimeChangeSpace.key(pass, length+1), true
+		}
+		visit(decode[entry.LifetimeChange](key, value))
+		return nil, true
+	})
+}
+
+// awaitsWalk reports whether a change of rules has moved a file's expiry, and coverExpiry has yet to follow.
+func (c *core) awaitsWalk(e *entry.Entry) bool {
+	expiry := e.ExpiresAt()
+	return c.summary.RuleWalk != nil && e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_RULES &&
+		(expiry > e.Horizon || expiry < cmp.Or(e.ExpiryCheck, entry.Never))
+}
+
+// heldFor returns how long a slab is held for one of its files.
+func (c *core) heldFor(e *entry.Entry, hold *Hold) int64 {
+	if hold != nil && c.awaitsWalk(e) {
+		return max(hold.Until, entry.Lifetime(e.ExpiresAt(), c.Granularity))
+	}
+	return hold.GetUntil()
+}
+
+// walkFiles takes the walk a step further.
+func (s *Shard) walkFiles() {
+	walk := s.summary.RuleWalk
+	if walk == nil {
+		return
+	}
+	var concerned []uint64
+	visited, ended := 0, true
+	s.entries.scan(walk.After, func(e *entry.Entry) bool {
+		if ended = visited == 0 || visited < filesPerWalk && len(concerned) < sweepLimit && !s.exhausted(); !ended {
+			return false
+		}
+		visited, walk.After = visited+1, e.Id
+		s.charge(s.entries.namesCost(e))
+		if s.followRules(e) || s.awaitsWalk(e) {
+			concerned = append(concerned, e.Id)
+			s.charge(int(min(e.Extents, int64(s.Limits.Budget)))) // Ahead of the work, to end the step in time.
+			if e.EditPending() {
+				s.charge(s.Limits.Budget)
+			}
+		}
+		return true
+	})
+	for _, file := range concerned {
+		e := s.entries.get(file)
+		s.coverExpiry(e)
+		s.entries.put(file, e)
+	}
+	if !ended {
+		return
+	}
+	s.w.DeleteRange(lifetimeChangeSpace.key(walk.Pass), lifetimeChangeSpace.key(walk.Pass+1))
+	if s.summary.RuleWalk = nil; walk.NextRecords > 0 {
+		s.summary.RuleWalk = &RuleWalk{Pass: walk.Pass + 1, Records: walk.NextRecords}
+	}
+}
+
+// inheritsFromOtherRules reports whether an upload would take over an expiry from a shard that had other rules than this one
+// has now. It would then miss a change, or follow one twice, so the completion must start over.
+func (s *Shard) inheritsFromOtherRules(c *Decide) bool {
+	inherited := c.Assembly.GetInherited()
+	return c.FollowsRules && inherited != nil && inherited.FollowedRevision != s.rules.current().Revision
+}
