@@ -27,9 +27,12 @@ func TestEachAnswerDescribesTheVersionThatItMade(t *testing.T) {
 		after.WantSame(t, before, "Quarry-File-Id")
 		other.Head().WantSameVersion(t, after)
 		other.Must("GET", "?layout", nil).WantSameVersion(t, after)
-		if w.changesContent() {
+		switch {
+		case w.changesContent():
 			wantChanged(t, after, before, "ETag")
-		} else {
+		case w.name == "link" || w.name == "rename": // rename_time_test.go has their times.
+			after.WantSame(t, before, "ETag")
+		default:
 			after.WantSame(t, before, "ETag", "Last-Modified")
 		}
 	})

@@ -996,7 +996,9 @@ type Entry struct {
 	Assembled bool `protobuf:"varint,22,opt,name=assembled,proto3" json:"assembled,omitempty"`
 	// Set while an edit of the layout is pending. It names the layout that has the extents which
 	// the edit has yet to put in place. The counts of extents leave those out.
-	EditSource   *uint64      `protobuf:"varint,23,opt,name=edit_source,json=editSource,proto3,oneof" json:"edit_source,omitempty"`
+	EditSource *uint64 `protobuf:"varint,23,opt,name=edit_source,json=editSource,proto3,oneof" json:"edit_source,omitempty"`
+	// When a link or a rename last gave the file a name. Readers see that as a modification, but expiry and rules do not.
+	LastNamedAt  int64        `protobuf:"varint,24,opt,name=last_named_at,json=lastNamedAt,proto3" json:"last_named_at,omitempty"`
 	ExpirySource ExpirySource `protobuf:"varint,30,opt,name=expiry_source,json=expirySource,proto3,enum=quarry.entry.ExpirySource" json:"expiry_source,omitempty"`
 	// The name whose rule gave the expiry, once the file has been linked or renamed.
 	RuledAs string `protobuf:"bytes,31,opt,name=ruled_as,json=ruledAs,proto3" json:"ruled_as,omitempty"`
@@ -1206,6 +1208,13 @@ func (x *Entry) GetAssembled() bool {
 func (x *Entry) GetEditSource() uint64 {
 	if x != nil && x.EditSource != nil {
 		return *x.EditSource
+	}
+	return 0
+}
+
+func (x *Entry) GetLastNamedAt() int64 {
+	if x != nil {
+		return x.LastNamedAt
 	}
 	return 0
 }
@@ -1761,7 +1770,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\x96\v\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xba\v\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1791,7 +1800,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x0fpermanent_holds\x18\x15 \x01(\bR\x0epermanentHolds\x12\x1c\n" +
 	"\tassembled\x18\x16 \x01(\bR\tassembled\x12$\n" +
 	"\vedit_source\x18\x17 \x01(\x04H\x00R\n" +
-	"editSource\x88\x01\x01\x12?\n" +
+	"editSource\x88\x01\x01\x12\"\n" +
+	"\rlast_named_at\x18\x18 \x01(\x03R\vlastNamedAt\x12?\n" +
 	"\rexpiry_source\x18\x1e \x01(\x0e2\x1a.quarry.entry.ExpirySourceR\fexpirySource\x12\x19\n" +
 	"\bruled_as\x18\x1f \x01(\tR\aruledAs\x12'\n" +
 	"\x0ffollowed_change\x18  \x01(\x04R\x0efollowedChange\x12.\n" +

@@ -267,6 +267,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.TierSetAt = m.TierSetAt
 	r.PermanentHolds = m.PermanentHolds
 	r.Assembled = m.Assembled
+	r.LastNamedAt = m.LastNamedAt
 	r.ExpirySource = m.ExpirySource
 	r.RuledAs = m.RuledAs
 	r.FollowedChange = m.FollowedChange
@@ -858,6 +859,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if p, q := this.EditSource, that.EditSource; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.LastNamedAt != that.LastNamedAt {
 		return false
 	}
 	if this.ExpirySource != that.ExpirySource {
@@ -1869,6 +1873,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.LastNamedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastNamedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.EditSource != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EditSource))
 		i--
@@ -2731,6 +2742,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.EditSource != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.EditSource))
+	}
+	if m.LastNamedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastNamedAt))
 	}
 	if m.ExpirySource != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpirySource))
@@ -5078,6 +5092,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EditSource = &v
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastNamedAt", wireType)
+			}
+			m.LastNamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastNamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpirySource", wireType)
@@ -8471,6 +8504,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EditSource = &v
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastNamedAt", wireType)
+			}
+			m.LastNamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastNamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpirySource", wireType)

@@ -2187,6 +2187,8 @@ type Decide struct {
 	Unmet bool `protobuf:"varint,5,opt,name=unmet,proto3" json:"unmet,omitempty"`
 	// Present if the file is an upload, which the rename completes.
 	Assembly *Assembly `protobuf:"bytes,6,opt,name=assembly,proto3" json:"assembly,omitempty"`
+	// The new name sets the file's last_named_at. Commands from before protocol 7 lack this.
+	DatesFile bool `protobuf:"varint,24,opt,name=dates_file,json=datesFile,proto3" json:"dates_file,omitempty"`
 	// The file comes under the rule of its new name, and stays under the old one's. Commands from before protocol 7 lack this.
 	FollowsRules bool `protobuf:"varint,30,opt,name=follows_rules,json=followsRules,proto3" json:"follows_rules,omitempty"`
 	// As in a Change.
@@ -2270,6 +2272,13 @@ func (x *Decide) GetAssembly() *Assembly {
 		return x.Assembly
 	}
 	return nil
+}
+
+func (x *Decide) GetDatesFile() bool {
+	if x != nil {
+		return x.DatesFile
+	}
+	return false
 }
 
 func (x *Decide) GetFollowsRules() bool {
@@ -2423,6 +2432,7 @@ type Lifespan struct {
 	Linked bool `protobuf:"varint,6,opt,name=linked,proto3" json:"linked,omitempty"`
 	Guest  bool `protobuf:"varint,7,opt,name=guest,proto3" json:"guest,omitempty"`
 	// As in an Entry.
+	LastNamedAt   int64              `protobuf:"varint,24,opt,name=last_named_at,json=lastNamedAt,proto3" json:"last_named_at,omitempty"`
 	CreatedDoubt  int64              `protobuf:"varint,120,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
 	ModifiedDoubt int64              `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
 	ExpirySource  entry.ExpirySource `protobuf:"varint,30,opt,name=expiry_source,json=expirySource,proto3,enum=quarry.entry.ExpirySource" json:"expiry_source,omitempty"`
@@ -2503,6 +2513,13 @@ func (x *Lifespan) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Lifespan) GetLastNamedAt() int64 {
+	if x != nil {
+		return x.LastNamedAt
+	}
+	return 0
 }
 
 func (x *Lifespan) GetCreatedDoubt() int64 {
@@ -4514,7 +4531,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"conditions\x12\x1b\n" +
 	"\bconfined\x18\xab\x01 \x01(\bR\bconfined\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xc2\x03\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xe1\x03\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -4522,7 +4539,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"mayReplace\x12\x1c\n" +
 	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x14\n" +
 	"\x05unmet\x18\x05 \x01(\bR\x05unmet\x124\n" +
-	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\x12#\n" +
+	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\x12\x1d\n" +
+	"\n" +
+	"dates_file\x18\x18 \x01(\bR\tdatesFile\x12#\n" +
 	"\rfollows_rules\x18\x1e \x01(\bR\ffollowsRules\x12\x1a\n" +
 	"\bdeadline\x18F \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x1d\n" +
@@ -4539,7 +4558,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\acopy_of\x18\x03 \x01(\x04R\x06copyOf\x126\n" +
 	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\x12\x1a\n" +
 	"\bverbatim\x18\x05 \x01(\bR\bverbatim\x12(\n" +
-	"\x04kept\x18\x06 \x01(\v2\x14.quarry.catalog.InfoR\x04kept\"\x96\x03\n" +
+	"\x04kept\x18\x06 \x01(\v2\x14.quarry.catalog.InfoR\x04kept\"\xba\x03\n" +
 	"\bLifespan\x12,\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
 	"\n" +
@@ -4548,7 +4567,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"modifiedAt\x12\x19\n" +
 	"\bnamed_at\x18\x04 \x01(\x03R\anamedAt\x12\x16\n" +
 	"\x06linked\x18\x06 \x01(\bR\x06linked\x12\x14\n" +
-	"\x05guest\x18\a \x01(\bR\x05guest\x12#\n" +
+	"\x05guest\x18\a \x01(\bR\x05guest\x12\"\n" +
+	"\rlast_named_at\x18\x18 \x01(\x03R\vlastNamedAt\x12#\n" +
 	"\rcreated_doubt\x18x \x01(\x03R\fcreatedDoubt\x12%\n" +
 	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubt\x12?\n" +
 	"\rexpiry_source\x18\x1e \x01(\x0e2\x1a.quarry.entry.ExpirySourceR\fexpirySource\x12\x19\n" +

@@ -811,6 +811,7 @@ func (m *Decide) CloneVT() *Decide {
 	r.Displaced = m.Displaced
 	r.Unmet = m.Unmet
 	r.Assembly = m.Assembly.CloneVT()
+	r.DatesFile = m.DatesFile
 	r.FollowsRules = m.FollowsRules
 	r.Deadline = m.Deadline
 	r.BeganAt = m.BeganAt
@@ -873,6 +874,7 @@ func (m *Lifespan) CloneVT() *Lifespan {
 	r.NamedAt = m.NamedAt
 	r.Linked = m.Linked
 	r.Guest = m.Guest
+	r.LastNamedAt = m.LastNamedAt
 	r.CreatedDoubt = m.CreatedDoubt
 	r.ModifiedDoubt = m.ModifiedDoubt
 	r.ExpirySource = m.ExpirySource
@@ -3071,6 +3073,9 @@ func (this *Decide) EqualVT(that *Decide) bool {
 	if !this.Assembly.EqualVT(that.Assembly) {
 		return false
 	}
+	if this.DatesFile != that.DatesFile {
+		return false
+	}
 	if this.FollowsRules != that.FollowsRules {
 		return false
 	}
@@ -3180,6 +3185,9 @@ func (this *Lifespan) EqualVT(that *Lifespan) bool {
 		return false
 	}
 	if this.Guest != that.Guest {
+		return false
+	}
+	if this.LastNamedAt != that.LastNamedAt {
 		return false
 	}
 	if this.ExpirySource != that.ExpirySource {
@@ -6215,6 +6223,18 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.DatesFile {
+		i--
+		if m.DatesFile {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Assembly != nil {
 		size, err := m.Assembly.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6436,6 +6456,13 @@ func (m *Lifespan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.LastNamedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastNamedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Guest {
 		i--
@@ -9208,6 +9235,9 @@ func (m *Decide) SizeVT() (n int) {
 		l = m.Assembly.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DatesFile {
+		n += 3
+	}
 	if m.FollowsRules {
 		n += 3
 	}
@@ -9304,6 +9334,9 @@ func (m *Lifespan) SizeVT() (n int) {
 	}
 	if m.Guest {
 		n += 2
+	}
+	if m.LastNamedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastNamedAt))
 	}
 	if m.ExpirySource != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpirySource))
@@ -14365,6 +14398,26 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatesFile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DatesFile = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowsRules", wireType)
@@ -14939,6 +14992,25 @@ func (m *Lifespan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Guest = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastNamedAt", wireType)
+			}
+			m.LastNamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastNamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpirySource", wireType)
@@ -23377,6 +23449,26 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatesFile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DatesFile = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowsRules", wireType)
@@ -23951,6 +24043,25 @@ func (m *Lifespan) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Guest = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastNamedAt", wireType)
+			}
+			m.LastNamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastNamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpirySource", wireType)

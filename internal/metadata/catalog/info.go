@@ -21,7 +21,7 @@ func (c *core) describe(e *entry.Entry) *Info {
 	}
 	info := &Info{
 		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: c.rewriteVersion(e),
-		Size: e.Size, ModifiedAt: e.ModifiedAt, Extents: e.Extents, Tag: e.Attributes.GetTag(), Tier: e.Tier,
+		Size: e.Size, ModifiedAt: e.ModifiedAt, LastNamedAt: e.LastNamedAt, Extents: e.Extents, Tag: e.Attributes.GetTag(), Tier: e.Tier,
 	}
 	if expiry := e.ExpiresAt(); expiry != entry.Never {
 		info.ExpiresAt = expiry
@@ -47,8 +47,9 @@ func (i *Info) Confined() *Info {
 	return &Info{ContentVersion: uint64(i.NamedAt), ModifiedAt: i.NamedAt, NamedAt: i.NamedAt, Guest: true}
 }
 
-// ChangedAt is when the name's content last changed, by a write or because the name got this file.
-func (i *Info) ChangedAt() int64 { return max(i.ModifiedAt, i.NamedAt) }
+// ChangedAt is the time that clients see: that of the file's last write, link or rename. A new name counts because it may have
+// led to newer content before. It counts under all names, unless it was given before entries had LastNamedAt.
+func (i *Info) ChangedAt() int64 { return max(i.ModifiedAt, i.LastNamedAt, i.NamedAt) }
 
 // ETag names the content of this version.
 func (i *Info) ETag() string {

@@ -805,7 +805,9 @@ type Info struct {
 	// When a link or a rename gave the file the name that was asked for, or zero.
 	NamedAt int64 `protobuf:"varint,13,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
 	// That name is a guest link.
-	Guest         bool `protobuf:"varint,14,opt,name=guest,proto3" json:"guest,omitempty"`
+	Guest bool `protobuf:"varint,14,opt,name=guest,proto3" json:"guest,omitempty"`
+	// As in an Entry.
+	LastNamedAt   int64 `protobuf:"varint,24,opt,name=last_named_at,json=lastNamedAt,proto3" json:"last_named_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +938,13 @@ func (x *Info) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Info) GetLastNamedAt() int64 {
+	if x != nil {
+		return x.LastNamedAt
+	}
+	return 0
 }
 
 // Ending is the state of a file when one of its links ended.
@@ -2661,7 +2670,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\apointer\x18\x01 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1b\n" +
 	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x12F\n" +
 	"\x0fprevious_shards\x18\x03 \x03(\v2\x1d.quarry.catalog.PreviousShardR\x0epreviousShards\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xb1\x03\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xd5\x03\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -2681,7 +2690,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"attributes\x18\f \x01(\v2\x18.quarry.entry.AttributesR\n" +
 	"attributes\x12\x19\n" +
 	"\bnamed_at\x18\r \x01(\x03R\anamedAt\x12\x14\n" +
-	"\x05guest\x18\x0e \x01(\bR\x05guest\"}\n" +
+	"\x05guest\x18\x0e \x01(\bR\x05guest\x12\"\n" +
+	"\rlast_named_at\x18\x18 \x01(\x03R\vlastNamedAt\"}\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +

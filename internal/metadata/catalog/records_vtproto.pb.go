@@ -212,6 +212,7 @@ func (m *Info) CloneVT() *Info {
 	r.Tier = m.Tier
 	r.NamedAt = m.NamedAt
 	r.Guest = m.Guest
+	r.LastNamedAt = m.LastNamedAt
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -1130,6 +1131,9 @@ func (this *Info) EqualVT(that *Info) bool {
 		return false
 	}
 	if this.Guest != that.Guest {
+		return false
+	}
+	if this.LastNamedAt != that.LastNamedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2559,6 +2563,13 @@ func (m *Info) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastNamedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastNamedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Guest {
 		i--
@@ -4524,6 +4535,9 @@ func (m *Info) SizeVT() (n int) {
 	}
 	if m.Guest {
 		n += 2
+	}
+	if m.LastNamedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastNamedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6937,6 +6951,25 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Guest = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastNamedAt", wireType)
+			}
+			m.LastNamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastNamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12815,6 +12848,25 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Guest = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastNamedAt", wireType)
+			}
+			m.LastNamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastNamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

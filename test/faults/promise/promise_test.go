@@ -49,6 +49,7 @@ var forgeries = []forgery{
 	{"a mortal chunk in a permanent file", func(s *story) { s.op["permanent layout"].Answer.ChunksExpire = s.now }, []string{"chunks outlive"}},
 	{"a rescued file that expired", notFound("last read of rescue/a"), []string{"made permanent", "not early", "linearizable"}},
 	{"a repack that changed the ETag", func(s *story) { s.op["repack"].Answer.Version.ETag = "new" }, []string{"repack unseen"}},
+	{"a repack that changed the time", func(s *story) { s.op["repack"].Answer.Version.Modified = "new" }, []string{"repack unseen"}},
 	{"a swap that undid an overwrite", func(s *story) { s.op["last read of log/a"].Answer.Body = s.op["read beside a write"].Answer.Body },
 		[]string{"repack refused", "one version", "linearizable"}},
 	{"a write refused for a repack", answersLike("failed condition", "refused repack"), []string{"writes pass repacks", "linearizable"}},

@@ -26,6 +26,8 @@ type file struct {
 	ops    []*history.Op // in the order of their calls, without repeats
 	writes []*history.Op // of content or expiry, in the order of their versions
 
+	namings []*history.Op // links and renames
+
 	// known is false if a write may be missing from writes: one in doubt, or
 	// one through the S3 door, whose answer names no file.
 	known bool
@@ -56,6 +58,9 @@ func index(h *history.History) *record {
 		f.ops = append(f.ops, op)
 		if op.Kind.WritesContent() || op.Kind == history.SetExpiry {
 			f.writes = append(f.writes, op)
+		}
+		if op.Kind == history.Link || op.Kind == history.Rename {
+			f.namings = append(f.namings, op)
 		}
 	}
 	for _, f := range r.files {
