@@ -58,6 +58,16 @@ func (c *Cluster) ResumeRepack(t testing.TB) {
 	c.command(t, "/v1/repack/resume")
 }
 
+// RotateKeys changes the three keys of cluster.json, and takes up the new ones.
+func (c *Cluster) RotateKeys(t testing.TB) {
+	t.Helper()
+	if _, stderr, code := c.run(t, "key", "rotate", "token", "admin_token", "s3"); code != 0 {
+		t.Fatalf("quarry key rotate: exit code %d\n%s", code, stderr)
+	}
+	described := c.describe(t)
+	c.Token, c.AdminToken, c.S3 = described.Token, described.AdminToken, described.S3
+}
+
 // Layout returns the layout of the file at that target.
 func (e Endpoint) Layout(t testing.TB, file string) (layout Layout) {
 	t.Helper()

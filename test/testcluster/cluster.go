@@ -16,6 +16,8 @@ type Options struct {
 	ExpiryGranularity                         time.Duration
 	// Flags are passed on as they stand.
 	Flags []string
+	// Program runs instead of the program under test, until Cluster.UseProgram. See Release.
+	Program string
 }
 
 func (o Options) arguments() []string {

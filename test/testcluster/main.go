@@ -25,12 +25,14 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 )
 
@@ -48,6 +50,7 @@ var (
 func Main(m *testing.M, shared ...*Shared) {
 	flag.Parse()
 	letTestsWaitTogether()
+	passOnNoIgnoredSignal()
 	var err error
 	if buildDir, err = os.MkdirTemp("", "quarry-program-"); err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -77,6 +80,16 @@ func letTestsWaitTogether() {
 	flag.Visit(func(f *flag.Flag) { chosen = chosen || f.Name == "test.parallel" || f.Name == "test.fuzz" })
 	if !chosen {
 		_ = flag.Set("test.parallel", fmt.Sprint(max(16, runtime.NumCPU())))
+	}
+}
+
+// passOnNoIgnoredSignal lets tests signal their children. Under nohup(1), or in a script's background, the test starts
+// with a signal ignored, which a child would inherit. One that is caught, and dropped, is reset for the child.
+func passOnNoIgnoredSignal() {
+	for _, ignored := range []os.Signal{syscall.SIGHUP, syscall.SIGINT} {
+		if signal.Ignored(ignored) {
+			signal.Notify(make(chan os.Signal, 1), ignored)
+		}
 	}
 }
 
@@ -115,15 +128,20 @@ func build() (string, error) {
 // dependOnSources lists the program's folders. Go caches a test's result by what the
 // test imports and opens, and would otherwise repeat a pass after the program has changed.
 func dependOnSources() error {
-	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	root, err := moduleRoot()
 	if err != nil {
 		return err
 	}
 	for _, name := range []string{"go.mod", "cmd", "client", "internal"} {
-		path := filepath.Join(strings.TrimSpace(string(output)), name)
+		path := filepath.Join(root, name)
 		err = errors.Join(err, filepath.WalkDir(path, func(_ string, _ fs.DirEntry, err error) error { return err }))
 	}
 	return err
+}
+
+func moduleRoot() (string, error) {
+	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	return strings.TrimSpace(string(output)), err
 }
 
 // RaceDetector reports whether the test was built with -race.

@@ -35,21 +35,8 @@ func (c *Cluster) ChangeNodes(t testing.TB, arguments ...string) []byte {
 // TryChangeNodes runs "quarry node", and then brings Nodes up to date.
 func (c *Cluster) TryChangeNodes(t testing.TB, arguments ...string) (stdout, stderr []byte, code int) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), ReclaimDeadline)
-	defer cancel()
-	var out, complaints bytes.Buffer
-	command := exec.CommandContext(ctx, Binary(t), append([]string{"--cluster", c.Dir, "node"}, arguments...)...)
-	command.Stdout, command.Stderr = &out, &complaints
-	_ = command.Run() // The exit code tells.
-
-	var described struct{ Nodes []*Node }
-	description, err := os.ReadFile(filepath.Join(c.Dir, "cluster.json"))
-	if err == nil {
-		err = json.Unmarshal(description, &described)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	stdout, stderr, code = c.run(t, append([]string{"node"}, arguments...)...)
+	described := c.describe(t)
 	for i, node := range described.Nodes {
 		if at := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == node.Name && n.FirstPID == node.FirstPID }); at >= 0 {
 			described.Nodes[i] = c.Nodes[at]
@@ -58,5 +45,35 @@ func (c *Cluster) TryChangeNodes(t testing.TB, arguments ...string) (stdout, std
 		}
 	}
 	c.Nodes = described.Nodes
+	return stdout, stderr, code
+}
+
+// run runs a command of the cluster's own program.
+func (c *Cluster) run(t testing.TB, arguments ...string) (stdout, stderr []byte, code int) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), ReclaimDeadline)
+	defer cancel()
+	var out, complaints bytes.Buffer
+	binary, err := c.program()
+	if err != nil {
+		t.Fatal(err)
+	}
+	command := exec.CommandContext(ctx, binary, append([]string{"--cluster", c.Dir}, arguments...)...)
+	command.Stdout, command.Stderr = &out, &complaints
+	_ = command.Run() // The exit code tells.
 	return out.Bytes(), complaints.Bytes(), command.ProcessState.ExitCode()
+}
+
+// describe returns what cluster.json says now.
+func (c *Cluster) describe(t testing.TB) *Cluster {
+	t.Helper()
+	var described Cluster
+	description, err := os.ReadFile(filepath.Join(c.Dir, "cluster.json"))
+	if err == nil {
+		err = json.Unmarshal(description, &described)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &described
 }

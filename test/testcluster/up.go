@@ -74,7 +74,7 @@ func (c *Cluster) killAll() error {
 }
 
 func (c *Cluster) startUp() error {
-	binary, err := program()
+	binary, err := c.program()
 	if err != nil {
 		return err
 	}
