@@ -45,6 +45,8 @@ type Member struct {
 	UncountedShards int   `json:"uncounted_shards"`
 	// CopiesKept of those left have been replaced, and stay until their successors are known to be true.
 	CopiesKept int64 `json:"copies_kept"`
+	// FolderMarked says that a store started on an empty folder or an old copy, for which the operator has not vouched.
+	FolderMarked bool `json:"folder_marked"`
 }
 
 // Node returns the member of that name.
@@ -79,9 +81,18 @@ func (c *Client) changeNode(ctx context.Context, node, change string) error {
 	return c.confirm(ctx, r)
 }
 
-// RemoveNode takes a node out of the cluster for good. It is [ErrRefused] unless the node is [Drained].
+// RemoveNode takes a node out of the cluster for good. It is [ErrRefused] unless the node is [Drained],
+// and for a store whose disk may have the last copy of something.
 func (c *Client) RemoveNode(ctx context.Context, node string) error {
 	return c.confirm(ctx, c.adminChange(http.MethodDelete, "/v1/nodes/"+node))
+}
+
+// RemoveNodeAcceptingLoss is [Client.RemoveNode], but gives up what only a store's disk may have.
+// A store that is down need only be [Draining].
+func (c *Client) RemoveNodeAcceptingLoss(ctx context.Context, node string) error {
+	r := c.adminChange(http.MethodDelete, "/v1/nodes/"+node)
+	r.query = "accept-loss"
+	return c.confirm(ctx, r)
 }
 
 // IssuedIdentity is a node as authority.json has it.

@@ -72,7 +72,7 @@ until it has joined; then drain and remove the old one. Run it again with anothe
 				if _, err := watch(cmd, c, joined(added.Name)); err != nil {
 					return err
 				}
-				if err := a.remove(cmd, c, args[0]); err != nil {
+				if err := a.remove(cmd, c, args[0], losingNothing); err != nil {
 					return err
 				}
 				return a.print(cmd, added, func(w io.Writer) {
@@ -164,7 +164,7 @@ func (a *app) withdrawMisplaced(cmd *cobra.Command, c *client.Client, spec confi
 			earlier.Name, spec.Replaces, earlier.Host, earlier.Rack, client.ErrRefused)
 	}
 	cmd.PrintErrf("%s, which was made for %s and has never joined, is taken back.\n", earlier.Name, earlier.Host)
-	return a.remove(cmd, c, earlier.Name)
+	return a.remove(cmd, c, earlier.Name, losingNothing)
 }
 
 // changeFolder makes a change that gives a node an identity, and says how to start

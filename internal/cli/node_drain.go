@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/launch"
 )
 
@@ -42,7 +43,7 @@ not keep the cluster's redundancy.`,
 		} else if *noWait {
 			return a.tell(cmd, args[0], client.Draining)
 		}
-		if err := awaitDrained(cmd, c, args[0]); err != nil {
+		if err := awaitDrained(cmd, c, args[0], isDrained); err != nil {
 			return err
 		}
 		return a.tell(cmd, args[0], client.Drained)
@@ -50,16 +51,39 @@ not keep the cluster's redundancy.`,
 	return cmd
 }
 
-func awaitDrained(cmd *cobra.Command, c *client.Client, name string) error {
+// removal is a way to take a node out: how far its drain must have come, and the request that ends it.
+type removal struct {
+	ready func(client.Member) bool
+	send  func(*client.Client, context.Context, string) error
+}
+
+var (
+	losingNothing = removal{isDrained, (*client.Client).RemoveNode}
+	acceptingLoss = removal{
+		func(node client.Member) bool {
+			return isDrained(node) || node.Role == string(config.Store) && !node.Up && node.UncountedShards == 0
+		},
+		(*client.Client).RemoveNodeAcceptingLoss,
+	}
+)
+
+func isDrained(node client.Member) bool { return node.State != client.Draining }
+
+func awaitDrained(cmd *cobra.Command, c *client.Client, name string, ready func(client.Member) bool) error {
 	list, err := watch(cmd, c, func(list client.Membership) (string, bool) {
 		node, _ := list.Node(name)
 		progress := fmt.Sprintf("draining %s: %s", name, holdings(node))
-		if node.CopiesLeft > 0 && node.CopiesLeft == node.CopiesKept {
+		switch marked := markedStores(list); {
+		case node.CopiesLeft == 0:
+		case len(marked) >= config.MinStores:
+			progress += ". No copy is left to folders that may all be wrong ones. " + adviceOnMarks(marked)
+		case node.CopiesLeft == node.CopiesKept:
 			progress += ". Each may be the last true one, so their files are being verified. " +
-				"If this number stops falling, some are damaged: start the store once more, or delete the files that cannot be read. A full cluster needs room first. " +
-				"Copies also stay while their successors are on stores that started on empty folders"
+				"If this number stops falling, some are damaged: start the store once more, or delete the files that cannot be read. A full cluster needs room first"
+		case !node.Up:
+			progress += `. If this number stops falling, it has last copies, whose files "quarry fsck" names: start it once more, or remove it with --accept-loss`
 		}
-		return progress, node.State != client.Draining
+		return progress, ready(node)
 	})
 	if node, _ := list.Node(name); err == nil && node.State == client.InService {
 		return fmt.Errorf("%s was taken back into service meanwhile", name)
@@ -82,23 +106,33 @@ func (a *app) nodeUndrainCommand() *cobra.Command {
 }
 
 func (a *app) nodeRemoveCommand() *cobra.Command {
-	return &cobra.Command{
+	var accepted bool
+	cmd := &cobra.Command{
 		Use:   "remove NODE",
 		Short: "Drain a node, dead or alive, and take it out of the cluster for good",
 		Long: `Drain a node, and once it holds nothing take it out of the cluster. Its process then
 ends by itself, and ends again if it is ever started. Its folders are yours to delete.
-A node that was given an identity and has never run can be removed too.`,
+A node that was given an identity and has never run can be removed too.
+
+A store is not removed while its disk may have the last copy of something. If that disk
+is lost for good, --accept-loss removes the store all the same, and at once if it is down.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
-			if err := a.remove(cmd, c, args[0]); err != nil {
+			way := losingNothing
+			if accepted {
+				way = acceptingLoss
+			}
+			if err := a.remove(cmd, c, args[0], way); err != nil {
 				return err
 			}
 			return a.tell(cmd, args[0], "removed")
 		}),
 	}
+	cmd.Flags().BoolVar(&accepted, "accept-loss", false, "give up the bytes that only this store's disk may have")
+	return cmd
 }
 
-func (a *app) remove(cmd *cobra.Command, c *client.Client, name string) error {
+func (a *app) remove(cmd *cobra.Command, c *client.Client, name string, way removal) error {
 	ctx := cmd.Context()
 	list, err := c.Members(ctx)
 	if err == nil {
@@ -108,7 +142,7 @@ func (a *app) remove(cmd *cobra.Command, c *client.Client, name string) error {
 		return err
 	}
 	if !slices.Contains(list.Removed, name) {
-		if err := drainAndRemove(cmd, c, name); err != nil {
+		if err := drainAndRemove(cmd, c, name, way); err != nil {
 			// A request of an interrupted run may have removed it just now.
 			if !errors.Is(err, client.ErrNotFound) {
 				return err
@@ -134,16 +168,16 @@ func (a *app) remove(cmd *cobra.Command, c *client.Client, name string) error {
 }
 
 // drainAndRemove goes round again after a refusal only if that may have come from a shard whose new leader counts anew.
-func drainAndRemove(cmd *cobra.Command, c *client.Client, name string) error {
+func drainAndRemove(cmd *cobra.Command, c *client.Client, name string, way removal) error {
 	const firmRefusals = 3 // The count may be over before anyone looks.
 	for ctx, refusals := cmd.Context(), 0; ; {
 		if err := c.Drain(ctx, name); err != nil {
 			return err
 		}
-		if err := awaitDrained(cmd, c, name); err != nil {
+		if err := awaitDrained(cmd, c, name, way.ready); err != nil {
 			return err
 		}
-		refusal := c.RemoveNode(ctx, name)
+		refusal := way.send(c, ctx, name)
 		if !errors.Is(refusal, client.ErrRefused) {
 			return refusal
 		}
@@ -151,7 +185,7 @@ func drainAndRemove(cmd *cobra.Command, c *client.Client, name string) error {
 		if err != nil {
 			return err
 		}
-		if node, _ := list.Node(name); node.State == client.Draining {
+		if node, _ := list.Node(name); !way.ready(node) {
 			continue
 		}
 		if refusals++; refusals == firmRefusals {

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -35,9 +36,26 @@ func describeMembers(w io.Writer, list client.Membership) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", node.Name, node.Rack, node.Address, state, holdings(node))
 	}
 	fmt.Fprintf(w, "\nEach metadata group should have %d replicas; %d groups are moving.\n", list.Replicas, list.MovingGroups)
+	if marked := markedStores(list); len(marked) > 0 {
+		fmt.Fprintln(w, adviceOnMarks(marked)+".")
+	}
 	if list.UnevenBytes > 0 {
 		fmt.Fprintf(w, "The stores are being evened out, by %s in this round.\n", formatBytes(list.UnevenBytes))
 	}
+}
+
+func markedStores(list client.Membership) (names []string) {
+	for _, node := range list.Nodes {
+		if node.FolderMarked {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func adviceOnMarks(stores []string) string {
+	return "These stores started on empty folders or old copies: " + strings.Join(stores, ", ") +
+		`. Mount the disks that are missing, and delete "slabs/WITNESS.emptied" in each folder that is the right one`
 }
 
 func holdings(node client.Member) string {

@@ -17,6 +17,10 @@ func (x *exchange) drainNode() error   { return x.Members.Drain(x.ctx, x.name) }
 func (x *exchange) undrainNode() error { return x.Members.Undrain(x.ctx, x.name) }
 func (x *exchange) removeNode() error  { return x.Members.Remove(x.ctx, x.name) }
 
+func (x *exchange) removeNodeAcceptingLoss() error {
+	return x.Members.RemoveAcceptingLoss(x.ctx, x.name)
+}
+
 func (x *exchange) revokeIdentity() error {
 	var record config.NodeRecord
 	if err := x.readJSON(&record, maxIdentityBytes); err != nil {

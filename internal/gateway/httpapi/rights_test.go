@@ -67,6 +67,7 @@ var attempts = []attempt{
 	{"records", "GET /v1/records", "", "", "authority", ""},
 	{"list_nodes", "GET /v1/nodes", "", "", "cluster", ""},
 	{"change_node", "POST /v1/nodes/store-1?undrain", "", "", "cluster", ""},
+	{"remove_node", "DELETE /v1/nodes/store-99?accept-loss", "", "", "cluster", ""},
 	{"remove_node", "DELETE /v1/nodes/store-99", "", "", "cluster", ""},
 	{"set_replicas", "PUT /v1/replicas?count=3", "", "", "cluster", ""},
 }

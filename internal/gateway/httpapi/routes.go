@@ -70,6 +70,7 @@ var routes = map[string][]route{
 		{"change_node", "POST", "drain", nil, runsTheCluster, once((*exchange).drainNode)},
 		{"change_node", "POST", "undrain", nil, runsTheCluster, once((*exchange).undrainNode)},
 		{"remove_node", "POST", "revoke", nil, runsTheCluster, once((*exchange).revokeIdentity)},
+		{"remove_node", "DELETE", "accept-loss", nil, runsTheCluster, once((*exchange).removeNodeAcceptingLoss)},
 		{"remove_node", "DELETE", "", nil, runsTheCluster, once((*exchange).removeNode)},
 	},
 	"/v1/replicas": {{"set_replicas", "PUT", "count", nil, runsTheCluster, once((*exchange).setReplicas)}},

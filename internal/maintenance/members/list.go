@@ -51,6 +51,8 @@ type Member struct {
 	UncountedShards int   `json:"uncounted_shards"`
 	// CopiesKept of those left have been replaced, and stay until their successors are known to be true.
 	CopiesKept int64 `json:"copies_kept"`
+	// FolderMarked says that a store started on an empty folder or an old copy, for which the operator has not vouched.
+	FolderMarked bool `json:"folder_marked"`
 }
 
 // List describes the members.
@@ -77,7 +79,7 @@ func (o Operator) List(ctx context.Context) (Membership, error) {
 		list.Nodes = append(list.Nodes, member)
 	}
 	for _, node := range current.Removed {
-		if isGone(current, node.Name) {
+		if current.Gone(node.Name) {
 			list.Removed = append(list.Removed, node.Name)
 		}
 	}
@@ -92,7 +94,7 @@ func (o Operator) List(ctx context.Context) (Membership, error) {
 }
 
 func describe(current *roster.Roster, node *roster.Node, leaders map[uint32]*inspect.GroupReport) Member {
-	m := Member{Name: node.Name, Role: node.Role, Rack: node.Rack, Address: node.Address, State: InService, Replicas: current.GroupsOn(node.Id)}
+	m := Member{Name: node.Name, Role: node.Role, Rack: node.Rack, Address: node.Address, State: InService, Replicas: current.GroupsOn(node.Id), FolderMarked: node.Emptied}
 	if !node.Draining() {
 		return m
 	}

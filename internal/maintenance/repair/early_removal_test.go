@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -30,13 +30,17 @@ func drainEmptiedAnchor(c *rig.Cluster) (mounts, []byte) {
 	c.Sleep(time.Minute)
 	c.Must(c.Operator().Drain(ctx, "store-4"))
 	c.Sleep(2 * time.Minute)
+	failFetches(c)
+	return m, content
+}
+
+func failFetches(c *rig.Cluster) {
 	c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
 		if _, isFetch := message.(*store.FetchRequest); isFetch {
 			return context.DeadlineExceeded
 		}
 		return nil
 	}
-	return m, content
 }
 
 func TestARemovalWaitsForTheRescueFromARealDisk(t *testing.T) {
@@ -74,12 +78,14 @@ func TestAStoreThatIsStoppedIsRemovedBesideSlabsThatAreLostForGood(t *testing.T)
 		m.mountUpTo(3)
 		c.Sleep(time.Minute)
 		c.CutPower("store-4")
-		m.removeWithin(30*time.Second, "store-4")
+		c.Sleep(30 * time.Second)
+		m.mustNotRemove("store-4", "no listed copy within reach")
+		c.Must(c.Operator().RemoveAcceptingLoss(context.Background(), "store-4"))
 	})
 }
 
 func TestOldFilesOutliveTheRemovalOfAStoreThatStoppedDuringTheirRescue(t *testing.T) {
-	knownbug.Open(t, "wrong-folders-hours-apart")
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
 		m, content := drainEmptiedAnchor(c)
 		m.mountUpTo(4)
@@ -91,5 +97,45 @@ func TestOldFilesOutliveTheRemovalOfAStoreThatStoppedDuringTheirRescue(t *testin
 		}
 		c.Sleep(time.Minute)
 		c.Check(bytes.Equal(c.Read(anchored), content), "the file has changed")
+	})
+}
+
+// Two of the file's copies lie on wrong folders. The third store has got its real disk back, and not yet its copy.
+func TestBesideAMarkedFolderARemovalWaitsForFullRedundancy(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+		m, content := drainEmptiedAnchor(c)
+		m.mountUpTo(1)
+		c.Sleep(time.Minute)
+		m.mustNotRemove("store-4", "lack a copy")
+		c.Carry = nil
+		m.removeWithin(2*time.Minute, "store-4")
+		c.CutPower("store-4")
+		m.mountUpTo(3)
+		c.Check(bytes.Equal(c.Read(anchored), content), "the file has changed")
+	})
+}
+
+func TestAcceptingALossGivesUpNothingThatCanBeSaved(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
+		ctx := context.Background()
+		mounts{Cluster: c}.pack(anchored, noise(1000))
+		c.Sleep(2 * time.Minute)
+		leaving := c.Stores(anchored)[0]
+		c.Check(c.Operator().RemoveAcceptingLoss(ctx, leaving) != nil, "a store in service was removed")
+		failFetches(c)
+		c.Must(c.Operator().Drain(ctx, leaving))
+		c.Sleep(20 * time.Second)
+		c.Check(c.Operator().RemoveAcceptingLoss(ctx, leaving) != nil, "a store was removed that could still hand over its copy")
+		c.CutPower(leaving)
+		c.Sleep(20 * time.Second)
+		c.Check(c.Operator().Remove(ctx, leaving) != nil, "a store with a copy was removed")
+		c.Must(c.Operator().RemoveAcceptingLoss(ctx, leaving))
+		c.Sleep(20 * time.Second)
+		c.Check(!c.Healthy(), "the status overlooks the copy on the removed store")
+		c.Carry = nil
+		c.Until("a repair", 2*time.Minute, c.Healthy)
+		c.Check(!slices.Contains(c.Stores(anchored), leaving), "the file lies on %v", c.Stores(anchored))
 	})
 }

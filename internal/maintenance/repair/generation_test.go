@@ -39,7 +39,7 @@ func TestOldFilesOutliveStoresThatRanOnOlderBackups(t *testing.T) {
 	})
 }
 
-func TestOneStoreOnABackupIsTrustedAfterAnHour(t *testing.T) {
+func TestOneStoreOnABackupIsTrustedOnlyOnTheOperatorsWord(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow under the race detector")
 	}
@@ -53,6 +53,8 @@ func TestOneStoreOnABackupIsTrustedAfterAnHour(t *testing.T) {
 		c.Check(slices.Equal(placement.Emptied(c.Meta.Roster()), []string{"store-1"}), "the backup was not noticed")
 		c.Check(c.Healthy(), "the status says %+v", c.Inspector.Status(context.Background()).Problems)
 		c.Sleep(61 * time.Minute)
+		c.Check(c.Meta.Roster().Node("store-1").Emptied && c.Healthy(), "an hour has ended the mark, or the health")
+		mounts{Cluster: c}.vouchFor("store-1")
 		c.CutPower("store-1")
 		c.Start("store-1")
 		c.Sleep(20 * time.Second)
@@ -74,16 +76,9 @@ func TestNoPowerCutMakesAStoresFolderLookOld(t *testing.T) {
 
 // A backup has shorter files of the same names as the real disk, so moving all its files there would lose appends.
 func TestTheStatusWarnsOfOverwritingSlabsWithOldCopies(t *testing.T) {
-	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
-		backup := c.Copy("store-1")
-		c.Mounts = map[string]string{"store-1": "/data"}
-		c.CutPower("store-1")
-		c.Start("store-1")
-		c.Sleep(time.Second)
-		c.CutPower("store-1")
-		c.Restore("store-1", backup)
-		c.Mounts["store-1"] = "/"
-		c.Start("store-1")
+	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+		unmountInTurn(c, 3)
+		c.Must(c.Operator().Drain(context.Background(), "store-4")) // The status then asks at once.
 		c.Sleep(20 * time.Second)
 		problems := fmt.Sprint(c.Inspector.Status(context.Background()).Problems)
 		c.Check(strings.Contains(problems, "Overwrite nothing"), "the status says %s", problems)

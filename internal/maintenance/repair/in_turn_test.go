@@ -36,7 +36,8 @@ func (m mounts) pack(name string, content []byte) {
 }
 
 func (m mounts) vouchFor(store string) {
-	m.Must(m.Disks[store].Mount(m.Processes["gateway-1"]).Remove("WITNESS.emptied"))
+	folder := m.Disks[store].Mount(m.Processes["gateway-1"])
+	m.Must(errors.Join(folder.Remove("WITNESS.emptied"), folder.Sync()))
 }
 
 func TestOldFilesOutliveARollingRestartWithoutTheStoresDisks(t *testing.T) {
@@ -227,7 +228,7 @@ func TestOldFilesOutliveTheRemovalOfTheirEmptiedAnchor(t *testing.T) {
 	})
 }
 
-// Its copy is kept, as the listed ones are all on emptied stores. But there is a trusted store again to move the files to.
+// Its copy is kept, as the listed ones are all on emptied stores. The operator vouches for a new store to move the files to.
 func TestADeadStoreCanBeRemovedWhileOthersAreEmptied(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 4, Shards: 1}, func(c *rig.Cluster) {
@@ -240,7 +241,10 @@ func TestADeadStoreCanBeRemovedWhileOthersAreEmptied(t *testing.T) {
 		c.AddStore("store-5", "rack-4")
 		c.Sleep(10 * time.Second)
 		c.Must(c.Operator().Drain(context.Background(), "store-4"))
-		c.Until("its removal", 3*time.Minute, func() bool { return c.Operator().Remove(context.Background(), "store-4") == nil })
+		m.vouchFor("store-5")
+		m.awaitDrained("store-4")
+		m.mustNotRemove("store-4", "WITNESS.emptied")
+		c.Must(c.Operator().RemoveAcceptingLoss(context.Background(), "store-4"))
 		m.mountUpTo(3)
 		c.Sleep(time.Minute)
 		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")

@@ -3,14 +3,15 @@ package repair_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -24,7 +25,19 @@ func askedAboutFolders(c *rig.Cluster) (names []string) {
 	return names
 }
 
-// Of five stores that lose their folders, the first lacks its mount, the second never had one, and the others have new disks.
+// mustNotStartUnmounted tries twice, as a supervisor would, and then takes the way out that the refusal names.
+func mustNotStartUnmounted(c *rig.Cluster, store string) {
+	w, process := c.Assembled(store).World, c.Processes["gateway-1"]
+	w.Runtime, w.RosterCacheDir, w.DataMount = process, c.IdentityDisk(store).Mount(process), "/"
+	for range 2 {
+		_, err := node.NewStore(w, c.Disks[store].Mount(process))
+		c.Check(errors.Is(err, node.ErrNotMounted) && strings.Contains(err.Error(), `delete the file "started"`), "the start ended with %v", err)
+	}
+	c.Must(w.RosterCacheDir.Remove("started"))
+	c.Mounts[store] = "/"
+}
+
+// Of five stores that lose their folders, the first lacks its mount until the operator lets it run without, the second never had one, and the others have new disks.
 func TestAStoreTellsAMissingMountFromANewDisk(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow under the race detector")
@@ -36,13 +49,15 @@ func TestAStoreTellsAMissingMountFromANewDisk(t *testing.T) {
 			for _, name := range stores {
 				if c.CutPower(name); wiped {
 					c.Wipe(name)
-					c.Mounts["store-1"] = "/"
+				}
+				if wiped && name == "store-1" {
+					mustNotStartUnmounted(c, name)
 				}
 				c.Start(name)
 			}
 			c.Sleep(20 * time.Second)
 		}
-		c.Check(slices.Equal(askedAboutFolders(c), stores[:1]), "at first the status asks about %v", askedAboutFolders(c))
+		c.Check(askedAboutFolders(c) == nil, "at first the status asks about %v", askedAboutFolders(c))
 		c.Sleep(61 * time.Minute)
 		c.Check(slices.Equal(askedAboutFolders(c), stores), "after an hour the status asks about %v", askedAboutFolders(c))
 		confirm := func(name string) { c.Must(c.Disks[name].Mount(c.Processes["gateway-1"]).Remove("WITNESS.emptied")) }
@@ -50,8 +65,9 @@ func TestAStoreTellsAMissingMountFromANewDisk(t *testing.T) {
 			confirm(name)
 		}
 		c.Sleep(time.Minute)
-		c.Check(slices.Equal(placement.Emptied(c.Meta.Roster()), stores[:1]), "in the end %v are marked", placement.Emptied(c.Meta.Roster()))
+		c.Check(slices.Equal(placement.Emptied(c.Meta.Roster()), stores[:2]), "in the end %v are marked", placement.Emptied(c.Meta.Roster()))
 		confirm("store-1")
+		confirm("store-2")
 		c.Until("the end of the mark", time.Minute, func() bool { return placement.Emptied(c.Meta.Roster()) == nil && c.Healthy() })
 	})
 }
@@ -77,7 +93,7 @@ func TestOldFilesOutliveAnHourOnEmptyVolumes(t *testing.T) {
 }
 
 func TestOldFilesOutliveDisksThatWentMissingHoursApart(t *testing.T) {
-	knownbug.Open(t, "wrong-folders-hours-apart")
+	t.Parallel()
 	playWithMounts(t, rig.Shape{Stores: 6, Lasts: 4 * time.Hour}, func(m mounts) {
 		for last := 2; last <= 4; last += 2 {
 			m.unmountUpTo(last)
@@ -89,9 +105,10 @@ func TestOldFilesOutliveDisksThatWentMissingHoursApart(t *testing.T) {
 	})
 }
 
-// All stores start on copies of their folders, one of which is too recent to be noticed. The file is repacked or rescued onto those.
+// All stores start on copies of their folders, one of which is too recent to be noticed. The file is repacked or rescued onto those,
+// so it is safe only if the operator brings their slabs along to the real disks.
 func TestOldFilesOutliveStoresThatRanOnBackups(t *testing.T) {
-	knownbug.Open(t, "wrong-folders-hours-apart")
+	t.Parallel()
 	for _, shardStops := range []bool{false, true} {
 		t.Run(fmt.Sprint("shard stops: ", shardStops), func(t *testing.T) {
 			rig.Play(t, rig.Shape{Metas: 3, Shards: 2}, func(c *rig.Cluster) {
@@ -104,12 +121,15 @@ func TestOldFilesOutliveStoresThatRanOnBackups(t *testing.T) {
 				} else {
 					c.Must(c.Repacker.Resume(context.Background()))
 				}
-				for range 2 {
+				for _, mended := range []bool{false, true} {
 					for _, store := range []string{"store-1", "store-2", "store-3"} {
 						c.CutPower(store)
 						other := folders[store]
 						folders[store] = c.Copy(store)
-						c.Restore(store, other)
+						left := c.Disks[store]
+						if c.Restore(store, other); mended {
+							bringSlabsAlong(c, left, store)
+						}
 						c.Start(store)
 					}
 					c.Sleep(4 * time.Minute)

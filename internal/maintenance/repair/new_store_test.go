@@ -10,16 +10,33 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 func (m mounts) removeWithin(span time.Duration, store string) {
 	m.Must(m.Operator().Drain(context.Background(), store))
 	m.Until("the removal of "+store, span, func() bool { return m.Operator().Remove(context.Background(), store) == nil })
+}
+
+func (m mounts) awaitDrained(store string) {
+	m.Until("the drain of "+store, 3*time.Minute, func() bool {
+		list, _ := m.Operator().List(context.Background())
+		return slices.ContainsFunc(list.Nodes, func(n members.Member) bool { return n.Name == store && n.State == members.Drained })
+	})
+}
+
+// mustNotRemove demands a refusal that gives its reason, and both ways out.
+func (m mounts) mustNotRemove(store, reason string) {
+	err := m.Operator().Remove(context.Background(), store)
+	m.Check(errors.Is(err, members.ErrRefused), "the removal ended with %v", err)
+	for _, words := range []string{reason, "try again", "quarry node remove " + store + " --accept-loss"} {
+		m.Check(strings.Contains(err.Error(), words), "the refusal lacks %q: %v", words, err)
+	}
 }
 
 // One store has its disk, but is away while the old file's slab is compacted. The new store restarts meanwhile.
@@ -78,6 +95,12 @@ func TestTheLastTrustedStoreCanBeReplaced(t *testing.T) {
 		c.Start("store-5")
 		c.Sleep(10 * time.Second)
 		c.Check(c.Meta.Roster().Node("store-5").Emptied, "the new store is trusted before the drain")
+		c.Must(c.Operator().Drain(context.Background(), "store-4"))
+		c.Sleep(3 * time.Minute)
+		c.Check(len(askedAboutFolders(c)) == 4, "the status asks about the folders of %v", askedAboutFolders(c))
+		m.mustNotRemove("store-4", "store-1, store-2, store-3, store-5")
+		m.vouchFor("store-5")
+		m.vouchFor("store-1")
 		m.removeWithin(3*time.Minute, "store-4")
 	})
 }
@@ -104,9 +127,22 @@ func TestALostStoreAmongEmptiedOnesIsRemovedOnTheOperatorsWord(t *testing.T) {
 	})
 }
 
-// The disks of the new stores are missing from their first start, and the folders that they ran on are dropped in the end.
+// bringSlabsAlong copies the slabs that a stopped store lacks from a folder that it has run on, as the runbook says.
+func bringSlabsAlong(c *rig.Cluster, wrong *sim.Disk, store string) {
+	from, to := wrong.Mount(c.Processes["gateway-1"]), c.Disks[store].Mount(c.Processes["gateway-1"])
+	has := c.Disks[store].Names()
+	for _, name := range wrong.Names() {
+		if slab := strings.Replace(name, ".padded", ".slab", 1); strings.HasSuffix(slab, ".slab") && !slices.Contains(has, slab) {
+			content, err := disk.ReadFile(from, name)
+			c.Must(errors.Join(err, disk.Replace(to, name, content)))
+		}
+	}
+}
+
+// The disks of the new stores are missing from their first start, and are mounted in the end.
+// Three first folders cannot be told from right ones, so there the operator has to bring their slabs along.
 func TestOldFilesOutliveDrainsOntoNewStoresWithoutTheirDisks(t *testing.T) {
-	knownbug.Open(t, "wrong-folders-hours-apart")
+	t.Parallel()
 	for name, emptied := range map[string]int{"three new stores": 0, "one beside three emptied ones": 3} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, rig.Shape{Stores: max(3, emptied+1), Shards: 1}, func(c *rig.Cluster) {
@@ -124,7 +160,10 @@ func TestOldFilesOutliveDrainsOntoNewStoresWithoutTheirDisks(t *testing.T) {
 				c.Sleep(5 * time.Minute)
 				for _, store := range old {
 					c.CutPower("new-" + store.Name)
-					c.Wipe("new-" + store.Name)
+					wrong := c.Disks["new-"+store.Name]
+					if c.Wipe("new-" + store.Name); emptied == 0 {
+						bringSlabsAlong(c, wrong, "new-"+store.Name)
+					}
 					c.Start("new-" + store.Name)
 				}
 				m.mountUpTo(emptied)
@@ -137,7 +176,7 @@ func TestOldFilesOutliveDrainsOntoNewStoresWithoutTheirDisks(t *testing.T) {
 
 // The refusal asks for all missing disks. The operator mounts one, whose store has no copy of the file.
 func TestOldFilesOutliveARemovalWithOneDiskBack(t *testing.T) {
-	knownbug.Open(t, "wrong-folders-hours-apart")
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 5, Shards: 1}, func(c *rig.Cluster) {
 		const name = "default/old"
 		ctx, content := context.Background(), noise(1000)

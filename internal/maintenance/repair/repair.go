@@ -136,12 +136,12 @@ func (r *Repairer) lost(store string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	node := r.seen.Node(store)
-	return r.outFor(store, Grace) || r.outFor(store, 0) && node.Draining() || node.GetDisk().OutOfService()
+	return r.outFor(store, Grace) || r.outFor(store, 0) && node.Draining() || node.GetDisk().OutOfService() || r.seen.Gone(store)
 }
 
 // dead reports whether a store is no longer worth keeping a stripe's width for.
 func (r *Repairer) dead(store string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.outFor(store, StripeGrace)
+	return r.outFor(store, StripeGrace) || r.seen.Gone(store)
 }

@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // passedOverAtOnce bounds one call to a store, and one commit.
@@ -38,6 +39,11 @@ func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64)
 		return nil, err
 	}
 	stores := plan.roster.WithRole(config.Store)
+	for _, name := range plan.roster.CordonedStores() {
+		if plan.roster.Gone(name) { // If its loss was accepted, records still list it.
+			stores = append(stores, &roster.Node{Name: name, Down: true})
+		}
+	}
 	comparisons, err := r.Compare(ctx, shard, stores)
 	if err != nil {
 		return nil, err

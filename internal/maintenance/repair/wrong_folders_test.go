@@ -180,7 +180,7 @@ func TestOldFilesOutliveAnHourWithoutTheStoresDisks(t *testing.T) {
 	})
 }
 
-func TestAFolderCountsInFullOnceItsStoreHasRunOnItForAnHour(t *testing.T) {
+func TestAFolderCountsInFullOnceTheOperatorHasVouchedForIt(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Lasts: 2 * time.Hour}, func(c *rig.Cluster) {
 		m := mounts{c, map[string]rig.Folder{}, map[string]bool{}}
@@ -192,7 +192,9 @@ func TestAFolderCountsInFullOnceItsStoreHasRunOnItForAnHour(t *testing.T) {
 		c.Sleep(10 * time.Second)
 		m.mountUpTo(1)
 		c.Check(slices.Equal(marked(59*time.Minute), []string{"store-2"}), "the mark is not with the new folder")
-		c.Check(marked(2*time.Minute) == nil, "the mark has not ended")
+		c.Check(slices.Equal(marked(2*time.Minute), []string{"store-2"}), "an hour has ended the mark")
+		m.vouchFor("store-2")
+		c.Check(marked(20*time.Second) == nil, "the mark has not ended")
 		c.CutPower("store-2")
 		c.Start("store-2")
 		m.unmountUpTo(1) // The wrong folder still lies under the mount.

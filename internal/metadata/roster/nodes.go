@@ -29,6 +29,9 @@ func (r *Roster) WasRemoved(name string) bool {
 	return slices.ContainsFunc(r.Removed, func(n *Node) bool { return n.Name == name })
 }
 
+// Gone reports whether a node was removed and is no longer listed. A recovery lists a removed store again, until it is drained.
+func (r *Roster) Gone(name string) bool { return r != nil && r.Node(name) == nil && r.WasRemoved(name) }
+
 // ConflictingNode returns the node, present or removed, whose name or id an account claims
 // without being that node, or nil. An old copy of the authority issues such identities.
 // A node that was revived also conflicts with its earlier identity.

@@ -82,7 +82,7 @@ func (p *Picker) Anchor(code entry.Code, stores []string) []string {
 	return nil
 }
 
-// Emptied returns the names of the stores that have lately started on empty folders, or on old copies.
+// Emptied returns the names of the stores that started on empty folders or old copies, for which the operator has not vouched.
 func Emptied(current *roster.Roster) (names []string) {
 	for _, n := range current.WithRole(config.Store) {
 		if n.Emptied {
