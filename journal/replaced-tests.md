@@ -843,3 +843,16 @@ They sent one command by hand, and demanded success. They now ask again after th
 
 With `Proposal.Dated` ignored, its pause of a minute still passed, and so does one of ten seconds. It now also pauses for 1.5, 2, 3 and 5 seconds. All four fail with that fault planted:
 the file's life is short by the pause.
+
+## Nine tests of the timers and removals of marked folders
+
+They are in `internal/maintenance/repair`, and were wrong once [only the operator vouched for a folder](who-vouches-for-a-folder.md). Every check of a file's bytes is unchanged. Nobody else has checked these yet.
+
+| test | demanded | demands now |
+|---|---|---|
+| `TestOneStoreOnABackupIsTrustedAfterAnHour`, `TestAFolderCountsInFullOnceItsStoreHasRunOnItForAnHour` (both renamed) | an hour ends the mark | it does not, and the operator's word does |
+| `TestAStoreTellsAMissingMountFromANewDisk` | a store without its mount serves and asks at once | it refuses to start, twice, and is marked after the way out that it names |
+| `TestTheStatusWarnsOfOverwritingSlabsWithOldCopies` | the warning, for a missing mount | the same warning, for three marks beside a drain |
+| `TestTheLastTrustedStoreCanBeReplaced` | a drain ends the new store's mark | the status asks, the removal is refused, and it succeeds on the operator's word |
+| `TestADeadStoreCanBeRemovedWhileOthersAreEmptied`, `TestAStoreThatIsStoppedIsRemovedBesideSlabsThatAreLostForGood` | a plain removal succeeds | it is refused with advice, and succeeds when the loss is accepted |
+| the marked `TestOldFilesOutliveStoresThatRanOnBackups`, and "three new stores" of `TestOldFilesOutliveDrainsOntoNewStoresWithoutTheirDisks` | files outlive three dropped folders that nothing betrayed, which [nothing can](../docs/guarantees.md#stores-on-wrong-folders) | they are whole once the slabs are copied as the runbook says |

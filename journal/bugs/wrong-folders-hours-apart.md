@@ -1,4 +1,6 @@
-# Wrong folders that came into use hours apart can cost old files (open)
+# Wrong folders that came into use hours apart can cost old files
+
+**Closed** by [letting only the operator vouch for a folder](../who-vouches-for-a-folder.md). What no rule can end is [a stated limit](../../docs/guarantees.md#stores-on-wrong-folders). The rest of this entry is from before.
 
 **Found by** someone who is not recorded. It was first noted as what remained after the fix of [unmounted-store-disks-lose-old-data](unmounted-store-disks-lose-old-data.md). An independent review found the case with backups.
 
