@@ -15,22 +15,31 @@ type Rule struct {
 	// Name is only a label.
 	Name   string `json:"name,omitempty"`
 	Prefix string `json:"prefix"`
-	// TTLSeconds is the lifetime of files that are made from now on and ask for none.
+	// TTLSeconds is the lifetime of files that ask for none. A longer one, or its removal, also holds for the files that exist.
 	// TTLAnchor is "created", if empty, or "modified".
 	// A TTL frees their space without anyone deleting them; there is no gain to measure. It is off at zero, as it
 	// deletes data: set it for files that are needed only so long. See journal/bucket-rules.md.
 	TTLSeconds int64  `json:"ttl_seconds,omitempty"`
 	TTLAnchor  string `json:"ttl_anchor,omitempty"`
+	// NeverExpires keeps the files although a wider rule has a TTL, which a TTLSeconds of zero does not.
+	NeverExpires bool `json:"never_expires,omitempty"`
+	// Existing makes a new or shorter TTL hold for the files that exist too, and so deletes those that are older
+	// at once. It counts for one call, and is not stored.
+	Existing bool `json:"existing,omitempty"`
 	// ColdAfterSeconds is how long any file stays hot without a write.
 	// On nine stores, cold files took about 1.5 bytes for each byte instead of three copies, and were read at 0.80
 	// to 0.99 of the hot speed (journal/stripes.md). It is off at zero, as only the owner knows when files are
 	// done with: set it for archives on six stores or more. See journal/bucket-rules.md.
 	ColdAfterSeconds int64 `json:"cold_after_seconds,omitempty"`
+	// NeverCold leaves the files hot although a wider rule would make them cold.
+	NeverCold bool `json:"never_cold,omitempty"`
 	// AbortAfterSeconds is how long a new S3 multipart upload may take.
 	// It frees the parts of abandoned uploads sooner; that gain was not measured. It is off at zero, as it also
 	// ends slow uploads, and any upload goes seven days after its last part. Set it if clients often give up. No
 	// journal entry treats it: see docs/s3.md.
 	AbortAfterSeconds int64 `json:"abort_after_seconds,omitempty"`
+	// Disabled rules are kept, and decide nothing.
+	Disabled bool `json:"disabled,omitempty"`
 }
 
 type bucketSettings struct {

@@ -104,6 +104,11 @@ func AfterModification(ttl time.Duration) Expiry {
 	return Expiry{seconds: wholeSeconds(ttl), anchor: "modified"}
 }
 
+// AfterSameAnchor is for [File.SetExpiry]. It counts from the last change if the file's expiry does so now, and otherwise from its creation.
+func AfterSameAnchor(ttl time.Duration) Expiry {
+	return Expiry{seconds: wholeSeconds(ttl), anchor: "same"}
+}
+
 // wholeSeconds rounds up: a file must never go sooner than was asked.
 func wholeSeconds(ttl time.Duration) int64 {
 	seconds := int64(ttl / time.Second)

@@ -10,10 +10,12 @@ import (
 )
 
 func (a *app) expireCommand() *cobra.Command {
-	var lifetime expiryFlags
+	lifetime := expiryFlags{keepsAnchor: true}
 	cmd := &cobra.Command{
 		Use:   "expire NAME... (--ttl LIFETIME | --expires-at TIME)",
 		Short: "Set when files expire, or make them permanent",
+		Long: `Set when files expire, or make them permanent. No rule changes that afterwards.
+Without --anchor, --ttl counts from the same as the file's lifetime did before.`,
 		Example: `  quarry expire app.log --ttl 7d --anchor modified
   quarry expire app.log --expires-at 2030-01-31T12:00:00Z
   quarry expire app.log --ttl none`,

@@ -12,18 +12,20 @@ import (
 // expiryFlags are the ways to say when a file is gone.
 type expiryFlags struct {
 	ttl, anchor, at string
+	// keepsAnchor leaves a file its anchor unless --anchor is given.
+	keepsAnchor bool
 }
 
 func (f *expiryFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.ttl, "ttl", "", "`lifetime`, such as 90s, 12h, 30d, 2w or 1y, or \"none\"")
-	cmd.Flags().StringVar(&f.anchor, "anchor", "created", "`time` that --ttl counts from: \"created\", or \"modified\" so that each write moves the expiry")
+	cmd.Flags().StringVar(&f.anchor, "anchor", "", "`time` that --ttl counts from: \"created\" (the default for a new file), or \"modified\" so that each write moves the expiry")
 	cmd.Flags().StringVar(&f.at, "expires-at", "", "fixed `time` of expiry, in RFC 3339, or a date for its start in UTC")
 	cmd.MarkFlagsMutuallyExclusive("ttl", "expires-at")
 	cmd.MarkFlagsMutuallyExclusive("anchor", "expires-at")
 }
 
 func (f *expiryFlags) expiry() (client.Expiry, error) {
-	if f.anchor != "created" && (f.anchor != "modified" || f.ttl == "") {
+	if f.anchor != "" && f.anchor != "created" && (f.anchor != "modified" || f.ttl == "") {
 		return client.Expiry{}, usagef("--anchor is \"created\" or \"modified\", and goes with --ttl")
 	}
 	if f.at != "" {
@@ -50,6 +52,9 @@ func (f *expiryFlags) expiry() (client.Expiry, error) {
 	}
 	if f.anchor == "modified" {
 		return client.AfterModification(ttl), nil
+	}
+	if f.anchor == "" && f.keepsAnchor {
+		return client.AfterSameAnchor(ttl), nil
 	}
 	return client.AfterCreation(ttl), nil
 }

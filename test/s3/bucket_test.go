@@ -69,9 +69,10 @@ func TestLifecycleBecomesTheBucketsRules(t *testing.T) {
 	}
 	equal(t, "the expiry of another", b.put("other", nil).Expiration, nil)
 
-	tagged, disabled := expireAfter("", 1), expireAfter("", 1)
-	tagged.Filter, disabled.Status = &types.LifecycleRuleFilter{Tag: &types.Tag{Key: new("a"), Value: new("b")}}, types.ExpirationStatusDisabled
-	for _, rules := range [][]types.LifecycleRule{{tagged}, {disabled}, {rule, expireAfter("", 1)}} {
+	tagged, sized := expireAfter("", 1), expireAfter("", 1)
+	tagged.Filter = &types.LifecycleRuleFilter{Tag: &types.Tag{Key: new("a"), Value: new("b")}}
+	sized.Filter = &types.LifecycleRuleFilter{And: &types.LifecycleRuleAndOperator{ObjectSizeGreaterThan: new(int64(0))}}
+	for _, rules := range [][]types.LifecycleRule{{tagged}, {sized}, {rule, expireAfter("", 1)}} {
 		b.refused("NotImplemented")(b.setRules(rules...))
 	}
 	must(b.DeleteBucketLifecycle(t.Context(), &s3.DeleteBucketLifecycleInput{Bucket: b.name}))(t)

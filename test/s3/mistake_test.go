@@ -61,10 +61,10 @@ func TestGettingAndPuttingALifecycleChangesNoRule(t *testing.T) {
 	must(b.setRules(got...))(t)
 	admin.Do(t, "GET", path, nil).WantBody(t, []byte(rules))
 
-	// Days that were edited mean what they say.
+	// Days that were edited mean what they say, and change nothing else.
 	got[0].Expiration.Days = new(int32(2))
 	must(b.setRules(got...))(t)
-	admin.Do(t, "GET", path, nil).WantBody(t, []byte(strings.Replace(rules, `3600,"ttl_anchor":"created"`, `172800,"ttl_anchor":"modified"`, 1)))
+	admin.Do(t, "GET", path, nil).WantBody(t, []byte(strings.Replace(rules, "3600", "172800", 1)))
 }
 
 func TestInvocationIDWithOtherHeadersIsRefused(t *testing.T) {

@@ -53,12 +53,73 @@ func (l *ruleList) UnmarshalJSON(text []byte) error {
 }
 
 type ruleJSON struct {
-	Name              string `json:"name,omitempty"`
-	Prefix            string `json:"prefix"`
-	TTLSeconds        uint32 `json:"ttl_seconds,omitempty"`
-	TTLAnchor         string `json:"ttl_anchor,omitempty"`
-	ColdAfterSeconds  uint32 `json:"cold_after_seconds,omitempty"`
-	AbortAfterSeconds uint32 `json:"abort_after_seconds,omitempty"`
+	Name              string  `json:"name,omitempty"`
+	Prefix            string  `json:"prefix"`
+	TTLSeconds        *uint32 `json:"ttl_seconds,omitempty"`
+	TTLAnchor         string  `json:"ttl_anchor,omitempty"`
+	NeverExpires      bool    `json:"never_expires,omitempty"`
+	ColdAfterSeconds  uint32  `json:"cold_after_seconds,omitempty"`
+	NeverCold         bool    `json:"never_cold,omitempty"`
+	AbortAfterSeconds uint32  `json:"abort_after_seconds,omitempty"`
+	Disabled          bool    `json:"disabled,omitempty"`
+	// Existing is an order, and is not stored.
+	Existing bool `json:"existing,omitempty"`
+}
+
+// flaw says why a rule, which is one of all, has no one meaning.
+func (r ruleJSON) flaw(all ruleList) string {
+	expiresMore := func(other ruleJSON) bool {
+		return other.ttl() != 0 && !other.Disabled && other.Prefix != r.Prefix && strings.HasPrefix(r.Prefix, other.Prefix)
+	}
+	switch {
+	case r.TTLAnchor != "" && (r.ttl() == 0 || !slices.Contains(anchorNames, r.TTLAnchor)):
+		return "ttl_anchor is created or modified, and goes with ttl_seconds"
+	case r.NeverExpires && r.ttl() != 0, r.NeverCold && r.ColdAfterSeconds != 0:
+		return "give never_expires or ttl_seconds, and never_cold or cold_after_seconds, not both"
+	case r.Existing && (r.ttl() == 0 || r.Disabled):
+		return "existing goes with ttl_seconds, in a rule that is not disabled"
+	case r.TTLSeconds != nil && r.ttl() == 0 && !r.NeverExpires && slices.ContainsFunc(all, expiresMore):
+		return `ttl_seconds is 0: write "never_expires": true to keep the files, or leave it out for the wider rule's TTL`
+	}
+	return ""
+}
+
+func (r ruleJSON) ttl() int64 {
+	if r.TTLSeconds == nil {
+		return 0
+	}
+	return int64(*r.TTLSeconds) * int64(time.Second)
+}
+
+func (r ruleJSON) rule() *entry.Rule {
+	rule := &entry.Rule{
+		Name: r.Name, Prefix: r.Prefix, Disabled: r.Disabled,
+		ColdAfter: int64(r.ColdAfterSeconds) * int64(time.Second), AbortAfter: int64(r.AbortAfterSeconds) * int64(time.Second),
+	}
+	if r.NeverExpires {
+		rule.Expiry = entry.Permanent()
+	} else if r.ttl() != 0 {
+		rule.Expiry = &entry.Expiry{Ttl: r.ttl(), Anchor: entry.Anchor(max(slices.Index(anchorNames, r.TTLAnchor), 0))}
+	}
+	if r.NeverCold {
+		rule.ColdAfter = entry.Never
+	}
+	return rule
+}
+
+func describeRule(rule *entry.Rule) ruleJSON {
+	seconds := func(span int64) uint32 { return uint32(span / int64(time.Second)) }
+	r := ruleJSON{
+		Name: rule.Name, Prefix: rule.Prefix, Disabled: rule.Disabled, AbortAfterSeconds: seconds(rule.AbortAfter),
+		NeverExpires: rule.TTL() == entry.Never, NeverCold: rule.ColdAfter == entry.Never,
+	}
+	if ttl := rule.Expiry.GetTtl(); ttl != 0 {
+		r.TTLSeconds, r.TTLAnchor = new(seconds(ttl)), anchorNames[rule.Expiry.Anchor]
+	}
+	if !r.NeverCold {
+		r.ColdAfterSeconds = seconds(rule.ColdAfter)
+	}
+	return r
 }
 
 // UnmarshalJSON refuses a prefix that is null and a repeated setting, which encoding/json passes over. A
@@ -95,16 +156,15 @@ func (x *exchange) putBucket() error {
 	if err := x.readJSON(&settings, maxBucketBytes); err != nil {
 		return err
 	}
+	key, _ := x.header(keyHeader)
+	call := buckets.Call{Bucket: x.name, IdempotencyKey: key, Match: httpheader.ParseTags(x.fields["If-Match"])}
 	rules := make([]*entry.Rule, len(settings.Rules))
 	for i, r := range settings.Rules {
-		rules[i] = &entry.Rule{Name: r.Name, Prefix: r.Prefix, ColdAfter: int64(r.ColdAfterSeconds) * int64(time.Second)}
-		rules[i].AbortAfter = int64(r.AbortAfterSeconds) * int64(time.Second)
-		anchor := slices.Index(anchorNames, r.TTLAnchor)
-		if r.TTLAnchor != "" && (anchor < 0 || r.TTLSeconds == 0) {
-			return invalid("rule %d: ttl_anchor is created or modified, and goes with ttl_seconds", i+1)
+		if flaw := r.flaw(settings.Rules); flaw != "" {
+			return invalid("rule %d: %s", i+1, flaw)
 		}
-		if r.TTLSeconds != 0 {
-			rules[i].Expiry = &entry.Expiry{Ttl: int64(r.TTLSeconds) * int64(time.Second), Anchor: entry.Anchor(max(anchor, 0))}
+		if rules[i] = r.rule(); r.Existing {
+			call.Existing = append(call.Existing, r.Prefix)
 		}
 	}
 	if settings.Rules == nil {
@@ -113,8 +173,7 @@ func (x *exchange) putBucket() error {
 	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)); err != nil {
 		return err
 	}
-	key, _ := x.header(keyHeader)
-	return x.Buckets.Put(x.ctx, buckets.Call{Bucket: x.name, IdempotencyKey: key, Match: httpheader.ParseTags(x.fields["If-Match"])}, rules)
+	return x.Buckets.Put(x.ctx, call, rules)
 }
 
 func (x *exchange) getBucket() error {
@@ -127,11 +186,7 @@ func (x *exchange) getBucket() error {
 	}
 	settings := bucketJSON{Rules: make([]ruleJSON, len(rules))}
 	for i, r := range rules {
-		settings.Rules[i] = ruleJSON{Name: r.Name, Prefix: r.Prefix, ColdAfterSeconds: uint32(r.ColdAfter / int64(time.Second))}
-		settings.Rules[i].AbortAfterSeconds = uint32(r.AbortAfter / int64(time.Second))
-		if r.Expiry != nil {
-			settings.Rules[i].TTLSeconds, settings.Rules[i].TTLAnchor = uint32(r.Expiry.Ttl/int64(time.Second)), anchorNames[r.Expiry.Anchor]
-		}
+		settings.Rules[i] = describeRule(r)
 	}
 	x.w.Header().Set("Etag", entry.ETagOfRules(rules))
 	return x.answerJSON(http.StatusOK, settings)

@@ -53,8 +53,8 @@ func (f fields) expiry() (expiry *entry.Expiry, err error) {
 	switch {
 	case hasTTL && hasAt:
 		return nil, invalid("give Quarry-TTL or Quarry-Expires-At, not both")
-	case hasAnchor && (!hasTTL || !slices.Contains(anchorNames, anchor)):
-		return nil, invalid("Quarry-TTL-Anchor is created or modified, and goes with Quarry-TTL")
+	case hasAnchor && (!hasTTL || !slices.Contains(anchorNames, anchor) && anchor != "same"):
+		return nil, invalid("Quarry-TTL-Anchor is created, modified or same, and goes with Quarry-TTL")
 	case hasAt:
 		moment, err := time.Parse(time.RFC3339Nano, strings.ToUpper(at))
 		if err != nil || !moment.Before(time.Unix(0, entry.LatestExpiry)) {
@@ -75,8 +75,11 @@ func (f fields) expiry() (expiry *entry.Expiry, err error) {
 	}
 	whole, fraction := math.Modf(seconds)
 	expiry = &entry.Expiry{Ttl: int64(whole)*int64(time.Second) + int64(math.Ceil(fraction*float64(time.Second)))}
-	if anchor == "modified" {
+	switch anchor {
+	case "modified":
 		expiry.Anchor = entry.Anchor_ANCHOR_MODIFIED
+	case "same":
+		expiry.Anchor = entry.Anchor_ANCHOR_SAME
 	}
 	return expiry, nil
 }

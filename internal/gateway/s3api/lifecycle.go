@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,10 @@ import (
 )
 
 const day = int64(24 * time.Hour)
+
+// In S3 this header spares small objects a transition, which would cost more than it saves. Here it costs nothing, so
+// either value will do. Terraform always sends the default, and waits until it reads that back.
+const smallestColdHeader, smallestColdDefault = "x-amz-transition-default-minimum-object-size", "all_storage_classes_128K"
 
 type lifecycle struct {
 	Rule    lifecycleRules
@@ -39,16 +44,53 @@ type lifecycleRule struct {
 	// Prefix is the older way to write the filter.
 	Prefix string `xml:",omitempty"`
 	Filter struct {
-		Prefix  string
-		Unknown unknown `xml:",any"`
+		Prefix                string
+		Tag                   []unread
+		ObjectSizeGreaterThan *int64
+		And                   *lifecycleFilter
+		Unknown               unknown `xml:",any"`
 	}
 	Expiration, Transition, AbortIncompleteMultipartUpload []action
-	Unknown                                                unknown `xml:",any"`
+	// A bucket has no versions, so these have nothing to act on.
+	NoncurrentVersionExpiration, NoncurrentVersionTransition []unread
+	Unknown                                                  unknown `xml:",any"`
+}
+
+type lifecycleFilter struct {
+	Prefix                string
+	Tag                   []unread
+	ObjectSizeGreaterThan *int64
+	Unknown               unknown `xml:",any"`
+}
+
+// unread is an element whose content is not looked at.
+type unread struct {
+	Content unknown `xml:",any"`
+}
+
+// prefix returns that of a rule's filter, if the filter selects by nothing else.
+func (l lifecycleRule) prefix() (string, error) {
+	prefix, outer := l.Prefix, l.Filter
+	for _, filter := range []*lifecycleFilter{{outer.Prefix, outer.Tag, outer.ObjectSizeGreaterThan, outer.Unknown}, cmp.Or(outer.And, &lifecycleFilter{})} {
+		switch size := filter.ObjectSizeGreaterThan; {
+		case len(filter.Unknown) > 0:
+			return "", filter.Unknown.refuse()
+		case slices.ContainsFunc(filter.Tag, func(tag unread) bool { return len(tag.Content) > 0 }):
+			return "", notImplemented("a filter by tags")
+		case size != nil && (*size != 0 || len(l.Expiration) > 0): // Even zero would keep empty objects from expiring.
+			return "", notImplemented("a filter by size")
+		case prefix != "" && filter.Prefix != "":
+			return "", malformedXML("a rule has at most one Prefix")
+		}
+		prefix += filter.Prefix
+	}
+	return prefix, nil
 }
 
 type action struct {
-	Days, DaysAfterInitiation int64   `xml:",omitempty"`
-	StorageClass              string  `xml:",omitempty"`
+	Days, DaysAfterInitiation int64  `xml:",omitempty"`
+	StorageClass              string `xml:",omitempty"`
+	ExpiredObjectDeleteMarker *bool
 	Unknown                   unknown `xml:",any"`
 }
 
@@ -71,7 +113,7 @@ func spanOf(actions []action) (int64, error) {
 
 // actionAfter is the reverse of spanOf. A rule that came through the HTTP API is rounded up.
 func actionAfter(span int64, describe func(days int64) action) []action {
-	if span == 0 {
+	if span == 0 || span == entry.Never {
 		return nil
 	}
 	return []action{describe(daysOf(span))}
@@ -79,42 +121,84 @@ func actionAfter(span int64, describe func(days int64) action) []action {
 
 func daysOf(span int64) int64 { return (span + day - 1) / day }
 
+// translate returns nil for a rule that concerns only versions.
 func (l lifecycleRule) translate() (*entry.Rule, error) {
+	concernsVersions := len(l.NoncurrentVersionExpiration)+len(l.NoncurrentVersionTransition) > 0
+	if e := l.Expiration; len(e) == 1 && e[0].ExpiredObjectDeleteMarker != nil && reflect.DeepEqual(e[0], action{ExpiredObjectDeleteMarker: e[0].ExpiredObjectDeleteMarker}) {
+		l.Expiration, concernsVersions = nil, true
+	}
+	prefix, prefixErr := l.prefix()
 	ttl, ttlErr := spanOf(l.Expiration)
 	coldAfter, coldErr := spanOf(l.Transition)
 	abortAfter, abortErr := spanOf(l.AbortIncompleteMultipartUpload)
-	switch err := cmp.Or(l.Unknown.refuse(), l.Filter.Unknown.refuse(), ttlErr, coldErr, abortErr); {
+	switch err := cmp.Or(l.Unknown.refuse(), prefixErr, ttlErr, coldErr, abortErr); {
 	case err != nil:
 		return nil, err
 	case slices.ContainsFunc(l.Expiration, func(a action) bool { return a.DaysAfterInitiation != 0 || a.StorageClass != "" }),
 		slices.ContainsFunc(l.Transition, func(a action) bool { return a.DaysAfterInitiation != 0 }),
 		slices.ContainsFunc(l.AbortIncompleteMultipartUpload, func(a action) bool { return a.Days != 0 || a.StorageClass != "" }):
 		return nil, malformedXML("Expiration takes Days, Transition also a StorageClass, and AbortIncompleteMultipartUpload takes DaysAfterInitiation")
-	case l.Status == "Disabled":
-		return nil, notImplemented("rules that are disabled")
-	case l.Status != "Enabled" || l.Prefix != "" && l.Filter.Prefix != "":
-		return nil, malformedXML("a rule has a Status, and at most one Prefix")
+	case l.Status != "Enabled" && l.Status != "Disabled":
+		return nil, malformedXML("a rule's Status is Enabled or Disabled")
 	case coldAfter != 0 && l.Transition[0].StorageClass != storageClasses[entry.Tier_TIER_COLD]:
 		return nil, notImplemented("a transition to any class but %s", storageClasses[entry.Tier_TIER_COLD])
 	}
-	rule := &entry.Rule{Name: l.ID, Prefix: l.Prefix + l.Filter.Prefix, ColdAfter: coldAfter, AbortAfter: abortAfter}
+	rule := &entry.Rule{Name: l.ID, Prefix: prefix, ColdAfter: coldAfter, AbortAfter: abortAfter, Disabled: l.Status == "Disabled"}
 	if ttl != 0 {
 		// S3 counts from an object's last change, and an append is one.
 		rule.Expiry = &entry.Expiry{Ttl: ttl, Anchor: entry.Anchor_ANCHOR_MODIFIED}
 	}
-	restoreExactSettings(rule)
+	if restoreExactSettings(rule); concernsVersions && rule.Expiry == nil && rule.ColdAfter == 0 && abortAfter == 0 {
+		return nil, nil
+	}
 	return rule, nil
 }
 
 // overrules reports whether Quarry, where the longest prefix decides, would act later
 // than S3, where the shortest time does.
 func overrules(narrow, wide *entry.Rule) bool {
-	later := func(these, those int64) bool { return those != 0 && these > those }
-	return narrow.Prefix != wide.Prefix && strings.HasPrefix(narrow.Prefix, wide.Prefix) &&
+	later := func(these, those int64) bool { return those != 0 && these > those && these != entry.Never }
+	return !narrow.Disabled && !wide.Disabled && narrow.Prefix != wide.Prefix && strings.HasPrefix(narrow.Prefix, wide.Prefix) &&
 		(later(narrow.Expiry.GetTtl(), wide.Expiry.GetTtl()) || later(narrow.ColdAfter, wide.ColdAfter) || later(narrow.AbortAfter, wide.AbortAfter))
 }
 
+// checkOverlaps refuses rules that would not do what they do in S3. A prefix that has such a rule already
+// got it through the other API, and a lifecycle that was read must be fit to be put back.
+func (x *exchange) checkOverlaps(rules []*entry.Rule) error {
+	wanted := overruling(rules)
+	if len(wanted) == 0 {
+		return nil
+	}
+	present, err := x.Buckets.Rules(x.ctx, x.bucket)
+	if err != nil {
+		return err
+	}
+	had := overruling(present)
+	for prefix := range wanted {
+		if !had[prefix] {
+			return notImplemented("a rule that waits longer than another whose prefix includes its own")
+		}
+	}
+	return nil
+}
+
+// overruling returns the prefixes of the rules that overrule another.
+func overruling(rules []*entry.Rule) map[string]bool {
+	prefixes := map[string]bool{}
+	for _, narrow := range rules {
+		if slices.ContainsFunc(rules, func(wide *entry.Rule) bool { return overrules(narrow, wide) }) {
+			prefixes[narrow.Prefix] = true
+		}
+	}
+	return prefixes
+}
+
 func (x *exchange) putLifecycle() error {
+	smallestCold := cmp.Or(x.r.Header.Get(smallestColdHeader), smallestColdDefault)
+	if smallestCold != smallestColdDefault && smallestCold != "varies_by_storage_class" {
+		return invalidArgument("%s is %s or varies_by_storage_class", smallestColdHeader, smallestColdDefault)
+	}
+	x.w.Header().Set(smallestColdHeader, smallestCold)
 	var document lifecycle
 	if err := x.readDocument(&document); err != nil {
 		return err
@@ -128,24 +212,26 @@ func (x *exchange) putLifecycle() error {
 		if err != nil {
 			return err
 		}
-		for _, other := range rules {
-			if overrules(rule, other) || overrules(other, rule) {
-				return notImplemented("a rule that waits longer than another whose prefix includes its own")
-			}
+		if rule != nil {
+			rules = append(rules, rule)
 		}
-		rules = append(rules, rule)
+	}
+	if err := x.checkOverlaps(rules); err != nil {
+		return err
 	}
 	return x.setRules(rules)
 }
 
 func (x *exchange) setRules(rules []*entry.Rule) error {
-	return x.Buckets.SetRules(x.ctx, x.call(), rules)
+	call := x.call()
+	call.KeepsNever = true // A lifecycle has no way to say that.
+	return x.Buckets.SetRules(x.ctx, call, rules)
 }
 
 func (x *exchange) getLifecycle() error {
 	rules, err := x.Buckets.Rules(x.ctx, x.bucket)
-	if err != nil || len(rules) == 0 {
-		return cmp.Or(err, problem.New(http.StatusNotFound, "NoSuchLifecycleConfiguration", "the bucket has no rules"))
+	if err != nil {
+		return err
 	}
 	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)); err != nil {
 		return err
@@ -153,14 +239,22 @@ func (x *exchange) getLifecycle() error {
 	var document lifecycle
 	for _, rule := range rules {
 		l := lifecycleRule{ID: idOf(rule), Status: "Enabled"}
-		l.Filter.Prefix = rule.Prefix
+		if l.Filter.Prefix = rule.Prefix; rule.Disabled {
+			l.Status = "Disabled"
+		}
 		l.Expiration = actionAfter(rule.Expiry.GetTtl(), func(days int64) action { return action{Days: days} })
 		l.Transition = actionAfter(rule.ColdAfter, func(days int64) action {
 			return action{Days: days, StorageClass: storageClasses[entry.Tier_TIER_COLD]}
 		})
 		l.AbortIncompleteMultipartUpload = actionAfter(rule.AbortAfter, func(days int64) action { return action{DaysAfterInitiation: days} })
-		document.Rule = append(document.Rule, l)
+		if len(l.Expiration)+len(l.Transition)+len(l.AbortIncompleteMultipartUpload) > 0 {
+			document.Rule = append(document.Rule, l)
+		}
 	}
+	if len(document.Rule) == 0 {
+		return problem.New(http.StatusNotFound, "NoSuchLifecycleConfiguration", "the bucket has no rules")
+	}
+	x.w.Header().Set(smallestColdHeader, smallestColdDefault)
 	return x.answerDocument("LifecycleConfiguration", document)
 }
 

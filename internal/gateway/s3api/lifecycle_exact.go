@@ -11,22 +11,29 @@ import (
 
 // A lifecycle counts whole days from an object's last change. A rule that was made through
 // the other API may say more, and tools get a lifecycle, edit one rule, and put all back.
-// So such a rule's ID ends in its exact settings, which count while its days are unchanged:
+// So such a rule's ID ends in its exact settings, and each time counts while its days are unchanged:
 //
 //	debug logs [ttl_seconds=3600 ttl_anchor=created]
+//	audit [ttl_seconds=never]
 
-var exactSettings = regexp.MustCompile(`(?s)^(.*?) ?\[(?:ttl_seconds=(\d{1,10}))? ?(ttl_anchor=created)? ?` +
-	`(?:cold_after_seconds=(\d{1,10}))? ?(?:abort_after_seconds=(\d{1,10}))?\]$`)
+var exactSettings = regexp.MustCompile(`(?s)^(.*?) ?\[(?:ttl_seconds=(\d{1,10}|never))? ?(ttl_anchor=created)? ?` +
+	`(?:cold_after_seconds=(\d{1,10}|never))? ?(?:abort_after_seconds=(\d{1,10}))?\]$`)
 
 // idOf returns a rule's name, followed by the settings that days cannot express.
 func idOf(rule *entry.Rule) string {
 	var exact string
-	note := func(setting string, span int64) { exact += fmt.Sprintf(" %s=%d", setting, span/int64(time.Second)) }
-	if fromCreation := rule.Expiry != nil && !rule.Expiry.Slides(); fromCreation {
+	note := func(setting string, span int64) {
+		if span == entry.Never {
+			exact += " " + setting + "=never"
+		} else {
+			exact += fmt.Sprintf(" %s=%d", setting, span/int64(time.Second))
+		}
+	}
+	if fromCreation := rule.Expiry.GetTtl() != 0 && !rule.Expiry.Slides(); fromCreation {
 		note("ttl_seconds", rule.Expiry.Ttl)
 		exact += " ttl_anchor=created"
-	} else if rule.Expiry.GetTtl()%day != 0 {
-		note("ttl_seconds", rule.Expiry.Ttl)
+	} else if rule.TTL()%day != 0 {
+		note("ttl_seconds", rule.TTL())
 	}
 	if rule.ColdAfter%day != 0 {
 		note("cold_after_seconds", rule.ColdAfter)
@@ -51,18 +58,21 @@ func restoreExactSettings(rule *entry.Rule) {
 	if found == nil {
 		return
 	}
-	restore := func(span *int64, digits string) bool {
+	restore := func(span *int64, digits string) {
 		seconds, _ := strconv.ParseUint(digits, 10, 32) // Zero if it is absent, and the largest if it is too large.
-		exact := int64(seconds) * int64(time.Second)
-		if exact == 0 || daysOf(exact)*day != *span {
-			return false
+		if exact := int64(seconds) * int64(time.Second); digits == "never" && *span == 0 {
+			*span = entry.Never
+		} else if daysOf(exact)*day == *span {
+			*span = exact
 		}
-		*span = exact
-		return true
 	}
 	rule.Name = found[1]
-	if rule.Expiry != nil && restore(&rule.Expiry.Ttl, found[2]) && found[3] != "" {
-		rule.Expiry.Anchor = entry.Anchor_ANCHOR_CREATED
+	if rule.Expiry != nil {
+		if restore(&rule.Expiry.Ttl, found[2]); found[3] != "" {
+			rule.Expiry.Anchor = entry.Anchor_ANCHOR_CREATED
+		}
+	} else if found[2] == "never" {
+		rule.Expiry = entry.Permanent()
 	}
 	restore(&rule.ColdAfter, found[4])
 	restore(&rule.AbortAfter, found[5])

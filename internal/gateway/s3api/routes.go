@@ -49,7 +49,7 @@ const (
 var routes = []route{
 	{"list_buckets", onService, "GET", "", "", anyKey, (*exchange).listBuckets, "prefix max-buckets continuation-token", ""},
 
-	{"put_lifecycle", onBucket, "PUT", "lifecycle", "", needs(keyring.Admin), (*exchange).putLifecycle, "", ""},
+	{"put_lifecycle", onBucket, "PUT", "lifecycle", "", needs(keyring.Admin), (*exchange).putLifecycle, "", smallestColdHeader},
 	{"get_lifecycle", onBucket, "GET", "lifecycle", "", needs(keyring.Admin), (*exchange).getLifecycle, "", ""},
 	{"delete_lifecycle", onBucket, "DELETE", "lifecycle", "", needs(keyring.Admin), (*exchange).deleteLifecycle, "", ""},
 	{"create_bucket", onBucket, "PUT", "", "", needs(keyring.Admin), (*exchange).createBucket, "", "x-amz-acl x-amz-object-ownership x-amz-bucket-object-lock-enabled"},
