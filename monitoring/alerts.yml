@@ -66,7 +66,7 @@ groups:
           summary: Slabs lack a good copy, and none is being mended. Add stores, or free space on them.
 
       - alert: QuarrySlabsStayEndangered
-        expr: max by (shard) (quarry_repair_endangered_slabs) >= max by (shard) (quarry_repair_endangered_slabs offset 30m) > 0
+        expr: max by (shard) (quarry_repair_endangered_slabs) >= (max by (shard) (quarry_repair_endangered_slabs offset 30m) > 0)
         for: 30m
         labels: {severity: warning}
         annotations:

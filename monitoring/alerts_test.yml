@@ -134,6 +134,20 @@ tests:
             exp_annotations:
               summary: Slabs of shard 1 lack a good copy, and their number does not fall. Run quarry status.
 
+  # Stores fail after a quiet time. Shard 1 is being repaired, though it is still worse off than before; shard 2 is not.
+  - interval: 1m
+    input_series:
+      - {series: 'quarry_repair_endangered_slabs{shard="1"}', values: 0x39 10 50 100-1x70}
+      - {series: 'quarry_repair_endangered_slabs{shard="2"}', values: 0x39 10 50 100x70}
+    alert_rule_test:
+      - {alertname: QuarrySlabsStayEndangered, eval_time: 71m}
+      - alertname: QuarrySlabsStayEndangered
+        eval_time: 101m
+        exp_alerts:
+          - exp_labels: {severity: warning, shard: '2'}
+            exp_annotations:
+              summary: Slabs of shard 2 lack a good copy, and their number does not fall. Run quarry status.
+
   - interval: 1m
     input_series:
       - {series: 'quarry_store_full{instance="a"}', values: 0x9 1x20}
