@@ -7,17 +7,25 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// copyACL gives a file the ACL of another, and takes away one that it has inherited from its folder.
-func copyACL(file *os.File, from string) error {
-	const name, maxBytes = "system.posix_acl_access", 64 << 10
-	acl := make([]byte, maxBytes)
-	n, err := unix.Getxattr(from, name, acl)
-	if err == nil {
-		return os.NewSyscallError("keep the ACL", unix.Fsetxattr(int(file.Fd()), name, acl[:n], 0))
+const aclAttribute = "system.posix_acl_access"
+
+func readACL(path string) (acl, error) {
+	const maxBytes = 64 << 10
+	list := make(acl, maxBytes)
+	n, err := unix.Getxattr(path, aclAttribute, list)
+	return list[:max(n, 0)], aclError(err)
+}
+
+// setACL takes away, if the list is empty, one that the file has inherited from its folder.
+func setACL(file *os.File, list acl) error {
+	if len(list) == 0 {
+		return aclError(unix.Fremovexattr(int(file.Fd()), aclAttribute))
 	}
-	if errors.Is(err, unix.ENODATA) {
-		err = unix.Fremovexattr(int(file.Fd()), name)
-	}
+	return os.NewSyscallError("keep the ACL", unix.Fsetxattr(int(file.Fd()), aclAttribute, list, 0))
+}
+
+// aclError passes over the absence of an ACL.
+func aclError(err error) error {
 	if errors.Is(err, unix.ENODATA) || errors.Is(err, unix.ENOTSUP) {
 		return nil
 	}

@@ -4,4 +4,6 @@ package cli
 
 import "os"
 
-func copyACL(*os.File, string) error { return nil }
+func readACL(string) (acl, error) { return nil, nil }
+
+func setACL(*os.File, acl) error { return nil }

@@ -63,19 +63,6 @@ func replaceLocal(path string, content io.Reader) error {
 	return os.Rename(partial.Name(), path)
 }
 
-// copyPermissions keeps the owner and the group where it may. Another group gets none of the old one's rights.
-func copyPermissions(file *os.File, oldPath string, old fs.FileInfo) error {
-	mode := old.Mode().Perm()
-	if stat, ok := old.Sys().(*syscall.Stat_t); ok && file.Chown(int(stat.Uid), int(stat.Gid)) != nil && file.Chown(-1, int(stat.Gid)) != nil {
-		mode &^= 0o070
-	}
-	// With an ACL, the mode's bits for the group are the most that any of its entries grants.
-	if err := copyACL(file, oldPath); err != nil {
-		return err
-	}
-	return file.Chmod(mode)
-}
-
 // writeThrough is for a device or a pipe, which a rename would destroy.
 func writeThrough(path string, content io.Reader) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
