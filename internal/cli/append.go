@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -59,11 +58,13 @@ kept in the file that --unstored names. The exit code is then 9.`,
 				if sameFile(unstoredPath, source.Name()) {
 					return usagef("--unstored names the input itself")
 				}
-				if losses.kept, err = os.OpenFile(unstoredPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+				if losses.kept, err = openUnstored(unstoredPath, func() bool { return cmd.Context().Err() != nil }); err != nil {
 					return err
 				}
 				defer losses.kept.Close()
-				losses.keptMidLine = split && endsMidLine(unstoredPath)
+				if split {
+					losses.kept.keepLinesApart()
+				}
 			}
 			s := &stream{expiry: client.WithExpiry(expiry), losses: losses, size: size}
 			return a.appendStream(cmd, source, s, func() error {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
@@ -24,10 +23,8 @@ var (
 type lossReport struct {
 	messages io.Writer
 	// kept, if set, gets the lines that were not stored. Otherwise quote has them shown, as they exist nowhere else.
-	kept  *os.File
+	kept  *unstoredFile
 	quote bool
-	// keptMidLine is set while kept ends in half a line of an earlier run, to which no line may be joined.
-	keptMidLine bool
 
 	// lines is how many have ended so far.
 	lines, bytes               int64
@@ -61,13 +58,8 @@ func (r *lossReport) record(data []byte, result client.Shipped) {
 		fmt.Fprintf(out, "quarry: not stored: %s: %v\n", span, result.Err)
 	}
 	if r.kept != nil {
-		var newline []byte
-		if r.keptMidLine {
-			newline = []byte("\n")
-		}
-		_, err := r.kept.Write(append(newline, data...))
+		err := r.kept.add(data)
 		if err == nil {
-			r.keptMidLine = false
 			return
 		}
 		fmt.Fprintln(out, "quarry:", err)
@@ -80,27 +72,8 @@ func (r *lossReport) record(data []byte, result client.Shipped) {
 	}
 }
 
-// endsMidLine is false of anything but a regular file that can be read.
-func endsMidLine(path string) bool {
-	info, err := os.Stat(path)
-	if err != nil || !info.Mode().IsRegular() {
-		return false
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	last := make([]byte, 1)
-	_, err = file.ReadAt(last, info.Size()-1)
-	return err == nil && last[0] != '\n'
-}
-
 // verdict sums the run up. stopped is why it ended early, if it did.
 func (r *lossReport) verdict(stopped error, exhausted bool) error {
-	if r.kept != nil {
-		_ = r.kept.Sync() // A pipe or a device cannot be synced.
-	}
 	var findings []string
 	for _, finding := range []struct {
 		bytes int64
