@@ -3,11 +3,16 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // ClusterFormat is the newest layout of cluster.json that this package reads. A new field does not raise it.
@@ -54,14 +59,19 @@ type Node struct {
 	Argv []string `json:"argv,omitempty"`
 }
 
-// LoadCluster reads a cluster.json or a clients.json.
+// LoadCluster reads a cluster.json or a clients.json, with or without a byte order mark.
+// It refuses a repeated field, but not an unknown one, which a newer cluster may have written.
 func LoadCluster(path string) (Cluster, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return Cluster{}, err
 	}
+	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
+		return Cluster{}, fmt.Errorf("%s: %w", path, err)
+	}
 	var cluster Cluster
-	err = json.Unmarshal(content, &cluster) // It reads on past a field of another type.
+	// It reads on past a field of another type. Of two tokens, neither may win silently.
+	err = json.Unmarshal(content, &cluster, jsonv1.DefaultOptionsV1(), jsontext.AllowDuplicateNames(false), jsonv1.MatchCaseSensitiveDelimiter(false))
 	if cluster.Format > ClusterFormat {
 		err = fmt.Errorf("it has format %d and this program knows %d; use a newer one", cluster.Format, ClusterFormat)
 	}

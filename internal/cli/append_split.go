@@ -7,12 +7,14 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/input"
 )
 
 var (
 	errNoKey    = errors.New("it has no tab after its key")
 	errEmptyKey = errors.New("its key names no file")
 	errHalfLine = errors.New("the run ended before the line did")
+	errUTF16    = errors.New(`the input is UTF-16: pass it through "iconv -f UTF-16 -t UTF-8" first`)
 	errLongLine = fmt.Errorf("it is longer than %s", formatBytes(maxPortionBytes))
 )
 
@@ -48,6 +50,14 @@ func (s *splitter) finish() {
 }
 
 func (s *splitter) take(portion []byte) {
+	// The texts are stored as they are, and pieces of UTF-16 that were cut at single bytes would be no text at all.
+	if s.losses.bytes == 0 && len(s.unfinished) == 0 && input.IsUTF16(portion) {
+		s.stop(errUTF16)
+	}
+	if errors.Is(s.stopped, errUTF16) {
+		s.losses.record(portion, failed(errUTF16))
+		return
+	}
 	if s.skipping {
 		rest := lineLength(portion)
 		s.skip(portion[:rest])
@@ -133,7 +143,7 @@ func (s *splitter) parse(line []byte) (file client.File, text []byte, err error)
 	} else if len(line) > maxPortionBytes {
 		return file, nil, errLongLine
 	}
-	name := s.prefix + string(key)
+	name := s.prefix + input.Name(string(key))
 	if !strings.Contains(name, "/") {
 		name = client.DefaultBucket + "/" + name
 	}

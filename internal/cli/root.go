@@ -28,14 +28,15 @@ type app struct {
 
 // Main runs the process's command line, and returns its exit code.
 func Main() int {
-	root := newRootCommand()
+	a := new(app)
+	root := a.rootCommand()
 	// Whatever fails before a verb begins its work is a mistake in the command line.
 	begun := false
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
 		if err := cmd.ValidateRequiredFlags(); err != nil {
 			return err
 		}
-		err := cmp.Or(cmd.ValidateFlagGroups(), refuseEmptyValues(cmd.Flags()))
+		err := cmp.Or(cmd.ValidateFlagGroups(), refuseEmptyValues(cmd.Flags()), cleanVariables(), a.refuseWindowsText(cmd, args))
 		begun = err == nil
 		return err
 	}
@@ -65,8 +66,7 @@ func refuseEmptyValues(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
-func newRootCommand() *cobra.Command {
-	a := new(app)
+func (a *app) rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "quarry",
 		Short: "A distributed store for files that grow by small appends",

@@ -28,6 +28,9 @@ from their argv in cluster.json. A node that dies is not restarted.
 On a folder that was used before, the same cluster comes back.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if options.Shards == 0 || options.ExpiryGranularity == 0 {
+				return usagef("--shards and --expiry-granularity must be above zero")
+			}
 			if options.Program, err = os.Executable(); err != nil {
 				return err
 			}

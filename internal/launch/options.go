@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strconv"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -32,13 +31,9 @@ type Options struct {
 }
 
 func (o Options) plan() (config.Plan, error) {
-	host, portText, err := net.SplitHostPort(o.Listen)
+	host, port, err := config.SplitAddress(o.Listen)
 	if err != nil {
 		return config.Plan{}, fmt.Errorf("listen address: %w", err)
-	}
-	port, err := strconv.Atoi(portText)
-	if err != nil || port <= 0 {
-		return config.Plan{}, fmt.Errorf("listen address %q needs a fixed port", o.Listen)
 	}
 	if o.Repackers < 0 || o.Racks < 0 {
 		return config.Plan{}, errors.New("the number of repackers or racks cannot be negative")

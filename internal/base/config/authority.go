@@ -40,7 +40,7 @@ func IdentityDir(dir, name string) string { return filepath.Join(dir, "identity"
 // LoadAuthority reads the authority in dir. It is fs.ErrNotExist if no cluster was founded there.
 func LoadAuthority(dir string) (*Authority, error) {
 	authority := new(Authority)
-	if err := readJSON(filepath.Join(dir, AuthorityFile), authorityKind, authority); err != nil {
+	if err := readJSON(filepath.Join(dir, AuthorityFile), authorityKind, &authoritySettings{Authority: authority}); err != nil {
 		return nil, err
 	}
 	return authority, nil
@@ -129,7 +129,7 @@ func (a *Authority) Save(dir string) ([]Member, error) {
 			return nil, fmt.Errorf("%s is not in %s: put that file back, or remove the identity if it never ran: %w",
 				member.Name, filepath.Join(dir, AuthorityFile), fs.ErrExist)
 		}
-		own, err := a.ca().issue(member, a.PublicNames)
+		own, err := a.ca().issue(member, a.PublicNames, a.Cluster)
 		if err != nil {
 			return nil, err
 		}
@@ -137,10 +137,7 @@ func (a *Authority) Save(dir string) ([]Member, error) {
 			return nil, err
 		}
 	}
-	err = WriteJSON(filepath.Join(dir, AuthorityFile), struct {
-		Format format `json:"format"`
-		*Authority
-	}{format{authorityKind, formatVersion}, a})
+	err = WriteJSON(filepath.Join(dir, AuthorityFile), authoritySettings{format{authorityKind, formatVersion}, a})
 	if err != nil {
 		return nil, err
 	}

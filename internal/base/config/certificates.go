@@ -42,13 +42,13 @@ func newCA(clusterID string) (credentials, error) {
 
 // issue makes a node's certificate. Only a gateway's names its host, so that
 // no other node can pose as one to a client.
-func (ca credentials) issue(member Member, public PublicNames) (credentials, error) {
+func (ca credentials) issue(member Member, public PublicNames, cluster Cluster) (credentials, error) {
 	issuer, err := tls.X509KeyPair(ca.certificate, ca.key)
 	if err != nil {
 		return credentials{}, fmt.Errorf("read the cluster's authority: %w", err)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: member.Name},
+		Subject:     pkix.Name{CommonName: member.Name, OrganizationalUnit: []string{cluster.fixedSettings()}},
 		DNSNames:    []string{peerName},
 		URIs:        []*url.URL{member.identity().URI()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,

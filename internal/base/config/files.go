@@ -1,11 +1,14 @@
 package config
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"fernhill.example/quarry/internal/base/input"
 )
 
 // privateDir is the mode of every directory that holds keys or tokens.
@@ -32,21 +35,36 @@ const (
 	authorityKind = "Quarry authority"
 )
 
-// readJSON looks at the format first, as the rest of a newer file may mean anything.
-func readJSON(path, kind string, value any) error {
-	content, err := os.ReadFile(path)
+// nodeSettings and authoritySettings are the contents of node.json and authority.json.
+type (
+	nodeSettings struct {
+		Format format `json:"format"`
+		*Node
+	}
+	authoritySettings struct {
+		Format format `json:"format"`
+		*Authority
+	}
+)
+
+// readJSON reads a file that may have been edited by hand. It looks at the format first, as the rest of a newer file may mean anything.
+func readJSON(path, kind string, value interface{ validate() error }) error {
+	content, err := input.ReadText(path)
 	if err != nil {
 		return err
 	}
 	var head struct{ Format format }
 	switch err = json.Unmarshal(content, &head); {
 	case err != nil:
+		err = cmp.Or(input.JSON(content, value), err) // That names the line.
 	case head.Format.Kind != kind:
 		err = fmt.Errorf("it is not marked as a %s; if an older Quarry wrote it, run that", kind)
 	case head.Format.Version != formatVersion:
 		err = fmt.Errorf("it has format %d and this program reads only %d; run the program that wrote it", head.Format.Version, formatVersion)
 	default:
-		err = json.Unmarshal(content, value)
+		if err = input.JSON(content, value); err == nil {
+			err = value.validate()
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

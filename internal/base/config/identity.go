@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"fernhill.example/quarry/internal/base/input"
 	"fernhill.example/quarry/internal/base/rpc"
 )
 
@@ -49,23 +50,31 @@ func IsIdentity(dir string) bool {
 }
 
 func (i *Identity) read() error {
-	if err := readJSON(i.path(nodeFile), nodeKind, &i.Node); err != nil {
+	if err := readJSON(i.path(nodeFile), nodeKind, &nodeSettings{Node: &i.Node}); err != nil {
 		return err
 	}
-	ca, err := os.ReadFile(i.path(caFile))
+	ca, caErr := input.ReadText(i.path(caFile))
+	certificate, certificateErr := input.ReadText(i.path(certificateFile))
+	key, keyErr := input.ReadText(i.path(keyFile))
+	err := errors.Join(caErr, certificateErr, keyErr)
 	if err != nil {
 		return err
 	}
 	if !i.ca.AppendCertsFromPEM(ca) {
 		return fmt.Errorf("%s holds no certificate", caFile)
 	}
-	if i.certificate, err = tls.LoadX509KeyPair(i.path(certificateFile), i.path(keyFile)); err != nil {
+	if i.certificate, err = tls.X509KeyPair(certificate, key); err != nil {
 		return err
 	}
 	if certified, err := rpc.IdentityIn(i.certificate.Leaf); err != nil {
 		return err
 	} else if certified != i.Certified() {
 		return fmt.Errorf("%s describes %s, but %s is the certificate of %s", nodeFile, i.Certified().URI(), certificateFile, certified.URI())
+	}
+	for _, founded := range i.certificate.Leaf.Subject.OrganizationalUnit {
+		if edited := i.Cluster.fixedSettings(); edited != founded {
+			return fmt.Errorf("%s says %s, but the cluster was founded with %s, which cannot change here: put those back", nodeFile, edited, founded)
+		}
 	}
 	_, err = os.Stat(i.path(foundingFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -127,11 +136,7 @@ func writeIdentity(dir string, node Node, own credentials, ca []byte) error {
 			return err
 		}
 	}
-	marked := struct {
-		Format format `json:"format"`
-		Node
-	}{format{nodeKind, formatVersion}, node}
-	if err := WriteJSON(filepath.Join(dir, nodeFile), marked); err != nil {
+	if err := WriteJSON(filepath.Join(dir, nodeFile), nodeSettings{format{nodeKind, formatVersion}, &node}); err != nil {
 		return err
 	}
 	return syncDir(filepath.Dir(dir))

@@ -1,18 +1,13 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net"
-	"os"
 	"strings"
 	"time"
-
-	"go.yaml.in/yaml/v3"
 )
 
 // What a plan means where it is silent.
@@ -31,50 +26,34 @@ const MaxShards = 4095
 
 // Plan is the cluster that an operator asks for.
 type Plan struct {
-	Shards int `yaml:"shards"`
+	Shards int
 	// Replicas is how many meta nodes hold each shard: three, or all if there are fewer.
-	Replicas          int           `yaml:"replicas"`
-	ExpiryGranularity time.Duration `yaml:"expiry_granularity"`
+	Replicas          int
+	ExpiryGranularity time.Duration
 	// Port is each host's lowest port, unless the host has its own.
-	Port        int    `yaml:"port"`
-	Hosts       []Host `yaml:"hosts"`
-	PublicNames `yaml:",inline"`
+	Port  int
+	Hosts []Host
+	PublicNames
 	// InsecureHTTP keeps the public port plain, even off loopback.
 	// It spares clients the cluster's CA and both sides the work of TLS; that gain was not measured. It is off
 	// because tokens and files would cross the network unencrypted. Turn it on only on a network that you trust.
 	// No journal entry weighs it: see docs/deploy.md, and journal/bugs/plain-http-comes-back.md for gateways that
 	// are added later.
-	InsecureHTTP bool `yaml:"-"`
+	InsecureHTTP bool
 }
 
 // Host is one machine of a plan.
 type Host struct {
 	// Host is the name or IP address by which the others reach it.
-	Host string `yaml:"host"`
+	Host string
 	// Bind is the address to listen on: Host if that is an IP address, and
 	// otherwise every interface.
-	Bind string `yaml:"bind"`
+	Bind string
 	// Rack is the failure domain; by default each host is its own.
-	Rack string `yaml:"rack"`
+	Rack string
 	// Roles has one element for each node, so a host with four disks lists four stores.
-	Roles []Role `yaml:"roles"`
-	Port  int    `yaml:"port"`
-}
-
-// ReadPlan reads a plan in YAML or JSON. A field that it does not know is an
-// error, since a misspelt rack would silently weaken the cluster.
-func ReadPlan(path string) (Plan, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return Plan{}, err
-	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	var plan Plan
-	if err := decoder.Decode(&plan); err != nil && !errors.Is(err, io.EOF) { // Validate says what an empty plan lacks.
-		return Plan{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return plan, nil
+	Roles []Role
+	Port  int
 }
 
 func (p Plan) count(role Role) int {
@@ -91,11 +70,20 @@ func (p Plan) count(role Role) int {
 
 // Validate says why a plan cannot make a working cluster.
 func (p Plan) Validate() error {
+	racks := map[string]string{}
 	for _, host := range p.Hosts {
 		if err := host.validate(); err != nil {
 			return err
 		}
+		if other, seen := racks[strings.ToLower(host.Rack)]; seen && other != host.Rack {
+			return fmt.Errorf("the racks %q and %q would count as two: spell them alike, or rename one", other, host.Rack)
+		}
+		racks[strings.ToLower(host.Rack)] = host.Rack
 	}
+	return p.validateCounts()
+}
+
+func (p Plan) validateCounts() error {
 	switch metas := p.count(Meta); {
 	case metas == 0:
 		return errors.New("a cluster needs a meta node")
@@ -116,8 +104,17 @@ func (p Plan) Validate() error {
 }
 
 func (h Host) validate() error {
-	if h.Host == "" || net.ParseIP(h.Host) == nil && strings.ContainsAny(h.Host, ":/ ") {
-		return fmt.Errorf("host %q must be a name or an IP address, without a port", h.Host)
+	if err := checkHost(h.Host); err != nil {
+		return err
+	}
+	if err := checkHost(cmp.Or(h.Bind, h.Host)); err != nil {
+		return fmt.Errorf("host %s: bind: %w", h.Host, err)
+	}
+	// Resolvers disagree on 010.0.0.1 and 10.0.1. An identity that has such a host may be in use, so only new ones are refused.
+	for _, host := range []string{h.Host, h.Bind} {
+		if host != "" && strings.Trim(host, "0123456789.") == "" && net.ParseIP(host) == nil {
+			return fmt.Errorf("%q is no IP address: write four numbers up to 255, without leading zeros", host)
+		}
 	}
 	if h.Port < 0 || h.Port > math.MaxUint16 {
 		return fmt.Errorf("host %s: %d is not a port", h.Host, h.Port)

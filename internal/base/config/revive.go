@@ -26,7 +26,7 @@ func (a *Authority) Revive(dir, name, host string) (Member, error) {
 		}
 	}
 	lost.RevivedAt = max(time.Now().UnixMilli(), lost.RevivedAt+1)
-	own, err := a.ca().issue(*lost, a.PublicNames)
+	own, err := a.ca().issue(*lost, a.PublicNames, a.Cluster)
 	if err != nil {
 		return Member{}, err
 	}

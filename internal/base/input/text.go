@@ -1,6 +1,7 @@
 package input
 
 import (
+	"bytes"
 	"os"
 	"strings"
 
@@ -20,4 +21,9 @@ func ReadText(path string) ([]byte, error) {
 // Name removes the carriage returns and byte order marks that a name has if it was cut out of text from Windows.
 func Name(text string) string {
 	return strings.ReplaceAll(strings.ReplaceAll(text, "\r", ""), "\uFEFF", "")
+}
+
+// IsUTF16 reports whether text begins with the byte order mark of UTF-16.
+func IsUTF16(text []byte) bool {
+	return bytes.HasPrefix(text, []byte{0xff, 0xfe}) || bytes.HasPrefix(text, []byte{0xfe, 0xff})
 }
