@@ -1,5 +1,5 @@
-# Everything here needs only Go, except "models", which needs spin and a C compiler, and
-# "test-tools" and "test-compare", which install Debian packages.
+# "build" and "test" need only Go. "packages" installs from Debian all that the other targets need,
+# and "test-tools" and "test-compare" install their own.
 
 GOLANGCI_LINT = github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF           = github.com/bufbuild/buf/cmd/buf@v1.75.0
@@ -12,12 +12,23 @@ TOOLS         = $(CURDIR)/bin/tools
 TOOL_TESTS    = ./test/console ./test/ffmpeg ./test/monitoring ./test/s3tools
 TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone
 
+COMPARE_PACKAGES = librados-dev gcc libc6-dev
+install          = [ "$$(dpkg-query -W -f '$${db:Status-Status}\n' $(1) 2>&1 | sort -u)" = installed ] || \
+	{ apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends $(1); }
+
 # These folders of test/ spend minutes waiting for real leases and timeouts, so only "test-long" runs them.
-LONG_TESTS    = attacks|faults|lifecycle
+LONG_TESTS    = /test/(attacks|faults|lifecycle|upgrade)$$
+
+# The other folders whose tests do less under -short, as those with rapid do, and the folders of simulated clusters.
+folders_with  = grep -rlE --include='*_test.go' $(1) ./client ./cmd ./internal ./test | xargs dirname | sort -u
+SHORTENED     = $(shell $(call folders_with,'testing\.Short\b|pgregory.net/rapid') | grep -Ev '$(LONG_TESTS)')
+SIMULATED     = ./test/simulation $(shell $(call folders_with,'quarry/test/rig"'))
 
 # On a small machine the packages take turns: side by side, their clusters starve each other.
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
+GO_TEST       = go test -timeout 60m $(TURNS) $(TESTFLAGS)
 
+.PHONY: packages compile compile-race test-long-clusters test-long-simulated test-long-rest
 .PHONY: build demo test test-long test-tools test-compare test-memory test-known-bugs race lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
@@ -28,20 +39,28 @@ demo: build
 	sh scripts/demo.sh
 
 test:
-	go test -timeout 60m $(TURNS) -short $(TESTFLAGS) $$(go list ./... | grep -Ev '/test/($(LONG_TESTS))$$')
+	$(GO_TEST) -short $$(go list ./... | grep -Ev '$(LONG_TESTS)')
 
 test-long:
-	go test -timeout 60m $(TURNS) $(TESTFLAGS) ./...
+	$(GO_TEST) ./...
+
+# What "test-long" adds to "test", in three parts that CI runs side by side.
+test-long-clusters:
+	$(GO_TEST) $$(go list ./... | grep -E '$(LONG_TESTS)')
+
+test-long-simulated:
+	$(GO_TEST) $(filter $(SIMULATED),$(SHORTENED))
+
+test-long-rest:
+	$(GO_TEST) $(filter-out $(SIMULATED),$(SHORTENED))
 
 test-tools:
-	dpkg -s $(TOOL_PACKAGES) >/dev/null 2>&1 || \
-		{ apt-get update -qq && apt-get install -y -qq --no-install-recommends $(TOOL_PACKAGES); }
-	go test -timeout 60m $(TURNS) -tags tools $(TESTFLAGS) $(TOOL_TESTS)
+	$(call install,$(TOOL_PACKAGES))
+	$(GO_TEST) -tags tools $(TOOL_TESTS)
 
 # The module compare/, of which "lint" sees only the parts that build without Ceph's headers.
 test-compare:
-	dpkg -s librados-dev gcc >/dev/null 2>&1 || \
-		{ apt-get update -qq && apt-get install -y -qq --no-install-recommends librados-dev gcc; }
+	$(call install,$(COMPARE_PACKAGES))
 	go vet -C compare ./...
 	go test -C compare ./...
 
@@ -53,8 +72,19 @@ test-memory:
 test-known-bugs:
 	go run ./test/knownbug/expectfail $(BUGS)
 
+# The tests on test/rig skip themselves here.
 race:
-	go test -timeout 60m $(TURNS) -race -short ./...
+	$(GO_TEST) -race -short ./...
+
+packages:
+	$(call install,git openssl spin $(COMPARE_PACKAGES) $(TOOL_PACKAGES))
+
+# These fill Go's cache, so that targets which run side by side do not each compile the same packages.
+compile:
+	go test -exec true ./... >/dev/null
+
+compile-race:
+	go test -race -exec true ./... >/dev/null
 
 lint:
 	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)

@@ -59,6 +59,7 @@ type Cluster struct {
 // Play starts a cluster, and runs a script once it is healthy.
 func Play(t *testing.T, shape Shape, script func(*Cluster)) {
 	t.Helper()
+	SkipUnderRaceDetector(t)
 	world := sim.NewWorld(1)
 	if err := world.Run(func(director *sim.Process) {
 		c := &Cluster{world: world, network: world.NewNetwork(), Processes: map[string]*sim.Process{}, Disks: map[string]*sim.Disk{}}

@@ -23,7 +23,16 @@ type portRange struct {
 	claim net.Listener
 }
 
-func reservePorts() (portRange, error) {
+// reservePorts waits while other test processes have all ranges.
+func reservePorts() (reserved portRange, err error) {
+	err = poll(Timeout, func() (err error) {
+		reserved, err = tryPorts()
+		return err
+	})
+	return reserved, err
+}
+
+func tryPorts() (portRange, error) {
 	for _, index := range rand.Perm((highestPort - lowestPort) / portsPerCluster) {
 		first := lowestPort + index*portsPerCluster
 		claim, err := listen(first + portsPerCluster - 1)

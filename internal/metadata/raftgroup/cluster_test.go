@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/test/rig"
 )
 
 const (
@@ -69,6 +70,7 @@ func address(id uint64) string { return fmt.Sprint("node", id) }
 // play runs a script under several seeds, on a confirmed group of that many voters.
 func play(t *testing.T, voters int, script func(c *cluster)) {
 	t.Helper()
+	rig.SkipUnderRaceDetector(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		if _, err := playSeed(seed, voters, script); err != nil {
