@@ -71,6 +71,21 @@ func (c *Client) RevokeKey(ctx context.Context, id string) error {
 	return c.confirm(ctx, c.adminChange(http.MethodDelete, "/v1/keys/"+id))
 }
 
+// KeyVersion is a valid version of a key of cluster.json.
+type KeyVersion struct {
+	// Key is "token", "admin_token" or "s3".
+	Key string `json:"key"`
+	ID  string `json:"id"`
+	// Unfinished is true of all but a key's oldest version.
+	Unfinished bool `json:"unfinished"`
+}
+
+// KeyVersions lists the valid versions of each key of cluster.json, the oldest first.
+func (c *Client) KeyVersions(ctx context.Context) ([]KeyVersion, error) {
+	list, err := decode[struct{ Versions []KeyVersion }](ctx, c, c.adminRequest(http.MethodGet, "/v1/rotations"))
+	return list.Versions, err
+}
+
 // BeginRotation gives a key of cluster.json ("token", "admin_token" or "s3") a new
 // version, and returns it as a bearer token. For S3 that is the access key, a dot, and
 // the secret key. The other versions stay valid until [Client.FinishRotation].
@@ -82,8 +97,12 @@ func (c *Client) BeginRotation(ctx context.Context, name string) (token string, 
 }
 
 // FinishRotation ends every version of a key of cluster.json but the newest, whose token this must be.
-func (c *Client) FinishRotation(ctx context.Context, name, keep string) error {
-	body, err := json.Marshal(map[string]string{"keep": keep})
+// For "admin_token" it also ends the other keys' unfinished versions, unless the authority began them or their ids are spared.
+func (c *Client) FinishRotation(ctx context.Context, name, keep string, spared ...string) error {
+	body, err := json.Marshal(struct {
+		Keep  string   `json:"keep"`
+		Spare []string `json:"spare,omitempty"`
+	}{keep, spared})
 	if err != nil {
 		return err
 	}

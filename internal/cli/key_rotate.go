@@ -24,10 +24,12 @@ type rotated struct {
 	File            string   `json:"file"`
 	OldKeysEnded    bool     `json:"old_keys_ended"`
 	LaggingGateways []string `json:"lagging_gateways,omitempty"`
+	otherKeys
 }
 
 func (a *app) keyRotateCommand() *cobra.Command {
 	var keepOld, finish bool
+	var spared []string
 	cmd := &cobra.Command{
 		Use:   "rotate token|admin_token|s3...",
 		Short: "Replace keys of cluster.json, on the running cluster",
@@ -39,11 +41,19 @@ locks nobody out: run it again, beside authority.json if it began so.
 To hand the new secret out before the old one ends, rotate with --keep-old,
 and later with --finish.
 
+Whoever had the old admin_token could begin versions of token and s3. So a rotation of
+admin_token also ends their unfinished versions, except those that cluster.json has, that
+were begun beside authority.json, or that --spare names. "quarry key versions" lists them.
+
 The command fails until every gateway has confirmed, or has been removed.`,
 		Example:   "  quarry key rotate admin_token\n  quarry key rotate token --keep-old",
 		Args:      cobra.MatchAll(cobra.MinimumNArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: config.ClusterKeys,
 		RunE: func(cmd *cobra.Command, names []string) error {
+			concernsOthers := concernsOtherKeys(names)
+			if len(spared) > 0 && !concernsOthers {
+				return usagef("--spare is for a rotation of admin_token that leaves another key out")
+			}
 			path, err := a.clusterFile()
 			if err != nil {
 				return err
@@ -53,6 +63,12 @@ The command fails until every gateway has confirmed, or has been removed.`,
 				return err
 			}
 			defer rotation.Close()
+			var before []client.KeyVersion
+			if rotation.Spared = spared; concernsOthers {
+				if before, err = versionsBefore(cmd.Context(), rotation, names); err != nil {
+					return err
+				}
+			}
 			if !finish {
 				if err := rotation.Begin(cmd.Context(), names); err != nil {
 					return err
@@ -65,7 +81,12 @@ The command fails until every gateway has confirmed, or has been removed.`,
 					return fmt.Errorf("the old secrets may still be valid, so run this again with --finish: %w", err)
 				}
 			}
-			result := rotated{names, path, !keepOld, slices.Sorted(maps.Keys(rotation.Lagging))}
+			result := rotated{Keys: names, File: path, OldKeysEnded: !keepOld, LaggingGateways: slices.Sorted(maps.Keys(rotation.Lagging))}
+			if concernsOthers {
+				if result.otherKeys, err = compareVersions(cmd.Context(), rotation, names, before); err != nil {
+					return err
+				}
+			}
 			for _, gateway := range result.LaggingGateways {
 				cmd.PrintErrf("%s does not know the new secrets until it reaches the root group: %v\n", gateway, rotation.Lagging[gateway])
 			}
@@ -74,8 +95,15 @@ The command fails until every gateway has confirmed, or has been removed.`,
 	}
 	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "leave the old secrets valid beside the new ones")
 	cmd.Flags().BoolVar(&finish, "finish", false, "make no new secrets, and end all but the newest, which cluster.json must have")
+	cmd.Flags().StringSliceVar(&spared, "spare", nil, "keep the unfinished version of token or s3 that has this `ID`")
 	cmd.MarkFlagsMutuallyExclusive("keep-old", "finish")
+	cmd.MarkFlagsMutuallyExclusive("keep-old", "spare")
 	return cmd
+}
+
+// concernsOtherKeys reports whether a rotation has admin_token, and lacks a key for which that can make secrets.
+func concernsOtherKeys(names []string) bool {
+	return slices.Contains(names, config.AdminKey) && (!slices.Contains(names, config.UserKey) || !slices.Contains(names, config.S3Key))
 }
 
 func (r rotated) describe(w io.Writer) {
@@ -83,8 +111,9 @@ func (r rotated) describe(w io.Writer) {
 	if slices.Contains(r.Keys, config.UserKey) {
 		fmt.Fprintf(w, "Give clients %s.\n", filepath.Join(filepath.Dir(r.File), launch.ClientsFile))
 	}
-	if slices.Contains(r.Keys, config.AdminKey) && len(r.Keys) < len(config.ClusterKeys) {
-		fmt.Fprintln(w, "If the old admin_token has leaked, rotate token and s3 too: it could make secrets for them.")
+	r.otherKeys.describe(w)
+	if concernsOtherKeys(r.Keys) {
+		fmt.Fprintln(w, `If the old admin_token has leaked, check "quarry key list". If all of cluster.json has, rotate token and s3 too.`)
 	}
 	if r.OldKeysEnded {
 		fmt.Fprintln(w, "The old secrets have ended.")

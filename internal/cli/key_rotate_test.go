@@ -176,7 +176,6 @@ func TestAnOldAdminTokenGetsNoVersionThatOutlivesTheRotation(t *testing.T) {
 	description.Gateways = []string{server.URL}
 	check(t, config.WriteJSON(path, description))
 
-	rotateAll(t, path).exits(1, "there is a newer version of token")
 	rotateAll(t, path).exits(0)
 	testcluster.Endpoint{URL: cluster.Gateways[0], Token: *stolen.Load()}.Do(t, "HEAD", "/v1/buckets/default", nil).Want(t, 401)
 }

@@ -19,6 +19,8 @@ import (
 type Rotation struct {
 	// Lagging has the gateways that have not heard of the versions that Begin made, each with the reason.
 	Lagging map[string]error
+	// Spared has the ids of unfinished versions that are to outlive a rotation of admin_token, beside those in the file.
+	Spared []string
 
 	path    string
 	cluster client.Cluster
@@ -136,7 +138,9 @@ func (r *Rotation) Finish(ctx context.Context, names []string) error {
 	}
 	gateways := slices.DeleteFunc(slices.Clone(r.cluster.Gateways), func(gateway string) bool { return r.Lagging[gateway] != nil })
 	for _, name := range adminFirst(names) {
-		err := r.call(gateways, func(c *client.Client) error { return c.FinishRotation(ctx, name, tokenOf(r.cluster, name)) })
+		err := r.call(gateways, func(c *client.Client) error {
+			return c.FinishRotation(ctx, name, tokenOf(r.cluster, name), r.sparedBy(name)...)
+		})
 		if err != nil {
 			return err
 		}

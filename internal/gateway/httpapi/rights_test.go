@@ -59,6 +59,7 @@ var attempts = []attempt{
 	{"create_key", "POST /v1/keys", `{"name": "n", "right": "read", "buckets": ["{A}"]}`, "", "cluster", ""},
 	{"list_keys", "GET /v1/keys", "", "", "cluster", ""},
 	{"revoke_key", "DELETE /v1/keys/QKNONE", "", "", "cluster", ""},
+	{"list_versions", "GET /v1/rotations", "", "", "cluster", ""},
 	{"begin_rotation", "POST /v1/rotations/none?begin", "", "", "cluster", ""},
 	{"finish_rotation", "POST /v1/rotations/none?finish", `{"keep": ""}`, "", "cluster", ""},
 	{"sync_rotations", "POST /v1/rotations?sync", "", "", "cluster", ""},

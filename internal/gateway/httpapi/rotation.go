@@ -14,16 +14,25 @@ func (x *exchange) beginRotation() error {
 
 func (x *exchange) finishRotation() error {
 	var request struct {
-		Keep string `json:"keep"`
+		Keep  string   `json:"keep"`
+		Spare []string `json:"spare"`
 	}
 	if err := x.readJSON(&request, maxKeyRequestBytes); err != nil {
 		return err
 	}
-	if err := x.Keys.FinishRotation(x.ctx, x.name, request.Keep); err != nil {
+	if err := x.Keys.FinishRotation(x.ctx, x.name, request.Keep, request.Spare...); err != nil {
 		return err
 	}
 	x.Logger.Info("the other versions of a key of cluster.json were ended", "name", x.name)
 	return nil
+}
+
+func (x *exchange) listVersions() error {
+	versions, err := x.Keys.Versions(x.ctx)
+	if err != nil {
+		return err
+	}
+	return x.answerReport(map[string]any{"versions": versions})
 }
 
 func (x *exchange) syncRotations() error { return x.Keys.Sync(x.ctx) }

@@ -57,6 +57,7 @@ var routes = map[string][]route{
 	},
 	"/v1/keys/": {{"revoke_key", "DELETE", "", nil, runsTheCluster, (*exchange).revokeKey}},
 	"/v1/rotations": {
+		{"list_versions", "GET", "", nil, runsTheCluster, (*exchange).listVersions},
 		{"sync_rotations", "POST", "sync", nil, runsTheCluster, (*exchange).syncRotations},
 		{"sync_rotations", "POST", "confirm", nil, runsTheCluster, (*exchange).confirmRotations},
 	},

@@ -123,9 +123,14 @@ func (r *Ring) isSuperseded(key *Key) bool {
 
 // FinishRotation ends every version of a key of cluster.json but the newest. That one is
 // named by its token, so nobody can keep a version that they do not have.
-func (r *Ring) FinishRotation(ctx context.Context, name, keep string) error {
-	receipt := NewReceipt(ctx, r.rt, "finish rotating "+name, "", []byte(keep))
-	_, err := r.changeVersions(ctx, name, receipt, func(valid []*Key) (kept, ended []*Key, _ error) {
+// For admin_token it also ends the other keys' unfinished versions, but for those whose ids are spared (see unfinished.go).
+func (r *Ring) FinishRotation(ctx context.Context, name, keep string, spared ...string) error {
+	if len(spared) > 0 && name != config.AdminKey {
+		return fmt.Errorf("%w: only a rotation of admin_token can spare versions", ErrInvalid)
+	}
+	receipt := NewReceipt(ctx, r.rt, "finish rotating "+name, "", []byte(keep+strings.Join(spared, " ")))
+	successor := From(ctx)
+	first, err := r.changeVersions(ctx, name, receipt, func(valid []*Key) (kept, ended []*Key, _ error) {
 		switch i := slices.IndexFunc(valid, func(version *Key) bool { return matches(keep, version.Token()) }); {
 		case i < 0:
 			return nil, nil, fmt.Errorf("%w: the one to keep is not a valid version of %s", ErrInvalid, name)
@@ -134,10 +139,17 @@ func (r *Ring) FinishRotation(ctx context.Context, name, keep string) error {
 		case valid[i].id == clusterKeys[name].foundingID:
 			return nil, nil, fmt.Errorf(`%w: no rotation of %s has begun; run "quarry key rotate %[2]s"`, ErrInvalid, name)
 		default:
+			if name == config.AdminKey {
+				// The commit fails if a version is begun before it. The receipt keeps a repeat from ending one that is begun after it.
+				successor, receipt.Note = valid[i], []byte(strings.Join(unvouchedVersions(r.root.Roster(), spared), " "))
+			}
 			return valid[i:], valid[:i], nil
 		}
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return r.endVersions(With(ctx, successor), strings.Fields(string(first.Note))) // The caller may have ended its own version.
 }
 
 // changeVersions commits what change makes of a key's versions, and returns the receipt of the first attempt that did.

@@ -10,7 +10,6 @@ import (
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 func rotate(t *testing.T, ring *Ring, name string) *Key {
@@ -255,7 +254,6 @@ func TestAKeyThatIsDelayedPastARotationNeedsAValidMaker(t *testing.T) {
 }
 
 func TestNoVersionOutlivesTheAdminTokenThatBeganIt(t *testing.T) {
-	knownbug.Open(t, "begun-version-outlives-the-admin-token")
 	play(t, func(_ *sim.Process, maker, _ *Ring, _ *link, _ *Key) {
 		thief, _ := maker.ByToken(t.Context(), secrets.AdminToken)
 		begun, _ := maker.BeginRotation(With(t.Context(), thief), config.UserKey)

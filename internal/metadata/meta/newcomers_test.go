@@ -116,9 +116,9 @@ func TestARecoveryWithAnEarlierSaltEndsTheVersionsOfATokenThatHadEnded(t *testin
 		oldUser, oldAdmin, admin, s3 := begin(config.UserKey), begin(config.AdminKey), begin(config.AdminKey), begin(config.S3Key)
 		backup := quietBackup(c)
 		user := begin(config.UserKey)
-		begin(config.S3Key)
+		laterS3 := begin(config.S3Key)
 		c.Must(c.Keys.FinishRotation(ctx, config.UserKey, user.Token()))
-		c.Must(c.Keys.FinishRotation(ctx, config.AdminKey, admin.Token()))
+		c.Must(c.Keys.FinishRotation(ctx, config.AdminKey, admin.Token(), s3.ID(), laterS3.ID()))
 		endKeyAndSalt(c)
 		salt := c.Meta.Roster().ClusterKeySalt(config.UserKey, user.ID())
 		stolen := roster.OpenKeyIDs("", c.Assembled("store-1").Meta.Roster().SealedKeyIds) // The rig's meta nodes have the empty secret.

@@ -1,0 +1,38 @@
+package launch
+
+import (
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+// Versions asks the cluster for the valid versions of the file's keys.
+func (r *Rotation) Versions(ctx context.Context) (versions []client.KeyVersion, err error) {
+	err = r.call(r.cluster.Gateways, func(c *client.Client) (err error) {
+		versions, err = c.KeyVersions(ctx)
+		return err
+	})
+	return versions, err
+}
+
+// Outdated returns the keys whose version in the file is not among the valid ones.
+func (r *Rotation) Outdated(valid []client.KeyVersion) []string {
+	return slices.DeleteFunc(slices.Clone(config.ClusterKeys), func(name string) bool {
+		return slices.ContainsFunc(valid, func(v client.KeyVersion) bool { return v.ID == r.versionInFile(name) })
+	})
+}
+
+func (r *Rotation) versionInFile(name string) string {
+	return keyring.VersionID(name, tokenOf(r.cluster, name))
+}
+
+// sparedBy returns the versions of other keys that are to outlive the rotation of one. What the file has is the operator's own.
+func (r *Rotation) sparedBy(name string) []string {
+	if name != config.AdminKey {
+		return nil
+	}
+	return append([]string{r.versionInFile(config.UserKey), r.versionInFile(config.S3Key)}, r.Spared...)
+}
