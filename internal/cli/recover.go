@@ -32,8 +32,9 @@ This command makes the old copy the truth, and cannot be undone:
   - Files that were repacked, replaced or deleted since may be listed but unreadable.
   - Files expire as the copy says, even if they have been made permanent since.
   - Keys that were made since are gone.
-  - If only some shards go back, a file that was renamed into one of them since may have
-    neither name, and keep its space. Restore all meta nodes from the same moment.
+  - If only some shards go back, files that were linked or renamed since may lose a name.
+    The last step links those as BUCKET/lost+found/NUMBER/KEY. It can be repeated: on a
+    cluster that runs, the command does only that.
 
 Keys that were revoked or rotated since, and nodes that were removed, stay out. The meta
 nodes ask the other nodes about those, so start all that you can first.
@@ -56,7 +57,12 @@ It also starts a cluster that waits because half of its stores or more are gone 
 				if spinner.finish(); err != nil {
 					return adviseAuthority(err)
 				}
-				return a.print(cmd, status, func(w io.Writer) {
+				found, err := linkLostNames(cmd, c)
+				if err != nil {
+					return adviseAuthority(err)
+				}
+				return a.print(cmd, recovered{status, found}, func(w io.Writer) {
+					describeLostNames(w, found)
 					fmt.Fprintf(w, "The cluster goes on with %d files. Check \"quarry key list\" and \"quarry node list\", and run \"quarry fsck\".\n", status.Files)
 					fmt.Fprintln(w, `If the keys in cluster.json are refused now, run "quarry key rotate token admin_token s3" beside authority.json.`)
 				})

@@ -568,7 +568,9 @@ type Link struct {
 	// bucket is no right to the file. All names that are not guests share one bucket.
 	Guest bool `protobuf:"varint,5,opt,name=guest,proto3" json:"guest,omitempty"`
 	// When a link or a rename gave the file this name, which may have led to newer content before.
-	NamedAt       int64 `protobuf:"varint,6,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
+	NamedAt int64 `protobuf:"varint,6,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
+	// The generation of a link whose binding a recovery has lost, and which ends with this one.
+	StandsFor     uint64 `protobuf:"varint,24,opt,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +643,13 @@ func (x *Link) GetGuest() bool {
 func (x *Link) GetNamedAt() int64 {
 	if x != nil {
 		return x.NamedAt
+	}
+	return 0
+}
+
+func (x *Link) GetStandsFor() uint64 {
+	if x != nil {
+		return x.StandsFor
 	}
 	return 0
 }
@@ -1734,7 +1743,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12,\n" +
 	"\x06anchor\x18\x03 \x01(\x0e2\x14.quarry.entry.AnchorR\x06anchor\x12\x1d\n" +
 	"\n" +
-	"least_life\x18\x04 \x01(\x03R\tleastLife\"\xa0\x01\n" +
+	"least_life\x18\x04 \x01(\x03R\tleastLife\"\xbf\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -1743,7 +1752,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06origin\x18\x03 \x01(\x04R\x06origin\x12\x1b\n" +
 	"\tfrozen_by\x18\x04 \x01(\x04R\bfrozenBy\x12\x14\n" +
 	"\x05guest\x18\x05 \x01(\bR\x05guest\x12\x19\n" +
-	"\bnamed_at\x18\x06 \x01(\x03R\anamedAt\"\xe4\x02\n" +
+	"\bnamed_at\x18\x06 \x01(\x03R\anamedAt\x12\x1d\n" +
+	"\n" +
+	"stands_for\x18\x18 \x01(\x04R\tstandsFor\"\xe4\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +

@@ -130,6 +130,7 @@ func (m *Link) CloneVT() *Link {
 	r.FrozenBy = m.FrozenBy
 	r.Guest = m.Guest
 	r.NamedAt = m.NamedAt
+	r.StandsFor = m.StandsFor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -597,6 +598,9 @@ func (this *Link) EqualVT(that *Link) bool {
 		return false
 	}
 	if this.NamedAt != that.NamedAt {
+		return false
+	}
+	if this.StandsFor != that.StandsFor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1439,6 +1443,13 @@ func (m *Link) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StandsFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandsFor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.NamedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedAt))
@@ -2547,6 +2558,9 @@ func (m *Link) SizeVT() (n int) {
 	}
 	if m.NamedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NamedAt))
+	}
+	if m.StandsFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StandsFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3867,6 +3881,25 @@ func (m *Link) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsFor", wireType)
+			}
+			m.StandsFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandsFor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7270,6 +7303,25 @@ func (m *Link) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NamedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsFor", wireType)
+			}
+			m.StandsFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandsFor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -28,10 +28,12 @@ type route struct {
 	target   *catalog.Target
 	deadline time.Duration
 	backoff  task.Backoff
+	// lost is set if the request is for a link to which its name does not lead (see lostfound.go).
+	lost *catalog.Pointer
 }
 
 func (ro *router) newRoute(target *catalog.Target) route {
-	return route{ro.stampVersions(target), ro.rt.Elapsed() + retryTimeout, task.Backoff{First: firstPause, Longest: longestPause}}
+	return route{ro.stampVersions(target), ro.rt.Elapsed() + retryTimeout, task.Backoff{First: firstPause, Longest: longestPause}, nil}
 }
 
 // stampVersions puts the versions of the gateway's roster and rules on a target, so that
@@ -56,12 +58,12 @@ func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result
 	if ro.rt.Elapsed() > r.deadline {
 		return fmt.Errorf("%w: gave up at %v", meta.ErrUnavailable, result.Outcome)
 	}
-	next := &catalog.Target{Name: r.target.Name, CheckedRevision: r.target.CheckedRevision}
+	next := &catalog.Target{Name: r.target.Name, CheckedRevision: r.target.CheckedRevision, Pointer: r.lost}
 	switch result.Outcome {
 	case catalog.Outcome_OUTCOME_ELSEWHERE:
 		next.Pointer = result.Pointer
 	case catalog.Outcome_OUTCOME_RETIRED:
-		if r.target.Name == "" {
+		if r.target.Name == "" || r.lost != nil {
 			return ErrNotFound
 		}
 		next.Retired, next.Writes = r.target.Pointer.Generation, result.Writes

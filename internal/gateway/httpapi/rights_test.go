@@ -53,6 +53,7 @@ var attempts = []attempt{
 	{"head_bucket", "HEAD /v1/buckets/{A}", "", "", "any", "{A}"},
 	{"status", "GET /v1/status", "", "", "cluster", ""},
 	{"fsck", "POST /v1/fsck", "", "", "cluster", ""},
+	{"lost_names", "POST /v1/recover?lost-names", "", "", "cluster", ""},
 	{"recover", "POST /v1/recover?accept-loss", "", "", "cluster", ""},
 	{"pause", "POST /v1/repack/pause", "", "", "cluster", ""},
 	{"resume", "POST /v1/repack/resume", "", "", "cluster", ""},

@@ -48,9 +48,12 @@ var routes = map[string][]route{
 	},
 	"/v1/status":        {{"status", "GET", "", nil, runsTheCluster, (*exchange).status}},
 	"/v1/fsck":          {{"fsck", "POST", "", nil, runsTheCluster, whileAwaited((*exchange).fsck)}},
-	"/v1/recover":       {{"recover", "POST", "accept-loss", nil, runsTheCluster, (*exchange).acceptLoss}},
 	"/v1/repack/pause":  {{"pause", "POST", "", nil, runsTheCluster, once((*exchange).pauseRepacking)}},
 	"/v1/repack/resume": {{"resume", "POST", "", nil, runsTheCluster, once((*exchange).resumeRepacking)}},
+	"/v1/recover": {
+		{"recover", "POST", "accept-loss", nil, runsTheCluster, (*exchange).acceptLoss},
+		{"lost_names", "POST", "lost-names", nil, runsTheCluster, whileAwaited((*exchange).linkLostNames)},
+	},
 	"/v1/keys": {
 		{"create_key", "POST", "", nil, runsTheCluster, (*exchange).createKey},
 		{"list_keys", "GET", "", nil, runsTheCluster, (*exchange).listKeys},

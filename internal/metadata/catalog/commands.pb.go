@@ -2189,6 +2189,8 @@ type Decide struct {
 	Assembly *Assembly `protobuf:"bytes,6,opt,name=assembly,proto3" json:"assembly,omitempty"`
 	// The new name sets the file's last_named_at. Commands from before protocol 7 lack this.
 	DatesFile bool `protobuf:"varint,24,opt,name=dates_file,json=datesFile,proto3" json:"dates_file,omitempty"`
+	// The source is a lost link, and the new one stands for it.
+	StandsIn bool `protobuf:"varint,25,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	// The file comes under the rule of its new name, and stays under the old one's. Commands from before protocol 7 lack this.
 	FollowsRules bool `protobuf:"varint,30,opt,name=follows_rules,json=followsRules,proto3" json:"follows_rules,omitempty"`
 	// As in a Change.
@@ -2277,6 +2279,13 @@ func (x *Decide) GetAssembly() *Assembly {
 func (x *Decide) GetDatesFile() bool {
 	if x != nil {
 		return x.DatesFile
+	}
+	return false
+}
+
+func (x *Decide) GetStandsIn() bool {
+	if x != nil {
+		return x.StandsIn
 	}
 	return false
 }
@@ -4531,7 +4540,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"conditions\x12\x1b\n" +
 	"\bconfined\x18\xab\x01 \x01(\bR\bconfined\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xe1\x03\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xfe\x03\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -4541,7 +4550,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x05unmet\x18\x05 \x01(\bR\x05unmet\x124\n" +
 	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\x12\x1d\n" +
 	"\n" +
-	"dates_file\x18\x18 \x01(\bR\tdatesFile\x12#\n" +
+	"dates_file\x18\x18 \x01(\bR\tdatesFile\x12\x1b\n" +
+	"\tstands_in\x18\x19 \x01(\bR\bstandsIn\x12#\n" +
 	"\rfollows_rules\x18\x1e \x01(\bR\ffollowsRules\x12\x1a\n" +
 	"\bdeadline\x18F \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x1d\n" +

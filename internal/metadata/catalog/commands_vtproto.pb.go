@@ -812,6 +812,7 @@ func (m *Decide) CloneVT() *Decide {
 	r.Unmet = m.Unmet
 	r.Assembly = m.Assembly.CloneVT()
 	r.DatesFile = m.DatesFile
+	r.StandsIn = m.StandsIn
 	r.FollowsRules = m.FollowsRules
 	r.Deadline = m.Deadline
 	r.BeganAt = m.BeganAt
@@ -3074,6 +3075,9 @@ func (this *Decide) EqualVT(that *Decide) bool {
 		return false
 	}
 	if this.DatesFile != that.DatesFile {
+		return false
+	}
+	if this.StandsIn != that.StandsIn {
 		return false
 	}
 	if this.FollowsRules != that.FollowsRules {
@@ -6223,6 +6227,18 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.StandsIn {
+		i--
+		if m.StandsIn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.DatesFile {
 		i--
 		if m.DatesFile {
@@ -9236,6 +9252,9 @@ func (m *Decide) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DatesFile {
+		n += 3
+	}
+	if m.StandsIn {
 		n += 3
 	}
 	if m.FollowsRules {
@@ -14418,6 +14437,26 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DatesFile = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsIn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandsIn = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowsRules", wireType)
@@ -23469,6 +23508,26 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DatesFile = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandsIn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StandsIn = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowsRules", wireType)

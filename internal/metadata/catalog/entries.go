@@ -87,7 +87,7 @@ func blocked(by *Blocker) *Result { return &Result{Outcome: Outcome_OUTCOME_BLOC
 
 // retire ends one name of a file, and with the last name the file.
 func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
-	s.entries.setLinks(e, slices.DeleteFunc(slices.Clone(e.Links), func(l *entry.Link) bool { return l == link }))
+	s.entries.setLinks(e, linksWithout(e, link))
 	s.noteEnding(link.Origin, s.endingOf(e))
 	if entry.IsUpload(link.Name) {
 		s.parts.endUpload(e)

@@ -46,6 +46,7 @@ type Query struct {
 	//	*Query_Residents
 	//	*Query_DependentHolds
 	//	*Query_Occupants
+	//	*Query_RemoteLinks
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -259,6 +260,15 @@ func (x *Query) GetOccupants() *Audit {
 	return nil
 }
 
+func (x *Query) GetRemoteLinks() *Page {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_RemoteLinks); ok {
+			return x.RemoteLinks
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -351,6 +361,11 @@ type Query_Occupants struct {
 	Occupants *Audit `protobuf:"bytes,111,opt,name=occupants,proto3,oneof"`
 }
 
+type Query_RemoteLinks struct {
+	// The links of the files in this page that a recovery may have lost.
+	RemoteLinks *Page `protobuf:"bytes,24,opt,name=remote_links,json=remoteLinks,proto3,oneof"`
+}
+
 func (*Query_FileQuery) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -388,6 +403,8 @@ func (*Query_Residents) isQuery_Kind() {}
 func (*Query_DependentHolds) isQuery_Kind() {}
 
 func (*Query_Occupants) isQuery_Kind() {}
+
+func (*Query_RemoteLinks) isQuery_Kind() {}
 
 // FileQuery asks for a file's info and, if limit is set, for the extents of a range.
 type FileQuery struct {
@@ -967,8 +984,9 @@ type Answer struct {
 	// How long the oldest file in the repack queue has been due.
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// To a FileQuery with detail, and to a query for the summary: the shard's time.
-	Now   int64   `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
-	Parts []*Part `protobuf:"bytes,21,rep,name=parts,proto3" json:"parts,omitempty"`
+	Now         int64     `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
+	Parts       []*Part   `protobuf:"bytes,21,rep,name=parts,proto3" json:"parts,omitempty"`
+	RemoteLinks []*Target `protobuf:"bytes,25,rep,name=remote_links,json=remoteLinks,proto3" json:"remote_links,omitempty"`
 	// The query is too long for a lookup. It has no answer yet, and must be asked as a long one.
 	Deferred bool `protobuf:"varint,24,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	// Absent if the shard has nothing on the store.
@@ -1192,6 +1210,13 @@ func (x *Answer) GetNow() int64 {
 func (x *Answer) GetParts() []*Part {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *Answer) GetRemoteLinks() []*Target {
+	if x != nil {
+		return x.RemoteLinks
 	}
 	return nil
 }
@@ -1450,7 +1475,7 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xef\a\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xaa\b\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
 	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryH\x00R\tfileQuery\x12*\n" +
@@ -1475,7 +1500,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\bwasteful\x18\x1e \x01(\v2\x14.quarry.catalog.PageH\x00R\bwasteful\x129\n" +
 	"\tresidents\x18\x1f \x01(\v2\x19.quarry.catalog.ResidentsH\x00R\tresidents\x12?\n" +
 	"\x0fdependent_holds\x18n \x01(\v2\x14.quarry.catalog.PageH\x00R\x0edependentHolds\x125\n" +
-	"\toccupants\x18o \x01(\v2\x15.quarry.catalog.AuditH\x00R\toccupantsB\x06\n" +
+	"\toccupants\x18o \x01(\v2\x15.quarry.catalog.AuditH\x00R\toccupants\x129\n" +
+	"\fremote_links\x18\x18 \x01(\v2\x14.quarry.catalog.PageH\x00R\vremoteLinksB\x06\n" +
 	"\x04kind\"\xde\x01\n" +
 	"\tFileQuery\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
@@ -1515,7 +1541,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05slabs\x18F \x03(\x04R\x05slabs\"\xb7\b\n" +
+	"\x05slabs\x18F \x03(\x04R\x05slabs\"\xf2\b\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1547,7 +1573,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +
 	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12\x10\n" +
 	"\x03now\x18\x14 \x01(\x03R\x03now\x12*\n" +
-	"\x05parts\x18\x15 \x03(\v2\x14.quarry.catalog.PartR\x05parts\x12\x1a\n" +
+	"\x05parts\x18\x15 \x03(\v2\x14.quarry.catalog.PartR\x05parts\x129\n" +
+	"\fremote_links\x18\x19 \x03(\v2\x16.quarry.catalog.TargetR\vremoteLinks\x12\x1a\n" +
 	"\bdeferred\x18\x18 \x01(\bR\bdeferred\x12J\n" +
 	"\x10inventory_digest\x18\x1e \x01(\v2\x1f.quarry.catalog.InventoryDigestR\x0finventoryDigest\"F\n" +
 	"\x06Listed\x12\x12\n" +
@@ -1634,30 +1661,32 @@ var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	7,  // 15: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
 	6,  // 16: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
 	8,  // 17: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
-	14, // 18: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	15, // 19: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	16, // 20: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	17, // 21: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	18, // 22: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	19, // 23: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	20, // 24: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	21, // 25: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	8,  // 26: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	10, // 27: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	11, // 28: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	12, // 29: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	22, // 30: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	23, // 31: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	24, // 32: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	25, // 33: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	26, // 34: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	27, // 35: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	28, // 36: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	6,  // 18: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
+	14, // 19: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	15, // 20: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	16, // 21: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	17, // 22: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	18, // 23: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	19, // 24: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	20, // 25: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	21, // 26: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	8,  // 27: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	10, // 28: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	11, // 29: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	12, // 30: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	22, // 31: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	23, // 32: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	14, // 33: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
+	24, // 34: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	25, // 35: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	26, // 36: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	27, // 37: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	28, // 38: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -1687,6 +1716,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_Residents)(nil),
 		(*Query_DependentHolds)(nil),
 		(*Query_Occupants)(nil),
+		(*Query_RemoteLinks)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -71,6 +71,8 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.dependentHolds(q.DependentHolds)
 	case *Query_Occupants:
 		return v.occupants(q.Occupants)
+	case *Query_RemoteLinks:
+		return v.remoteLinks(q.RemoteLinks)
 	case *Query_PendingGc:
 		return v.pendingGC(q.PendingGc)
 	case *Query_Audit:
