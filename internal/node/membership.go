@@ -46,6 +46,10 @@ func (n *Node) join() {
 
 // checkMembership says why the roster has no place for this node.
 func (n *Node) checkMembership() error {
+	// It would look for files in the wrong shards. Not every certificate states their number, so config.Load may not have noticed.
+	if founded, own := n.Meta.Roster().Shards(), n.Config.Cluster.Shards; own != founded {
+		return fmt.Errorf("node.json says %d shards, but the cluster has %d, which cannot change: put that back", own, founded)
+	}
 	switch refusal := n.guard.Exclusion(); {
 	case refusal == nil:
 		return nil
