@@ -144,8 +144,6 @@ None was refuted. Unless one says that it was seen, it was not reproduced either
 - Two of four replicas in one rack, in the middle of a move, do not count against `healthy`.
 - Under `--insecure-http`, a removed gateway's answer to `quarry init` cannot be told from a member's.
 - With 100 publishers on one name, 1 to 2 % of the renames get 503. Seen.
-- A `quarry get` that cannot keep the target's group zeroes the mask of its ACL, so entries that deny a named user or group are ignored.
-- Two overlapping runs of `quarry append --split` that share one `--unstored` file can join two lines there. Seen once.
 - ffmpeg's deletions of old segments overtake their queued uploads, so those segments stay. Seen; no promise covers it.
 - Pipelined calls to the root group get no [leeway](bugs/pipelined-put-is-still-dated-by-later-bytes.md) for a date that may be that of later bytes.
 - A changed `authority_token` may lock the operator out if the gateways are restored on old identities.
