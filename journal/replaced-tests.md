@@ -856,3 +856,18 @@ They are in `internal/maintenance/repair`, and were wrong once [only the operato
 | `TestTheLastTrustedStoreCanBeReplaced` | a drain ends the new store's mark | the status asks, the removal is refused, and it succeeds on the operator's word |
 | `TestADeadStoreCanBeRemovedWhileOthersAreEmptied`, `TestAStoreThatIsStoppedIsRemovedBesideSlabsThatAreLostForGood` | a plain removal succeeds | it is refused with advice, and succeeds when the loss is accepted |
 | the marked `TestOldFilesOutliveStoresThatRanOnBackups`, and "three new stores" of `TestOldFilesOutliveDrainsOntoNewStoresWithoutTheirDisks` | files outlive three dropped folders that nothing betrayed, which [nothing can](../docs/guarantees.md#stores-on-wrong-folders) | they are whole once the slabs are copied as the runbook says |
+
+## The check "repack unseen", and the versions' test in `test/api/version_test.go`
+
+Both held `Last-Modified` to the last write across a link or a rename, which [now move it](bugs/rename-sets-last-modified-back.md). The check demands exactly the time that the last write, link or rename
+in that version answered, and has a planted fault for it. The API test still compares all names, and `TestALinkMovesLastModifiedUnderAllNamesButNotTheExpiry` checks the time.
+
+## The marked `TestARecoveryOfOneShardLeavesNoFileWithoutAName`
+
+It demanded one of the two old names, or no file. It now runs [the recovery's last step](bugs/partial-recovery-leaves-nameless-files.md), and demands the bytes under `lost+found/`, no old bytes under the lost name,
+and no file once the new name is deleted.
+
+## Two tests in which a version outlived a rotation of `admin_token`
+
+Such versions [now end](bugs/begun-version-outlives-the-admin-token.md). `TestAnOldAdminTokenGetsNoVersionThatOutlivesTheRotation` expected a refusal and a second run, and now demands that the first run ends the thief's version.
+`TestARecoveryWithAnEarlierSaltEndsTheVersionsOfATokenThatHadEnded` spares its two versions of `s3`, and its checks are unchanged.

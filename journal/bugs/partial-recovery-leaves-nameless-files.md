@@ -1,4 +1,4 @@
-# A recovery of only some shards leaves files without names (open)
+# A recovery of only some shards leaves files without names
 
 **Found by** a tester's reading, and then shown in the simulation.
 
@@ -7,7 +7,7 @@ and `quarry fsck` still counts the file. Nothing can delete it. Both names can b
 
 **Cause.** The file's entry lists the new name, and only the other shard had the pointer. Nothing compares the two after a transaction has ended.
 
-**Two fixes were built, and neither is in the code.** Both walk over all files with a new query for their links, pass over links whose transaction is still open, and delete nothing.
+**Two fixes were built at first, and neither was kept.** Both walk over all files with a new query for their links, pass over links whose transaction is still open, and delete nothing.
 Each ran once in the simulation, a minute after the recovery, in four cases:
 
 | the new name | 1. bind the name again, if it is free | 2. rename the file to `BUCKET/lost+found/ID` |
@@ -26,4 +26,14 @@ That risk was judged greater than the space that the bug costs. It is the design
 The runbook restores all meta nodes from one moment, and the help of `quarry recover` says why, which is no fix.
 To refuse such a recovery would be worse than the bug: the shard would stay stopped, or the other shards would have to give up their writes too.
 
-**Test.** `TestARecoveryOfOneShardLeavesNoFileWithoutAName`, which is expected to fail.
+**Fix.** The second walk is the last step of `quarry recover`, and links instead of renaming (`gateway/files/lostfound.go`).
+
+- It lists the links whose names lie in other shards, looks each name up, and links by pointer those that are not bound. That is exact beside other renames: a name is locked from before its
+  link is made until it is bound, and the link by pointer fails if the old one has ended meanwhile.
+- A plain link was not enough. The entry still lists the lost one, so deleting the new name would leave the file nameless again, and the next walk would bring it back. So the new link
+  records which one it stands for, and both end together. That mark also makes the walk repeatable.
+- Each lost name gets a stand-in, even if the file has another name, or its 256 already. A user may delete the other name in the belief that the lost one keeps the file.
+- A name whose bucket is gone too is only reported. In another bucket, other keys could read the file.
+
+**Tests.** `TestARecoveryOfOneShardLeavesNoFileWithoutAName` has the four cases above. See also `TestAFileThatGoesBackToAFormerNameIsFound`, `TestAFileWithTheMostAndLongestNamesGetsAStandInForEach`,
+`TestTheSearchForLostNamesIsNotMisledByRenames`, and on real processes `TestRecoverLinksTheFilesThatHaveLostTheirNames`.
