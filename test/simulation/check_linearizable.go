@@ -95,9 +95,9 @@ func (r *record) histories() (histories [][]porcupine.Operation) {
 		s := step{o, interval{o.during.from - clockError, o.during.to + clockError}}
 		answered := cmp.Or(o.opened, o.answered)
 		switch {
-		case o.kind == kindChange && (o.unsure() || o.answered == 0):
+		case o.kind == kindChange && (o.unsure() || o.answered == 0), o.kind == kindRule && o.answered == 0:
 			s.clock.to, answered = never, math.MaxInt64
-		case o.info == nil && !o.refused():
+		case o.kind != kindRule && o.info == nil && !o.refused():
 			continue
 		}
 		if r.disturbed(o.during) {

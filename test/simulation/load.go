@@ -27,7 +27,8 @@ type load struct {
 	families int
 	over     bool
 	// ruled is set once the root group has a rule.
-	ruled bool
+	ruled          bool
+	hasRuledFamily bool
 	// leftovers are the names outside the families that may be in use.
 	leftovers []string
 }
@@ -46,7 +47,7 @@ func (c *cluster) sleepIntoBurst() {
 }
 
 func (l *load) run() {
-	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules, l.uploadInParts, l.contestBuckets, l.repeatBucketCalls}
+	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules, l.uploadInParts, l.contestBuckets, l.repeatBucketCalls, l.workUnderRules}
 	if l.long { // Those repeat their keys for ever.
 		jobs = []func(){l.rewriteWithoutKeys}
 	}
@@ -97,7 +98,10 @@ func (l *load) work(family int, profile profile) {
 // readAndDeleteAll has the last word on every name, in a settled cluster.
 func (l *load) readAndDeleteAll() error {
 	for _, step := range []kind{kindRead, kindLayout, kindChange} {
-		for i := range l.families * familyNames {
+		for i := range (ruledFamily + 1) * familyNames {
+			if family := i / familyNames; family >= l.families && (family != ruledFamily || !l.hasRuledFamily) {
+				continue
+			}
 			o := newOperation(step, i/familyNames, i%familyNames)
 			o.request.Verb = catalog.Verb_VERB_DELETE
 			if l.perform(o); !o.conclusive() {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -19,26 +20,35 @@ type file struct {
 	version uint64
 	unseen  bool
 	content content
-	expiry  *entry.Expiry
+	// A file has an expiry of its own, or none, unless rules decide.
+	expiry *entry.Expiry
+	ruled  ruled
+	// namedAs orders its names by when it got them, while that matters to rules.
+	namedAs [familyNames]int
 	// The anchors, as far as they are known.
 	created, modified interval
 }
 
-// family is the file behind each name, or nil.
-type family [familyNames]*file
+type family struct {
+	// files has the file behind each name, or nil.
+	files [familyNames]*file
+	// rules has those of the shard in which each name makes its files.
+	rules [familyNames]*ruling
+}
 
 func (f family) equal(other family) bool {
-	return slices.EqualFunc(f[:], other[:], func(a, b *file) bool {
+	return f.rules == other.rules && slices.EqualFunc(f.files[:], other.files[:], func(a, b *file) bool {
 		return a == b || a != nil && b != nil && a.creator == b.creator && a.id == b.id && a.version == b.version && a.unseen == b.unseen &&
-			a.content.fingerprint == b.content.fingerprint && a.expiry == b.expiry && a.created == b.created && a.modified == b.modified
+			a.content.fingerprint == b.content.fingerprint && a.expiry == b.expiry && a.created == b.created && a.modified == b.modified &&
+			a.ruled == b.ruled && a.namedAs == b.namedAs
 	})
 }
 
 // with replaces a file under all its names.
 func (f family) with(old, replacement *file) family {
-	for i := range f {
-		if f[i] == old {
-			f[i] = replacement
+	for i := range f.files {
+		if f.files[i] == old {
+			f.files[i] = replacement
 		}
 	}
 	return f
@@ -46,7 +56,12 @@ func (f family) with(old, replacement *file) family {
 
 func (f *file) expires() interval {
 	anchor := f.created
-	switch {
+	switch l := f.ruled.life; {
+	case l != life{} && l != forEver():
+		if anchor = (interval{anchor.from + l.fromCreation, anchor.to + l.fromCreation}); l.fromChange == 0 {
+			return anchor
+		}
+		return interval{max(anchor.from, f.modified.from+l.fromChange), max(anchor.to, f.modified.to+l.fromChange)}
 	case f.expiry == nil:
 		return interval{never + 1, never + 1}
 	case f.expiry.At != 0:
@@ -67,6 +82,9 @@ type step struct {
 // getting the answer that it got, or for a change without one, while taking
 // effect. Expiry is the only freedom.
 func (s step) outcomes(before family) (after []family) {
+	if s.kind == kindRule {
+		return s.outcomesOfRule(before)
+	}
 	for _, f := range s.expire(before, s.name) {
 		for _, f := range s.expire(f, s.destination) {
 			after = append(after, s.outcomesWithoutExpiry(f)...)
@@ -76,7 +94,7 @@ func (s step) outcomes(before family) (after []family) {
 }
 
 func (s step) expire(f family, name int) []family {
-	switch subject := f[name]; {
+	switch subject := f.files[name]; {
 	case subject == nil || subject.expires().from > s.clock.to:
 		return []family{f}
 	case subject.expires().to < s.clock.from:
@@ -87,10 +105,10 @@ func (s step) expire(f family, name int) []family {
 }
 
 func (s step) outcomesWithoutExpiry(f family) []family {
-	subject, refusals := f[s.name], s.refusals(f)
+	subject, refusals := f.files[s.name], s.refusals(f)
 	switch {
 	case errors.Is(s.err, files.ErrExpiryInPast) && (subject != nil || s.creates()):
-		return onlyIf(s.changed(subject).expires().from <= s.clock.to, f)
+		return onlyIf(s.changed(subject, f.rules).expires().from <= s.clock.to, f)
 	case s.refused():
 		return onlyIf(slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(s.err, refusal) }), f)
 	case len(refusals) > 0:
@@ -100,7 +118,7 @@ func (s step) outcomesWithoutExpiry(f family) []family {
 		complete := s.kind != kindRead || s.err != nil || s.read == seen.content.fingerprint
 		return onlyIf(seen.shows(s.info) && complete, f.with(subject, &seen))
 	}
-	changed := s.changed(subject)
+	changed := s.changed(subject, f.rules)
 	if s.info == nil {
 		return []family{s.rebind(f, changed)}
 	}
@@ -121,7 +139,7 @@ func (s step) creates() bool {
 
 // refusals lists the reasons for which the operation cannot be done.
 func (s step) refusals(f family) (reasons []error) {
-	r, exists, taken := s.request, f[s.name] != nil, f[s.destination] != nil
+	r, exists, taken := s.request, f.files[s.name] != nil, f.files[s.destination] != nil
 	if !exists && !s.creates() {
 		reasons = append(reasons, files.ErrNotFound)
 	}
@@ -135,11 +153,16 @@ func (s step) refusals(f family) (reasons []error) {
 }
 
 // changed returns a file, or a new one for nil, after the change.
-func (s step) changed(old *file) *file {
+func (s step) changed(old *file, rules [familyNames]*ruling) *file {
 	r := s.request
 	f := file{creator: s.operation, expiry: r.Expiry, created: s.clock}
 	if old != nil {
 		f = *old
+	}
+	if old == nil || r.Verb == catalog.Verb_VERB_PUT {
+		if f.ruled = (ruled{}); r.Expiry == nil {
+			f.ruled.life = cmp.Or(rules[f.creator.name].of(s.name), forEver())
+		}
 	}
 	f.unseen = true
 	switch r.Verb {
@@ -152,7 +175,11 @@ func (s step) changed(old *file) *file {
 	case catalog.Verb_VERB_TRUNCATE:
 		f.content, f.modified = f.content.truncated(r.Offset), s.clock
 	case catalog.Verb_VERB_SET_EXPIRY:
-		f.expiry = r.Expiry
+		f.expiry, f.ruled = r.Expiry, ruled{}
+	case catalog.Verb_VERB_LINK, catalog.Verb_VERB_RENAME:
+		if f.ruled = f.ruled.named(s.name, s.destination, rules[f.creator.name]); s.family == ruledFamily {
+			f.namedAs[s.destination] = slices.Max(f.namedAs[:]) + 1
+		}
 	default:
 	}
 	return &f
@@ -160,17 +187,17 @@ func (s step) changed(old *file) *file {
 
 // rebind puts the changed file under the names that it has after the change.
 func (s step) rebind(f family, changed *file) family {
-	if old := f[s.name]; old != nil {
+	if old := f.files[s.name]; old != nil {
 		f = f.with(old, changed)
 	}
-	if replaced := f[s.destination]; replaced != nil && replaced != changed {
+	if replaced := f.files[s.destination]; replaced != nil && replaced != changed {
 		lostName := *replaced
 		lostName.unseen = true
 		f = f.with(replaced, &lostName)
 	}
-	f[s.destination] = changed
+	f.files[s.destination] = changed
 	if verb := s.request.Verb; verb == catalog.Verb_VERB_DELETE || verb == catalog.Verb_VERB_RENAME {
-		f[s.name] = nil
+		f.files[s.name] = nil
 	}
 	return f
 }

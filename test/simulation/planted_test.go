@@ -43,6 +43,19 @@ func plantedBugs() []plantedBug {
 		{"holds not raised with the expiry", `does not cover its file`, []edit{
 			{"metadata/catalog/horizon.go", "l.holds.extend(x.Chunk.Slab, until)", ""},
 		}},
+		{"files follow a rule only when the walk reaches them", wrongAnswer, []edit{
+			{"metadata/catalog/entries.go", "if t.behindRules(e) {", "if false {"},
+			{"metadata/catalog/rulechanges.go", "s.coverExpiry(e)", "s.followRules(e); s.coverExpiry(e)"},
+		}},
+		{"a longer rule brings an expired file back", wrongAnswer, []edit{
+			{"base/entry/follow.go", " || e.ExpiresAt() <= changes[names[0]].At", ""},
+		}},
+		{"a shard skips the rules that it has missed", wrongAnswer, []edit{
+			{"metadata/catalog/rulechanges.go", "change.Revision > t.current().Revision", "change.Revision == next.Unannounced[len(next.Unannounced)-1].Revision && change.Revision > t.current().Revision"},
+		}},
+		{"holds not raised with a rule", `does not cover its file`, []edit{
+			{"metadata/catalog/rulechanges.go", "s.coverExpiry(e)", ""},
+		}},
 		{"extents dropped from the digest", wrongAnswer + `|wrong verdict`, []edit{
 			{"base/entry/digest.go", "d.extents.Sum(nil)", "nil"},
 		}},

@@ -44,7 +44,12 @@ func drawProfile(world *sim.World) profile {
 	return h
 }
 
-func fileName(family, name int) string { return fmt.Sprintf("default/%d/%c", family, 'a'+name) }
+func fileName(family, name int) string {
+	if family == ruledFamily {
+		return fmt.Sprintf("%s/%c", ruledBucket, 'a'+name)
+	}
+	return fmt.Sprintf("default/%d/%c", family, 'a'+name)
+}
 
 func newOperation(of kind, family, name int) *operation {
 	return &operation{kind: of, family: family, name: name, destination: name, request: files.Request{Name: fileName(family, name)}}

@@ -31,6 +31,7 @@ const (
 	kindRead   kind = "read"
 	kindLayout kind = "layout"
 	kindRepack kind = "repack"
+	kindRule   kind = "change of rules"
 )
 
 // operation is one request as its client saw it, over all its attempts.
@@ -40,6 +41,9 @@ type operation struct {
 	family, name, destination int
 	request                   files.Request
 	data                      []byte
+	// A change of rules is one operation for each shard. The homes are the names that make their files there.
+	ruling *ruling
+	homes  []int
 
 	gateway string
 	during  interval
@@ -83,6 +87,9 @@ func (o *operation) String() string {
 	if r := o.request; o.kind == kindChange {
 		what = fmt.Sprintf("%v %s %s offset=%d length=%d key=%s expiry={%v} if={%v}",
 			r.Verb, r.Name, r.Destination, r.Offset, len(o.data), r.IdempotencyKey, r.Expiry, r.Conditions)
+	}
+	if r := o.ruling; r != nil {
+		what += fmt.Sprintf(" wide={%v} narrow={%v} existing=%v", r.wide.expiry(), r.narrow.expiry(), r.existing)
 	}
 	return fmt.Sprintf("%s, %v to %v, %d attempts, last at %s: {%v} read=%x error=%v",
 		what, o.during.from, o.during.to, o.attempts, o.gateway, o.info, o.read, o.err)

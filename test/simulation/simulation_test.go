@@ -154,7 +154,7 @@ func requireExercised(t *testing.T, exercised map[string]int) {
 		"check: settled in 4+2", "check: settled in 6+3", "check: gap in a stripe", "check: mended stripe",
 		"repack: compressed chunk, since cut", "check: cold under a rule",
 		"check: completed upload", "check: upload that a repack had joined", "check: write beat a bucket's deletion", "check: bucket's deletion beat a write",
-		"check: repeat of a call on a bucket",
+		"check: repeat of a call on a bucket", "request: change of rules", "check: rules that a shard may have missed",
 		"steps: a change left an edit pending", "steps: a change met a pending edit", "steps: a read met a pending edit",
 		"steps: no budget was left for a change", "steps: no budget was left for other work",
 	}

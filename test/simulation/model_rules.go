@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// life is how long rules keep a file: until both of its spans have run out. The zero value is no rule.
+type life struct{ fromCreation, fromChange time.Duration }
+
+func forEver() life { return life{never, never} }
+
+func (l life) longer(other life) life {
+	return life{max(l.fromCreation, other.fromCreation), max(l.fromChange, other.fromChange)}
+}
+
+// ruling is one revision of the rules for a family: a wide rule for all names, and a narrow one for the first.
+type ruling struct {
+	previous     *ruling
+	wide, narrow life
+	// The wide rule is to shorten the lives of existing files too.
+	existing bool
+}
+
+func (r *ruling) of(name int) life {
+	switch {
+	case r == nil:
+		return life{}
+	case name == 0:
+		return cmp.Or(r.narrow, r.wide)
+	default:
+		return r.wide
+	}
+}
+
+// ruled is the part of a file that rules decide. It is zero if the file has an expiry of its own.
+type ruled struct {
+	life life
+	// origin is one more than the name whose rule gave that life, once the file has been linked or renamed.
+	origin int
+}
+
+func (r ruled) keptBy(name int, rule life) ruled {
+	switch longer := r.life.longer(cmp.Or(rule, forEver())); {
+	case longer == forEver():
+		return ruled{life: longer}
+	case longer != r.life && r.origin != 0:
+		return ruled{longer, name + 1}
+	default:
+		return ruled{longer, r.origin}
+	}
+}
+
+// named is for a link or a rename.
+func (r ruled) named(from, to int, rules *ruling) ruled {
+	if r == (ruled{}) || r.life == forEver() {
+		return r
+	}
+	if r.origin = cmp.Or(r.origin, from+1); rules.of(to) == (life{}) {
+		return r
+	}
+	return r.keptBy(to, rules.of(to))
+}
+
+// outcomesOfRule is outcomes for the arrival of new rules in one shard. Each takes every revision, in order, at an instant of its own.
+func (s step) outcomesOfRule(before family) (after []family) {
+	if before.rules[s.homes[0]] != s.ruling.previous {
+		return nil
+	}
+	after = []family{before}
+	for name, subject := range before.files {
+		if subject == nil || slices.Index(before.files[:], subject) < name || !slices.Contains(s.homes, subject.creator.name) {
+			continue
+		}
+		var next []family
+		for _, f := range after {
+			for _, f := range s.expire(f, name) {
+				next = append(next, f.with(subject, s.ruling.applied(f, subject)))
+			}
+		}
+		after = next
+	}
+	for i := range after {
+		for _, home := range s.homes {
+			after[i].rules[home] = s.ruling
+		}
+	}
+	return after
+}
+
+func (r *ruling) applied(f family, old *file) *file {
+	if old.ruled == (ruled{}) {
+		return old
+	}
+	var names []int
+	for name := range f.files {
+		if f.files[name] == old {
+			names = append(names, name)
+		}
+	}
+	changed := *old
+	if r.existing && (r.narrow == life{} || !slices.Contains(names, 0)) {
+		changed.ruled = ruled{life: r.wide}
+		return &changed
+	}
+	// Where two rules lengthen a life at once, the origin is the last that does, in the order in which the names came.
+	slices.SortFunc(names, func(a, b int) int { return cmp.Compare(old.namedAs[a], old.namedAs[b]) })
+	if origin := old.ruled.origin - 1; origin >= 0 {
+		names = append(names, origin)
+	}
+	for _, name := range names {
+		if r.of(name) != r.previous.of(name) || r.existing && (name != 0 || r.narrow == life{}) {
+			changed.ruled = changed.ruled.keptBy(name, r.of(name))
+		}
+	}
+	return &changed
+}
