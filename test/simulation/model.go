@@ -108,7 +108,7 @@ func (s step) outcomesWithoutExpiry(f family) []family {
 	subject, refusals := f.files[s.name], s.refusals(f)
 	switch {
 	case errors.Is(s.err, files.ErrExpiryInPast) && (subject != nil || s.creates()):
-		return onlyIf(s.changed(subject, f.rules).expires().from <= s.clock.to, f)
+		return onlyIf(s.changed(subject, f).expires().from <= s.clock.to, f)
 	case s.refused():
 		return onlyIf(slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(s.err, refusal) }), f)
 	case len(refusals) > 0:
@@ -118,7 +118,7 @@ func (s step) outcomesWithoutExpiry(f family) []family {
 		complete := s.kind != kindRead || s.err != nil || s.read == seen.content.fingerprint
 		return onlyIf(seen.shows(s.info) && complete, f.with(subject, &seen))
 	}
-	changed := s.changed(subject, f.rules)
+	changed := s.changed(subject, f)
 	if s.info == nil {
 		return []family{s.rebind(f, changed)}
 	}
@@ -153,7 +153,7 @@ func (s step) refusals(f family) (reasons []error) {
 }
 
 // changed returns a file, or a new one for nil, after the change.
-func (s step) changed(old *file, rules [familyNames]*ruling) *file {
+func (s step) changed(old *file, in family) *file {
 	r := s.request
 	f := file{creator: s.operation, expiry: r.Expiry, created: s.clock}
 	if old != nil {
@@ -161,7 +161,10 @@ func (s step) changed(old *file, rules [familyNames]*ruling) *file {
 	}
 	if old == nil || r.Verb == catalog.Verb_VERB_PUT {
 		if f.ruled = (ruled{}); r.Expiry == nil {
-			f.ruled.life = cmp.Or(rules[f.creator.name].of(s.name), forEver())
+			f.ruled.life = cmp.Or(in.rules[f.creator.name].of(s.name), forEver())
+		}
+		if in.files[s.name] = nil; old != nil && slices.Contains(in.files[:], old) {
+			f.ruled = f.ruled.named(s.name, s.name, nil)
 		}
 	}
 	f.unseen = true
@@ -177,7 +180,7 @@ func (s step) changed(old *file, rules [familyNames]*ruling) *file {
 	case catalog.Verb_VERB_SET_EXPIRY:
 		f.expiry, f.ruled = r.Expiry, ruled{}
 	case catalog.Verb_VERB_LINK, catalog.Verb_VERB_RENAME:
-		if f.ruled = f.ruled.named(s.name, s.destination, rules[f.creator.name]); s.family == ruledFamily {
+		if f.ruled = f.ruled.named(s.name, s.destination, in.rules[f.creator.name]); s.family == ruledFamily {
 			f.namedAs[s.destination] = slices.Max(f.namedAs[:]) + 1
 		}
 	default:

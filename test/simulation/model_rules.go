@@ -37,7 +37,7 @@ func (r *ruling) of(name int) life {
 // ruled is the part of a file that rules decide. It is zero if the file has an expiry of its own.
 type ruled struct {
 	life life
-	// origin is one more than the name whose rule gave that life, once the file has been linked or renamed.
+	// origin is one more than the name whose rule gave that life, once the file has had another name.
 	origin int
 }
 

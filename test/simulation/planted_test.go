@@ -45,7 +45,7 @@ func plantedBugs() []plantedBug {
 		}},
 		{"files follow a rule only when the walk reaches them", wrongAnswer, []edit{
 			{"metadata/catalog/entries.go", "if t.behindRules(e) {", "if false {"},
-			{"metadata/catalog/rulechanges.go", "s.coverExpiry(e)", "s.followRules(e); s.coverExpiry(e)"},
+			{"metadata/catalog/rulechanges.go", "s.coverExpiry(e)", "s.rules.follow(e); s.coverExpiry(e)"},
 		}},
 		{"a longer rule brings an expired file back", wrongAnswer, []edit{
 			{"base/entry/follow.go", " || e.ExpiresAt() <= changes[names[0]].At", ""},

@@ -92,22 +92,11 @@ func (e *Entry) SetExpiry(expiry *Expiry, source ExpirySource) {
 }
 
 // Follow applies one change of rules, given as what it means for each of RuledNames, and reports whether it concerns the file.
-// The entry must be as it was when the change was made. Then the result is the same whenever it is worked out.
+// The entry must be settled, and as it was when the change was made. Then the result is the same whenever it is worked out.
 func (e *Entry) Follow(changes map[string]*LifetimeChange) bool {
 	names := slices.DeleteFunc(e.RuledNames(), func(name string) bool { return !changes[name].matters() })
 	if len(names) == 0 || e.ExpiresAt() <= changes[names[0]].At {
 		return false
-	}
-	if e.ExpirySource == ExpirySource_EXPIRY_SOURCE_UNSETTLED {
-		switch {
-		case slices.ContainsFunc(names, func(name string) bool { return e.has(changes[name].Before) }):
-			e.ExpirySource = ExpirySource_EXPIRY_SOURCE_RULES
-		case len(names) < len(e.ownNames()): // It may have the expiry of another name.
-			return false
-		default:
-			e.ExpirySource = ExpirySource_EXPIRY_SOURCE_REQUEST
-			return true
-		}
 	}
 	if own := e.ownNames(); len(own) > 0 && !slices.ContainsFunc(own, func(name string) bool { return !changes[name].GetExisting() }) {
 		names = own
@@ -119,20 +108,39 @@ func (e *Entry) Follow(changes map[string]*LifetimeChange) bool {
 	return true
 }
 
+// Settle decides whether rules gave a file its expiry, given what they have said of each name since the file last followed them.
+func (e *Entry) Settle(ruleOf func(name string) *Expiry) {
+	if e.ExpirySource != ExpirySource_EXPIRY_SOURCE_UNSETTLED {
+		return
+	}
+	names := e.ownNames()
+	if i := slices.IndexFunc(names, func(name string) bool { return e.Expiry.EqualVT(ruleOf(name).forFile()) }); i < 0 {
+		e.ExpirySource = ExpirySource_EXPIRY_SOURCE_REQUEST
+	} else if e.ExpirySource = ExpirySource_EXPIRY_SOURCE_RULES; len(e.Links) > 1 {
+		e.rememberRule(names[i])
+	}
+}
+
 // SettleExpiry goes before a link or a rename of a name, after which the names no longer tell where the expiry came from.
 func (e *Entry) SettleExpiry(rules *RuleSet, name string) {
-	if e.ExpirySource == ExpirySource_EXPIRY_SOURCE_UNSETTLED {
-		e.ExpirySource = ExpirySource_EXPIRY_SOURCE_REQUEST
-		for _, link := range e.Links {
-			if e.has(rules.DefaultExpiry(link.Name)) {
-				e.ExpirySource, name = ExpirySource_EXPIRY_SOURCE_RULES, link.Name
-				break
-			}
-		}
-	}
+	e.Settle(rules.DefaultExpiry)
+	e.rememberRule(name)
+}
+
+func (e *Entry) rememberRule(name string) {
 	if e.ExpirySource == ExpirySource_EXPIRY_SOURCE_RULES && e.Expiry != nil {
 		e.RuledAs = cmp.Or(e.RuledAs, name)
 	}
+}
+
+// ReplaceExpiry is SetExpiry for a put under one of the file's names. If it has others, the source does not become
+// unsettled again, as that name may go.
+func (e *Entry) ReplaceExpiry(name string, expiry *Expiry, source ExpirySource) {
+	if e.ExpirySource != ExpirySource_EXPIRY_SOURCE_UNSETTLED && (len(e.Links) > 1 || e.Bucket() == "") {
+		source = cmp.Or(source, ExpirySource_EXPIRY_SOURCE_RULES)
+	}
+	e.SetExpiry(expiry, source)
+	e.rememberRule(name)
 }
 
 // ComeUnder keeps a file for as long as the rule of a new name says, if there is one.
@@ -141,9 +149,6 @@ func (e *Entry) ComeUnder(rules *RuleSet, link *Link) {
 		e.lengthen(link.Name, rule.Expiry)
 	}
 }
-
-// has reports whether a file's expiry is that of a rule.
-func (e *Entry) has(ruled *Expiry) bool { return e.Expiry.EqualVT(ruled.forFile()) }
 
 func (e *Entry) lengthen(name string, ruled *Expiry) {
 	switch longer := e.Expiry.longer(ruled.forFile()); {

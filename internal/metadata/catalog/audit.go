@@ -55,7 +55,7 @@ func (v *View) walkExtents(q *Audit, a *Answer, visit func(*entry.Entry, *entry.
 		if e.Id == q.GetFile() {
 			from = q.GetOffset()
 		}
-		if v.followRules(e); full(e.Id, from) || e.ExpiresAt() <= v.summary.Now {
+		if v.rules.follow(e); full(e.Id, from) || e.ExpiresAt() <= v.summary.Now {
 			return !a.More
 		}
 		v.pages.scanExtents(e, from, entry.MaxSize, func(x *entry.Extent) bool {

@@ -133,7 +133,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 	case Verb_VERB_PUT:
 		s.layouts.empty(e)
 		e.CreatedAt, e.CreatedDoubt, e.Horizon = s.summary.Now, s.doubt(), 0
-		e.SetExpiry(s.rules.expiryOf(c, c.Target.Name), c.expirySource())
+		e.ReplaceExpiry(c.Target.Name, s.rules.expiryOf(c, c.Target.Name), c.expirySource())
 		markRewritten(e, 0)
 		s.write(e, 0, c)
 	case Verb_VERB_OVERWRITE:

@@ -12,13 +12,14 @@ type entryTable struct {
 	*core
 	records table[uint64, entry.Entry, *entry.Entry]
 	budget  namesBudget
+	rules   *ruleTable
 }
 
 // get returns an entry that has followed all changes of rules.
 func (t *entryTable) get(file uint64) *entry.Entry {
 	e := t.records.get(t.r, file)
 	if t.behindRules(e) {
-		t.followRules(e)
+		t.rules.follow(e)
 		t.put(file, e) // Otherwise only those replicas would store it that have yet to flush an earlier change.
 	}
 	return e

@@ -130,7 +130,7 @@ func (h *harness) prepare(e *entry.Entry, extents []*entry.Extent, into *Slab) *
 // transact takes a link or a rename that has begun through all its steps.
 func (h *harness) transact(t *Transaction, assembly *Assembly) *Result {
 	pointer := h.do(&Command_Lock{&Lock{Transaction: t.Id, Name: t.Destination}}).Pointer
-	decide := &Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: pointer.GetGeneration(), Assembly: assembly}
+	decide := &Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: pointer.GetGeneration(), Assembly: assembly, FollowsRules: true}
 	if pointer != nil && h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer}}).Outcome == Outcome_OUTCOME_DONE {
 		decide.Replaced = pointer
 	}

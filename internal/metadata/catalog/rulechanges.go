@@ -73,24 +73,33 @@ func (t *ruleTable) backlogged() bool {
 	return t.summary.RuleWalk.GetRecords()+t.summary.RuleWalk.GetNextRecords() >= manyLifetimeChanges
 }
 
-// followRules brings an entry up to date with the recorded changes, and reports whether any concerned it.
-func (c *core) followRules(e *entry.Entry) (concerned bool) {
-	if !c.behindRules(e) {
+// follow brings an entry up to date with the recorded changes, and reports whether any concerned it.
+func (t *ruleTable) follow(e *entry.Entry) (concerned bool) {
+	if !t.behindRules(e) {
 		return false
 	}
 	byNumber := map[uint64]map[string]*entry.LifetimeChange{}
 	for _, name := range e.RuledNames() {
-		c.scanLifetimeChanges(name, e.FollowedChange, func(change *entry.LifetimeChange) {
+		t.scanLifetimeChanges(name, e.FollowedChange, func(change *entry.LifetimeChange) {
 			if byNumber[change.Number] == nil {
 				byNumber[change.Number] = map[string]*entry.LifetimeChange{}
 			}
 			byNumber[change.Number][name] = change // The longest prefix comes last.
 		})
 	}
-	for _, number := range slices.Sorted(maps.Keys(byNumber)) {
+	numbers := slices.Sorted(maps.Keys(byNumber))
+	if concerned = len(numbers) > 0 && e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_UNSETTLED; concerned {
+		e.Settle(func(name string) *entry.Expiry {
+			if i := slices.IndexFunc(numbers, func(number uint64) bool { return byNumber[number][name] != nil }); i >= 0 {
+				return byNumber[numbers[i]][name].Before
+			}
+			return t.current().DefaultExpiry(name)
+		})
+	}
+	for _, number := range numbers {
 		concerned = e.Follow(byNumber[number]) || concerned
 	}
-	e.FollowedChange = c.summary.RuleChanges
+	e.FollowedChange = t.summary.RuleChanges
 	return concerned
 }
 
@@ -148,7 +157,7 @@ func (s *Shard) walkFiles() {
 		}
 		visited, walk.After = visited+1, e.Id
 		s.charge(s.entries.namesCost(e))
-		if s.followRules(e) || s.awaitsWalk(e) {
+		if s.rules.follow(e) || s.awaitsWalk(e) {
 			concerned = append(concerned, e.Id)
 			s.charge(int(min(e.Extents, int64(s.Limits.Budget)))) // Ahead of the work, to end the step in time.
 			if e.EditPending() {

@@ -166,7 +166,16 @@ func (s *script) play(verb, subject string, o options) string {
 	case "rule": // It replaces the bucket's rules.
 		bucket, prefix, _ := strings.Cut(subject, "/")
 		after, _ := time.ParseDuration(o["cold"])
-		s.do(&Command_AdoptRules{s.view().rules.current().With(bucket, []*entry.Rule{{Bucket: bucket, Prefix: prefix, ColdAfter: int64(after)}})})
+		change := &entry.RuleChange{Bucket: bucket, Rules: []*entry.Rule{{Bucket: bucket, Prefix: prefix, ColdAfter: int64(after), Expiry: o.expiry()}}}
+		if _, existing := o["existing"]; existing {
+			change.Existing = []string{prefix}
+		}
+		s.do(adoption(s.view().rules.current(), change))
+	case "life":
+		if e, _ := s.file(subject); e.ExpiresAt() != entry.Never {
+			return time.Unix(0, e.ExpiresAt()).Sub(s.now).String()
+		}
+		return "for ever"
 	case "tiered":
 		e, _ := s.file(subject)
 		return strings.ToLower(strings.TrimPrefix(e.Tier.String(), "TIER_"))
@@ -183,6 +192,9 @@ func (s *script) playChange(verb Verb, name string, o options) string {
 		Verb: verb, Target: &Target{Name: name}, Key: s.key(o["key"]), Fingerprint: o.number("bytes"),
 		Offset: int64(o.number("at")), Expiry: o.expiry(), Destination: o["to"],
 		Tier: entry.Tier(entry.Tier_value["TIER_"+strings.ToUpper(cmp.Or(o["tier"], "cold"))]),
+	}
+	if _, old := o["old"]; !old { // As in a log from before protocol 7.
+		c.OwnExpiry = o["ttl"] != "" || verb == Verb_VERB_SET_EXPIRY
 	}
 	if length := o.number("bytes"); length > 0 {
 		slab := s.slabs[cmp.Or(o["into"], "stage")]

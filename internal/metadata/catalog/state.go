@@ -54,7 +54,7 @@ func (s *state) open(settings Settings, r kv.Reader) {
 		c.summary = &Summary{}
 	}
 	s.names.core, s.names.records.appendKey = c, appendBindingKey
-	s.entries.core, s.entries.records.appendKey = c, entrySpace.appendKey
+	s.entries.core, s.entries.rules, s.entries.records.appendKey = c, &s.rules, entrySpace.appendKey
 	s.leases.core, s.leases.records.appendKey = c, leaseSpace.appendKey
 	s.pages.core, s.parts.core, s.transactions.core, s.rules.core = c, c, c, c
 	s.repacks.core, s.backRefs.core, s.inventories.core = c, c, c
