@@ -2,12 +2,7 @@
 // its layout, lifetimes, erasure codes and digests. It does no I/O and reads no clock.
 package entry
 
-import (
-	"strconv"
-	"strings"
-
-	"github.com/cespare/xxhash/v2"
-)
+import "github.com/cespare/xxhash/v2"
 
 const (
 	// MaxSize keeps every sum of an offset and a length far from overflow.
@@ -30,22 +25,6 @@ func ShardOf(id uint64) uint32 { return uint32(id & MaxShards) }
 // ShardOfName returns the shard that binds a name, from 1 to shards.
 func ShardOfName(name string, shards int) uint32 {
 	return uint32(xxhash.Sum64String(name)%uint64(shards)) + 1
-}
-
-// ETag names a file's content. A repack keeps it.
-func ETag(file, contentVersion uint64) string {
-	tag := append(make([]byte, 0, 36), '"')
-	tag = append(strconv.AppendUint(tag, file, 16), '-')
-	return string(append(strconv.AppendUint(tag, contentVersion, 16), '"'))
-}
-
-// IsPlainETag reports whether a tag has the form that ETag gives. Unlike the MD5 that S3
-// takes for an ETag, such a tag says nothing about the content.
-func IsPlainETag(tag string) bool {
-	file, version, _ := strings.Cut(strings.Trim(tag, `"`), "-")
-	_, fileErr := strconv.ParseUint(file, 16, 64)
-	_, versionErr := strconv.ParseUint(version, 16, 64)
-	return fileErr == nil && versionErr == nil && len(file) <= 16
 }
 
 // EditPending reports whether the layout has yet to catch up with the last change of content.

@@ -968,6 +968,68 @@ func (x *Attributes) GetParts() []*PartRun {
 	return nil
 }
 
+// Content is what a file held at one version.
+type Content struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With its quotes.
+	Etag           string `protobuf:"bytes,1,opt,name=etag,proto3" json:"etag,omitempty"`
+	ContentVersion uint64 `protobuf:"varint,2,opt,name=content_version,json=contentVersion,proto3" json:"content_version,omitempty"`
+	Size           int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Content) Reset() {
+	*x = Content{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Content) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Content) ProtoMessage() {}
+
+func (x *Content) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Content.ProtoReflect.Descriptor instead.
+func (*Content) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Content) GetEtag() string {
+	if x != nil {
+		return x.Etag
+	}
+	return ""
+}
+
+func (x *Content) GetContentVersion() uint64 {
+	if x != nil {
+		return x.ContentVersion
+	}
+	return 0
+}
+
+func (x *Content) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // Entry is a file's record. All but its last few extents are stored apart, in pages.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1013,6 +1075,10 @@ type Entry struct {
 	RuledAs string `protobuf:"bytes,31,opt,name=ruled_as,json=ruledAs,proto3" json:"ruled_as,omitempty"`
 	// The file has followed its shard's changes of rules up to this number.
 	FollowedChange uint64 `protobuf:"varint,32,opt,name=followed_change,json=followedChange,proto3" json:"followed_change,omitempty"`
+	// The content last changed by an append, and has a SizedETag.
+	SizedEtag bool `protobuf:"varint,40,opt,name=sized_etag,json=sizedEtag,proto3" json:"sized_etag,omitempty"`
+	// The last content whose ETag does not tell its size, if only appends have followed it.
+	BeforeAppends *Content `protobuf:"bytes,41,opt,name=before_appends,json=beforeAppends,proto3" json:"before_appends,omitempty"`
 	// The requests that have changed the content or the names,
 	// and those that have changed only the attributes (and the tier with them), the expiry or the tier.
 	Writes        *Arrivals `protobuf:"bytes,72,opt,name=writes,proto3" json:"writes,omitempty"`
@@ -1032,7 +1098,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1110,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1123,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetId() uint64 {
@@ -1249,6 +1315,20 @@ func (x *Entry) GetFollowedChange() uint64 {
 	return 0
 }
 
+func (x *Entry) GetSizedEtag() bool {
+	if x != nil {
+		return x.SizedEtag
+	}
+	return false
+}
+
+func (x *Entry) GetBeforeAppends() *Content {
+	if x != nil {
+		return x.BeforeAppends
+	}
+	return nil
+}
+
 func (x *Entry) GetWrites() *Arrivals {
 	if x != nil {
 		return x.Writes
@@ -1321,7 +1401,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1413,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1426,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Arrivals) GetLatest() int64 {
@@ -1398,7 +1478,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1490,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1503,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rule) GetBucket() string {
@@ -1492,7 +1572,7 @@ type RuleSet struct {
 
 func (x *RuleSet) Reset() {
 	*x = RuleSet{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1584,7 @@ func (x *RuleSet) String() string {
 func (*RuleSet) ProtoMessage() {}
 
 func (x *RuleSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1597,7 @@ func (x *RuleSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
 func (*RuleSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RuleSet) GetRevision() uint64 {
@@ -1563,7 +1643,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1655,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1668,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RuleChange) GetRevision() uint64 {
@@ -1638,7 +1718,7 @@ type LifetimeChange struct {
 
 func (x *LifetimeChange) Reset() {
 	*x = LifetimeChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1730,7 @@ func (x *LifetimeChange) String() string {
 func (*LifetimeChange) ProtoMessage() {}
 
 func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1743,7 @@ func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
 func (*LifetimeChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LifetimeChange) GetPrefix() string {
@@ -1781,7 +1861,11 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"\xba\v\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"Z\n" +
+	"\aContent\x12\x12\n" +
+	"\x04etag\x18\x01 \x01(\tR\x04etag\x12'\n" +
+	"\x0fcontent_version\x18\x02 \x01(\x04R\x0econtentVersion\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\x97\f\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1815,7 +1899,10 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\rlast_named_at\x18\x18 \x01(\x03R\vlastNamedAt\x12?\n" +
 	"\rexpiry_source\x18\x1e \x01(\x0e2\x1a.quarry.entry.ExpirySourceR\fexpirySource\x12\x19\n" +
 	"\bruled_as\x18\x1f \x01(\tR\aruledAs\x12'\n" +
-	"\x0ffollowed_change\x18  \x01(\x04R\x0efollowedChange\x12.\n" +
+	"\x0ffollowed_change\x18  \x01(\x04R\x0efollowedChange\x12\x1d\n" +
+	"\n" +
+	"sized_etag\x18( \x01(\bR\tsizedEtag\x12<\n" +
+	"\x0ebefore_appends\x18) \x01(\v2\x15.quarry.entry.ContentR\rbeforeAppends\x12.\n" +
 	"\x06writes\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x128\n" +
 	"\vadjustments\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\vadjustments\x12=\n" +
 	"\x0eexpiry_changes\x18J \x01(\v2\x16.quarry.entry.ArrivalsR\rexpiryChanges\x129\n" +
@@ -1887,7 +1974,7 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),              // 0: quarry.entry.Code
 	(Anchor)(0),            // 1: quarry.entry.Anchor
@@ -1902,12 +1989,13 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(*Field)(nil),          // 10: quarry.entry.Field
 	(*PartRun)(nil),        // 11: quarry.entry.PartRun
 	(*Attributes)(nil),     // 12: quarry.entry.Attributes
-	(*Entry)(nil),          // 13: quarry.entry.Entry
-	(*Arrivals)(nil),       // 14: quarry.entry.Arrivals
-	(*Rule)(nil),           // 15: quarry.entry.Rule
-	(*RuleSet)(nil),        // 16: quarry.entry.RuleSet
-	(*RuleChange)(nil),     // 17: quarry.entry.RuleChange
-	(*LifetimeChange)(nil), // 18: quarry.entry.LifetimeChange
+	(*Content)(nil),        // 13: quarry.entry.Content
+	(*Entry)(nil),          // 14: quarry.entry.Entry
+	(*Arrivals)(nil),       // 15: quarry.entry.Arrivals
+	(*Rule)(nil),           // 16: quarry.entry.Rule
+	(*RuleSet)(nil),        // 17: quarry.entry.RuleSet
+	(*RuleChange)(nil),     // 18: quarry.entry.RuleChange
+	(*LifetimeChange)(nil), // 19: quarry.entry.LifetimeChange
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -1924,23 +2012,24 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	3,  // 11: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
 	12, // 12: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
 	2,  // 13: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
-	14, // 14: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
-	14, // 15: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
-	14, // 16: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
-	14, // 17: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
-	14, // 18: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
-	14, // 19: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
-	7,  // 20: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	15, // 21: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	17, // 22: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
-	15, // 23: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	7,  // 24: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	7,  // 25: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 14: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
+	15, // 15: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
+	15, // 16: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
+	15, // 17: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
+	15, // 18: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
+	15, // 19: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
+	15, // 20: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
+	7,  // 21: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	16, // 22: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	18, // 23: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	16, // 24: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	7,  // 25: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	7,  // 26: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -1948,14 +2037,14 @@ func file_internal_base_entry_entry_proto_init() {
 	if File_internal_base_entry_entry_proto != nil {
 		return
 	}
-	file_internal_base_entry_entry_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -129,6 +129,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 	switch c.Verb {
 	case Verb_VERB_APPEND:
 		offset = e.Size
+		s.keepReadable(e, c)
 		s.write(e, offset, c)
 	case Verb_VERB_PUT:
 		s.layouts.empty(e)
@@ -267,6 +268,6 @@ func (s *Shard) setAttributes(e *entry.Entry, c *Change) {
 }
 
 func markRewritten(e *entry.Entry, from int64) {
-	e.RewriteVersion = e.Version
+	e.RewriteVersion, e.SizedEtag, e.BeforeAppends = e.Version, false, nil
 	markDirty(e, from)
 }

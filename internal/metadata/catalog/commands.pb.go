@@ -1275,6 +1275,8 @@ type Change struct {
 	Fields []*entry.Field `protobuf:"bytes,16,rep,name=fields,proto3" json:"fields,omitempty"`
 	// The gateway has decoded the bytes, so they must not go into a file that is stored encoded.
 	Decoded bool `protobuf:"varint,17,opt,name=decoded,proto3" json:"decoded,omitempty"`
+	// An append gives its file a SizedETag. Logs of format 10 lack this, and their conditions name the other kind.
+	SizedEtag bool `protobuf:"varint,40,opt,name=sized_etag,json=sizedEtag,proto3" json:"sized_etag,omitempty"`
 	// The fingerprints of repeats that leave out the conditions, an append's expiry, or both.
 	OtherFingerprints []uint64 `protobuf:"fixed64,18,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
 	// How long a link or a rename asks to be left alone, in nanoseconds.
@@ -1440,6 +1442,13 @@ func (x *Change) GetFields() []*entry.Field {
 func (x *Change) GetDecoded() bool {
 	if x != nil {
 		return x.Decoded
+	}
+	return false
+}
+
+func (x *Change) GetSizedEtag() bool {
+	if x != nil {
+		return x.SizedEtag
 	}
 	return false
 }
@@ -4445,7 +4454,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xc8\a\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xe7\a\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -4468,7 +4477,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bconfined\x18\x0e \x01(\bR\bconfined\x12$\n" +
 	"\x0emay_be_missing\x18\x0f \x01(\bR\fmayBeMissing\x12+\n" +
 	"\x06fields\x18\x10 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x18\n" +
-	"\adecoded\x18\x11 \x01(\bR\adecoded\x12-\n" +
+	"\adecoded\x18\x11 \x01(\bR\adecoded\x12\x1d\n" +
+	"\n" +
+	"sized_etag\x18( \x01(\bR\tsizedEtag\x12-\n" +
 	"\x12other_fingerprints\x18\x12 \x03(\x06R\x11otherFingerprints\x12\x1a\n" +
 	"\bpatience\x18P \x01(\x03R\bpatience\x12\x1a\n" +
 	"\bdeadline\x18F \x01(\x10R\bdeadline\x12\x19\n" +

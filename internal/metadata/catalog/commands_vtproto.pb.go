@@ -550,6 +550,7 @@ func (m *Change) CloneVT() *Change {
 	r.Confined = m.Confined
 	r.MayBeMissing = m.MayBeMissing
 	r.Decoded = m.Decoded
+	r.SizedEtag = m.SizedEtag
 	r.Patience = m.Patience
 	r.Deadline = m.Deadline
 	r.BeganAt = m.BeganAt
@@ -2754,6 +2755,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		}
 	}
 	if this.OwnExpiry != that.OwnExpiry {
+		return false
+	}
+	if this.SizedEtag != that.SizedEtag {
 		return false
 	}
 	if this.Deadline != that.Deadline {
@@ -5344,6 +5348,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb1
+	}
+	if m.SizedEtag {
+		i--
+		if m.SizedEtag {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.OwnExpiry {
 		i--
@@ -8967,6 +8983,9 @@ func (m *Change) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OtherFingerprints)*8)) + len(m.OtherFingerprints)*8
 	}
 	if m.OwnExpiry {
+		n += 3
+	}
+	if m.SizedEtag {
 		n += 3
 	}
 	if m.Deadline != 0 {
@@ -12672,6 +12691,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OwnExpiry = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizedEtag", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SizedEtag = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
@@ -21735,6 +21774,26 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OwnExpiry = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizedEtag", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SizedEtag = bool(v != 0)
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)

@@ -64,7 +64,7 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 		return answered(Outcome_OUTCOME_NO_LEASE), nil
 	}
 	a := &Answer{Result: &Result{Info: v.describeAs(e, link)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
-	a.Result.Info.Attributes = e.Attributes
+	a.Result.Info.Attributes, a.Result.Info.BeforeAppends = e.Attributes, e.BeforeAppends
 	switch {
 	case q.Resume && e.Progress.Cursor != 0:
 		a.From = e.Progress.Cursor

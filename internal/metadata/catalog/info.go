@@ -21,7 +21,7 @@ func (c *core) describe(e *entry.Entry) *Info {
 	}
 	info := &Info{
 		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: c.rewriteVersion(e),
-		Size: e.Size, ModifiedAt: e.ModifiedAt, LastNamedAt: e.LastNamedAt, Extents: e.Extents, Tag: e.Attributes.GetTag(), Tier: e.Tier,
+		Size: e.Size, ModifiedAt: e.ModifiedAt, LastNamedAt: e.LastNamedAt, Extents: e.Extents, Tag: e.Attributes.GetTag(), Tier: e.Tier, SizedEtag: e.SizedEtag,
 	}
 	if expiry := e.ExpiresAt(); expiry != entry.Never {
 		info.ExpiresAt = expiry

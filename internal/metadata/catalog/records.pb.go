@@ -807,7 +807,10 @@ type Info struct {
 	// That name is a guest link.
 	Guest bool `protobuf:"varint,14,opt,name=guest,proto3" json:"guest,omitempty"`
 	// As in an Entry.
-	LastNamedAt   int64 `protobuf:"varint,24,opt,name=last_named_at,json=lastNamedAt,proto3" json:"last_named_at,omitempty"`
+	LastNamedAt int64 `protobuf:"varint,24,opt,name=last_named_at,json=lastNamedAt,proto3" json:"last_named_at,omitempty"`
+	// As in the entry. Only the answer to a FileQuery has before_appends.
+	SizedEtag     bool           `protobuf:"varint,40,opt,name=sized_etag,json=sizedEtag,proto3" json:"sized_etag,omitempty"`
+	BeforeAppends *entry.Content `protobuf:"bytes,41,opt,name=before_appends,json=beforeAppends,proto3" json:"before_appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +948,20 @@ func (x *Info) GetLastNamedAt() int64 {
 		return x.LastNamedAt
 	}
 	return 0
+}
+
+func (x *Info) GetSizedEtag() bool {
+	if x != nil {
+		return x.SizedEtag
+	}
+	return false
+}
+
+func (x *Info) GetBeforeAppends() *entry.Content {
+	if x != nil {
+		return x.BeforeAppends
+	}
+	return nil
 }
 
 // Ending is the state of a file when one of its links ended.
@@ -2670,7 +2687,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\apointer\x18\x01 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1b\n" +
 	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x12F\n" +
 	"\x0fprevious_shards\x18\x03 \x03(\v2\x1d.quarry.catalog.PreviousShardR\x0epreviousShards\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xd5\x03\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xb2\x04\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -2691,7 +2708,10 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"attributes\x12\x19\n" +
 	"\bnamed_at\x18\r \x01(\x03R\anamedAt\x12\x14\n" +
 	"\x05guest\x18\x0e \x01(\bR\x05guest\x12\"\n" +
-	"\rlast_named_at\x18\x18 \x01(\x03R\vlastNamedAt\"}\n" +
+	"\rlast_named_at\x18\x18 \x01(\x03R\vlastNamedAt\x12\x1d\n" +
+	"\n" +
+	"sized_etag\x18( \x01(\bR\tsizedEtag\x12<\n" +
+	"\x0ebefore_appends\x18) \x01(\v2\x15.quarry.entry.ContentR\rbeforeAppends\"}\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +
@@ -2909,9 +2929,10 @@ var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(*entry.Arrivals)(nil),   // 29: quarry.entry.Arrivals
 	(entry.Tier)(0),          // 30: quarry.entry.Tier
 	(*entry.Attributes)(nil), // 31: quarry.entry.Attributes
-	(*entry.Extent)(nil),     // 32: quarry.entry.Extent
-	(entry.Code)(0),          // 33: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 34: quarry.entry.Chunk
+	(*entry.Content)(nil),    // 32: quarry.entry.Content
+	(*entry.Extent)(nil),     // 33: quarry.entry.Extent
+	(entry.Code)(0),          // 34: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 35: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	4,  // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
@@ -2922,33 +2943,34 @@ var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	6,  // 5: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
 	30, // 6: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
 	31, // 7: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	31, // 8: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	29, // 9: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
-	32, // 10: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	13, // 11: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	8,  // 12: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	5,  // 13: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	15, // 14: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	5,  // 15: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	17, // 16: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	31, // 17: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	30, // 18: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	29, // 19: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	33, // 20: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	20, // 21: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 22: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 23: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	22, // 24: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	22, // 25: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	23, // 26: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	33, // 27: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	22, // 28: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	34, // 29: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	32, // 8: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
+	31, // 9: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	29, // 10: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	33, // 11: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	13, // 12: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	8,  // 13: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	5,  // 14: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	15, // 15: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	5,  // 16: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	17, // 17: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	31, // 18: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	30, // 19: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	29, // 20: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	34, // 21: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	20, // 22: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 23: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 24: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	22, // 25: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	22, // 26: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	23, // 27: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	34, // 28: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	22, // 29: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	35, // 30: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }

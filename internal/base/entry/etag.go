@@ -1,0 +1,48 @@
+package entry
+
+import (
+	"hash/crc32"
+	"strconv"
+	"strings"
+)
+
+// ETag names a file's content. A repack keeps it.
+func ETag(file, contentVersion uint64) string {
+	return string(append(beginETag(file, contentVersion), '"'))
+}
+
+// SizedETag names the content that an append has left. It holds the size, so that this version can still be
+// found after further appends, though the shard keeps no history. A checksum keeps a mangled tag from naming a
+// version that never was.
+func SizedETag(file, contentVersion uint64, size int64) string {
+	tag := strconv.AppendInt(append(beginETag(file, contentVersion), '.'), size, 16)
+	return string(append(strconv.AppendUint(append(tag, '.'), uint64(crc32.ChecksumIEEE(tag)), 16), '"'))
+}
+
+func beginETag(file, contentVersion uint64) []byte {
+	tag := append(make([]byte, 0, 64), '"')
+	return strconv.AppendUint(append(strconv.AppendUint(tag, file, 16), '-'), contentVersion, 16)
+}
+
+// ParseSizedETag returns the content that a tag names, or nil unless SizedETag made it for this file.
+func ParseSizedETag(file uint64, tag string) *Content {
+	_, rest, _ := strings.Cut(tag, "-")
+	versionText, rest, _ := strings.Cut(rest, ".")
+	sizeText, _, _ := strings.Cut(rest, ".")
+	version, _ := strconv.ParseUint(versionText, 16, 64) // What is malformed fails the comparison.
+	size, _ := strconv.ParseUint(sizeText, 16, 63)
+	if tag != SizedETag(file, version, int64(size)) {
+		return nil
+	}
+	return &Content{Etag: tag, ContentVersion: version, Size: int64(size)}
+}
+
+// IsPlainETag reports whether a tag has the form that ETag or SizedETag gives. Unlike the MD5 that S3
+// takes for an ETag, such a tag says nothing about the bytes.
+func IsPlainETag(tag string) bool {
+	file, rest, _ := strings.Cut(strings.Trim(tag, `"`), "-")
+	version, _, _ := strings.Cut(rest, ".")
+	_, fileErr := strconv.ParseUint(file, 16, 64)
+	_, versionErr := strconv.ParseUint(version, 16, 64)
+	return fileErr == nil && versionErr == nil && len(file) <= 16
+}
