@@ -77,7 +77,9 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		if c.PublicTLS {
 			public = tls.NewListener(public, identity.PublicTLSConfig())
 		}
-		n.jobs = append(n.jobs, func(ctx context.Context) error { return httpserver.Serve(ctx, public, handler, logger) })
+		n.jobs = append(n.jobs, func(ctx context.Context) error {
+			return httpserver.Serve(ctx, public, handlers.readiness.before(ctx, handler), logger)
+		})
 	}
 	if c.Role == config.Gateway || c.Role == config.Meta {
 		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime) })
