@@ -84,7 +84,7 @@ func (f *Follower) receive(buffer []byte) (int, error) {
 	if !errors.Is(err, io.EOF) {
 		return n, err
 	}
-	switch reason := f.response.Trailer.Get("Quarry-Follow-End"); reason {
+	switch reason := f.response.Trailer.Get(followEndTrailer); reason {
 	case "changed":
 		f.ended = ErrChanged
 	case "deleted":
@@ -123,11 +123,14 @@ func (f *Follower) connect() error {
 	from := f.position - int64(len(f.recent))
 	request := f.file.request(http.MethodGet, "follow&from="+strconv.FormatInt(from, 10))
 	request.quietBody = true
+	request.header.Set("Accept", framesType)
 	response, err := f.file.client.do(f.ctx, request)
 	if err != nil {
 		return err
 	}
-	f.response = response
+	if f.response = response; response.Header.Get("Content-Type") == framesType {
+		unframe(response)
+	}
 	info, err := parseInfo(response.Header)
 	if err == nil && f.began.FileID != "" && (!info.Extends(f.began) || len(f.recent) > 0 && info.Size < f.position) {
 		err = ErrChanged

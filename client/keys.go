@@ -47,6 +47,7 @@ type NewKey struct {
 
 // CreateKey makes a key. The name is for people, and need not be unique.
 func (c *Client) CreateKey(ctx context.Context, name string, scope Scope) (NewKey, error) {
+	scope.Buckets = append([]string{}, scope.Buckets...) // A gateway takes no null.
 	body, err := json.Marshal(struct {
 		Name string `json:"name"`
 		Scope

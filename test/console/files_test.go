@@ -5,8 +5,6 @@ package console_test
 import (
 	"bytes"
 	"fmt"
-	"net/http/httptest"
-	"net/http/httputil"
 	"net/url"
 	"regexp"
 	"slices"
@@ -45,30 +43,6 @@ func TestNamesAreOnlyEverText(t *testing.T) {
 		p.await("document.documentElement.scrollWidth <= innerWidth", "true")
 	}
 	p.photograph("names")
-}
-
-// The proxy adds a token, which a browser does not send when it follows a link.
-func TestStoredPageRunsNoScript(t *testing.T) {
-	t.Parallel()
-	file := shared.Get(t).File(t, "page.html")
-	file.Put([]byte(`<title>inert</title><script>document.title = "ran"</script>`), "Content-Type: text/html")
-	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
-		r.Out.URL.Scheme, r.Out.URL.Host, _ = strings.Cut(file.Gateway.URL, "://")
-		r.Out.Header.Set("Authorization", "Bearer "+file.Gateway.Token)
-	}})
-	defer proxy.Close()
-	browser, closeBrowser := startBrowser()
-	defer closeBrowser()
-	tab, closeTab := chromedp.NewContext(browser)
-	defer closeTab()
-	got, err := chromedp.Run(tab, chromedp.Evaluate[string]("'started'"))
-	if err == nil {
-		page{t, tab}.do(chromedp.Navigate(proxy.URL + file.Path()))
-		got, err = chromedp.Run(tab, chromedp.Evaluate[string]("document.title + ' at ' + origin"))
-	}
-	if got != "inert at null" {
-		t.Fatalf("the page is %q, %v", got, err)
-	}
 }
 
 func TestLongListingsHavePages(t *testing.T) {

@@ -176,10 +176,12 @@ func TestWhatIsNotSupportedChangesNothing(t *testing.T) {
 		input.Bucket, input.Key = b.name, new("a")
 		b.refused("NotImplemented")(b.PutObject(t.Context(), &input))
 	}
-	b.refused("NotImplemented")(b.PutObjectAcl(t.Context(), &s3.PutObjectAclInput{Bucket: b.name, Key: new("a"), ACL: types.ObjectCannedACLPrivate}))
-	b.refused("NotImplemented")(b.DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: b.name, Key: new("a")}))
+	b.refused("NotImplemented")(b.PutObjectAcl(t.Context(), &s3.PutObjectAclInput{Bucket: b.name, Key: new("a"), ACL: types.ObjectCannedACLPublicRead}))
+	must(b.PutObjectAcl(t.Context(), &s3.PutObjectAclInput{Bucket: b.name, Key: new("a"), ACL: types.ObjectCannedACLPrivate}))(t)
+	must(b.DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: b.name, Key: new("a")}))(t)
 	b.refused("NotImplemented")(b.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: b.name, Key: new("a"), VersionId: new("7")}))
-	b.refused("NotImplemented")(b.DeleteBucketPolicy(t.Context(), &s3.DeleteBucketPolicyInput{Bucket: b.name}))
+	must(b.DeleteBucketPolicy(t.Context(), &s3.DeleteBucketPolicyInput{Bucket: b.name}))(t)
+	wantIn(t, b.sendByHand("DELETE", "?metrics", ""), "NotImplemented")
 	b.refused("NotImplemented")(b.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: b.name, Key: new("a"), CopySource: new(*b.name + "/a?versionId=7")}))
 	b.want("a", []byte("one"))
 }

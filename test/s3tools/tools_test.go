@@ -4,12 +4,14 @@
 package s3tools
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -113,6 +115,32 @@ func TestAWSCLIChangesTheClassOfALargeObjectAndNotItsExpiry(t *testing.T) {
 	s.run("aws s3 cp --only-show-errors --storage-class STANDARD_IA s3://default/large s3://default/large")
 	s.want("aws s3api head-object --bucket default --key large", "STANDARD_IA")
 	file.Head().WantSame(t, before, "Quarry-Expires-At")
+}
+
+func TestAWSCLICopiesALogThatKeepsGrowing(t *testing.T) {
+	s := newShell(t)
+	s.run("aws s3 cp --only-show-errors tree/large s3://default/growing")
+	var appending sync.WaitGroup
+	t.Cleanup(appending.Wait)
+	appending.Go(func() {
+		for file, line := s.cluster.File(t, "growing"), 0; t.Context().Err() == nil; line++ {
+			if _, err := file.AppendOnce(t.Context(), fmt.Appendln(nil, line)); err != nil && t.Context().Err() == nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	for range 3 {
+		s.run("aws s3 cp --only-show-errors s3://default/growing s3://default/copied", "aws s3 cp --only-show-errors s3://default/growing later")
+		s.run("aws s3 cp --only-show-errors s3://default/copied earlier")
+		s.run("cmp -n $(stat -c %s tree/large) tree/large earlier", "cmp -n $(stat -c %s earlier) earlier later", "! cmp -s earlier later")
+	}
+}
+
+func TestAWSCLISignsATabInMetadata(t *testing.T) {
+	s := newShell(t)
+	s.run(`aws s3api put-object --bucket default --key tabbed --metadata '{"note": "a\tb  c"}'`)
+	s.want("aws s3api head-object --bucket default --key tabbed", `a\tb  c`)
 }
 
 func TestRclone(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 
+	"fernhill.example/quarry/internal/gateway/digest"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
@@ -20,6 +21,7 @@ func invalid(format string, arguments ...any) error {
 var knownErrors = []problem.Known{
 	problem.Is(files.ErrInvalid, http.StatusBadRequest, "bad_request"),
 	problem.Is(files.ErrExpiryInPast, http.StatusBadRequest, "expiry_in_past"),
+	problem.Is(digest.ErrMismatch, http.StatusBadRequest, "bad_digest"),
 	problem.Is(keyring.ErrInvalid, http.StatusBadRequest, "bad_request"),
 	problem.Is(keyring.ErrUnknown, http.StatusUnauthorized, "unauthorized"),
 	problem.Is(keyring.ErrForbidden, http.StatusForbidden, "forbidden"),

@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"cmp"
+	"io"
 	"net/http"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/httpheader"
@@ -15,24 +17,34 @@ func (x *exchange) follow() error {
 	if err != nil {
 		return err
 	}
-	ctx, out := x.ctx, flushing{x.w}
+	ctx, header, contentType, out := x.ctx, x.w.Header(), defaultType, io.Writer(flushing{x.w})
+	var reason string
+	if accepted, _ := x.header("Accept"); strings.Contains(accepted, framesType) {
+		framed := &frames{w: x.w}
+		defer func() { framed.end(reason) }()
+		contentType, out = framesType, framed
+	}
 	end, err := x.Files.Follow(ctx, x.name, min(from, entry.MaxSize), func(info *catalog.Info) error {
 		if err := x.admitRead(info); err != nil {
 			return err
 		}
-		x.w.Header().Set("Content-Type", defaultType)
-		httpheader.ForbidScript(x.w.Header())
-		x.w.Header().Set("Trailer", "Quarry-Follow-End")
+		header.Set("Content-Type", contentType)
+		httpheader.ForbidScript(header)
+		// A proxy that stores, compresses or buffers the stream would hold its last bytes back.
+		header.Set("Cache-Control", "no-store, no-transform")
+		header.Set("X-Accel-Buffering", "no")
+		header.Set("Trailer", "Quarry-Follow-End")
 		x.answering = true
 		_, err := out.Write(nil)
 		return err
 	}, out)
-	// HTTP/1.0 has no trailer to tell a stop from the file's end, so there it breaks the connection.
-	if x.answering && httpserver.Stopping(ctx) && x.r.ProtoAtLeast(1, 1) {
+	// HTTP/1.0 has no trailer to tell a stop from the file's end, so without frames it breaks the connection.
+	if x.answering && httpserver.Stopping(ctx) && (x.r.ProtoAtLeast(1, 1) || contentType == framesType) {
 		err, end = nil, cmp.Or(end, "shutdown")
 	}
 	if err == nil {
-		x.w.Header().Set("Quarry-Follow-End", string(end))
+		reason = string(end)
+		header.Set("Quarry-Follow-End", reason)
 	}
 	return err
 }

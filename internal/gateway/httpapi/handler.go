@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/gateway/digest"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
@@ -58,6 +59,8 @@ type exchange struct {
 	r      *http.Request
 	query  url.Values
 	caller *keyring.Key
+	// digests must be verified before a body takes effect.
+	digests *digest.Body
 	// name is "bucket/key", or a bucket.
 	name string
 	// answering is set once the status line is out, and an error can only break the connection.

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 
@@ -38,17 +37,18 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// readJSON leaves the value as it is if there is no body. It refuses all that it would
-// not heed: a misspelt "buckets" must not make a key for all of them.
+// readJSON leaves the value as it is if there is no body.
 func (x *exchange) readJSON(value any, mostBytes int64) error {
 	body := &chargedBody{request: x.r, from: http.MaxBytesReader(nil, x.r.Body, mostBytes)}
-	decoder := json.NewDecoder(body)
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil && !errors.Is(err, io.EOF) {
+	text, err := io.ReadAll(body)
+	if err != nil {
 		return cmp.Or(x.caller.Revocation(), body.refusal, invalid("the body cannot be read: %v", err))
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return cmp.Or(body.refusal, invalid("the body must be one JSON value"))
+	if err := x.digests.Verify(); err != nil {
+		return err
+	}
+	if err := decodeStrictly(text, value); err != nil {
+		return invalid("the body cannot be read: %v", err)
 	}
 	return x.caller.Check(x.ctx) // A body can be kept open past a revocation.
 }

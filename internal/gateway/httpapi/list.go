@@ -12,12 +12,16 @@ const usualPage = 1000
 
 type pageJSON struct {
 	Files []listedJSON `json:"files"`
-	Next  string       `json:"next"`
+	// Prefixes is there only if the request has a delimiter.
+	Prefixes []string `json:"prefixes,omitzero"`
+	Next     string   `json:"next"`
 }
 
 type listedJSON struct {
-	Key  string `json:"key"`
-	Size int64  `json:"size"`
+	Key      string `json:"key"`
+	Size     int64  `json:"size"`
+	Modified string `json:"modified"`
+	Expires  string `json:"expires,omitempty"`
 }
 
 func (x *exchange) list() error {
@@ -30,7 +34,8 @@ func (x *exchange) list() error {
 		return err
 	}
 	listed, more, err := x.Files.Browse(x.ctx, files.Listing{
-		Bucket: bucket, Prefix: x.query.Get("prefix"), After: x.query.Get("after"), Limit: int(min(limit, files.MaxListed)),
+		Bucket: bucket, Prefix: x.query.Get("prefix"), Delimiter: x.query.Get("delimiter"), After: x.query.Get("after"),
+		Limit: int(min(limit, files.MaxListed)),
 	})
 	if err != nil {
 		return err
@@ -38,9 +43,20 @@ func (x *exchange) list() error {
 	if err := httpserver.Reserve(x.r, files.ListedBytes(listed)); err != nil {
 		return err
 	}
-	page := pageJSON{Files: make([]listedJSON, len(listed))}
-	for i, file := range listed {
-		page.Files[i] = listedJSON{file.Key, file.Size}
+	page := pageJSON{Files: make([]listedJSON, 0, len(listed))}
+	if x.query.Has("delimiter") {
+		page.Prefixes = []string{}
+	}
+	for _, item := range listed {
+		if item.Info == nil {
+			page.Prefixes = append(page.Prefixes, item.Key)
+			continue
+		}
+		file := listedJSON{Key: item.Key, Size: item.Size, Modified: formatTime(item.Info.ChangedAt())}
+		if item.Info.ExpiresAt != 0 {
+			file.Expires = formatTime(item.Info.ExpiresAt)
+		}
+		page.Files = append(page.Files, file)
 	}
 	if more {
 		page.Next = listed[len(listed)-1].Key

@@ -51,7 +51,7 @@ func (s site) holderOf(token string) holder {
 // newKey makes a key through one gateway, for use through the other.
 func (s site) newKey(right string, buckets ...string) holder {
 	s.t.Helper()
-	body, _ := json.Marshal(map[string]any{"name": s.t.Name()[:12], "right": right, "buckets": buckets})
+	body, _ := json.Marshal(map[string]any{"name": s.t.Name()[:12], "right": right, "buckets": append([]string{}, buckets...)})
 	var key client.NewKey
 	s.admin().must("POST /v1/keys", string(body)).Decode(s.t, &key)
 	h := s.holderOf(key.Token)

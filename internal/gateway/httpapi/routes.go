@@ -38,7 +38,7 @@ var routes = map[string][]route{
 		{"head", "HEAD", "", nil, needs(keyring.Read), (*exchange).head},
 		{"follow", "GET", "follow", []string{"from"}, needs(keyring.Read), whileAwaited((*exchange).follow)},
 		{"layout", "GET", "layout", nil, needs(keyring.Read), (*exchange).layout},
-		{"list", "GET", "list", []string{"prefix", "after", "limit"}, needs(keyring.Read), (*exchange).list},
+		{"list", "GET", "list", []string{"prefix", "delimiter", "after", "limit"}, needs(keyring.Read), (*exchange).list},
 	},
 	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},
 	"/v1/buckets/": {

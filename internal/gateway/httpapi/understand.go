@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"fernhill.example/quarry/internal/gateway/digest"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/problem"
 )
@@ -12,9 +13,9 @@ import (
 // valuedParameters are those of writes that take a value. The others only name what is to be done.
 var valuedParameters = []string{"offset", "truncate", "tier", "link", "rename", "count"}
 
-// understand refuses a write with a value, a condition or a header of Quarry's that its route would not
+// understand refuses a write with a value, a condition or another header that its route would not
 // heed. A misspelt condition must not be taken for none, nor a misspelt expiry for the bucket's.
-func (x *exchange) understand(r *route) error {
+func (x *exchange) understand(r *route) (err error) {
 	if r.method == http.MethodGet || r.method == http.MethodHead {
 		return nil
 	}
@@ -24,9 +25,16 @@ func (x *exchange) understand(r *route) error {
 	if x.r.ContentLength < 0 && x.r.Proto == "HTTP/1.0" && (r.name == "append" || r.name == "batch") {
 		return problem.New(http.StatusLengthRequired, "bad_request", "HTTP/1.0 needs a Content-Length")
 	}
+	if strings.Contains(x.encoding(), "aws-chunked") {
+		return invalid("this port does not take a body in aws-chunked: S3 has a port of its own")
+	}
 	for name, values := range x.fields {
 		switch {
-		case !strings.HasPrefix(name, "If-") && !strings.HasPrefix(name, "Quarry-"):
+		case !httpheader.Asks(name, values):
+		case strings.HasPrefix(name, "X-Amz-"):
+			return invalid("this port does not take the header %.80s: S3 has a port of its own", name)
+		case name == "Content-Range" || name == "Range":
+			return invalid("a write does not take %s: PATCH ?offset=N overwrites a range, and Quarry-If-Size places an append", name)
 		case name == "If-Unmodified-Since":
 			return problem.New(http.StatusNotImplemented, "not_implemented", "a time cannot tell versions apart: use If-Match")
 		case name == "If-Match" && r.name == "create_bucket":
@@ -36,6 +44,9 @@ func (x *exchange) understand(r *route) error {
 		case !slices.Contains(decidingHeaders, name) || r.name != "batch" && !strings.HasPrefix(x.r.URL.Path, "/v1/files/"):
 			return invalid("this request does not take the header %.80s", name)
 		}
+	}
+	if x.digests, err = digest.Watch(x.r, digest.All); err != nil {
+		return err
 	}
 	return httpheader.CheckNoneMatch(x.fields["If-None-Match"])
 }

@@ -39,7 +39,11 @@ func (x *exchange) change(request *files.Request) (err error) {
 }
 
 func (x *exchange) withBody(verb catalog.Verb) *files.Request {
-	return &files.Request{Verb: verb, Body: x.r.Body, Length: x.r.ContentLength}
+	request := &files.Request{Verb: verb, Body: x.r.Body, Length: x.r.ContentLength}
+	if x.digests != nil {
+		request.Verify = func() (*entry.Attributes, error) { return nil, x.digests.Verify() }
+	}
+	return request
 }
 
 // create carries out a request that may make a new file.
@@ -68,9 +72,6 @@ func (x *exchange) append() error {
 const longestBufferedPut = 1 << 20
 
 func (x *exchange) put() error {
-	if _, partial := x.header("Content-Range"); partial {
-		return invalid("PUT replaces a whole file; PATCH ?offset=N overwrites a range")
-	}
 	if err := httpserver.AwaitTurn(x.r); err != nil {
 		return err
 	}

@@ -1,10 +1,9 @@
 // Package httpheader reads and writes the headers that mean the same in the HTTP API and in
-// the S3 API: ranges, lists of ETags, and numbers.
+// the S3 API: ranges, conditions, numbers and times. It also knows which headers must not be ignored.
 package httpheader
 
 import (
 	"fmt"
-	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
@@ -41,12 +40,12 @@ func CheckNoneMatch(values []string) error {
 }
 
 // wellFormedTag forgives missing quotes only around what could be an ETag of Quarry's.
-var wellFormedTag = regexp.MustCompile(`^(\*|"[^"*]+"|[0-9a-f]+-[0-9a-f]+|[0-9a-f]{32})$`)
+var wellFormedTag = regexp.MustCompile(`^(\*|"[^"*]+"|[0-9a-f]+-[0-9a-f.]+|[0-9a-f]{32})$`)
 
 // ParseRange returns the one range that a Range header asks for. As HTTP has it, a
 // header that is malformed or asks for several is answered with the whole file.
 func ParseRange(header string) (part files.Range, partial bool) {
-	spec, ok := strings.CutPrefix(header, "bytes=")
+	spec, ok := strings.CutPrefix(strings.ToLower(header), "bytes=")
 	firstText, lastText, dashed := strings.Cut(strings.TrimSpace(spec), "-")
 	if !ok || !dashed {
 		return files.Whole, false
@@ -85,11 +84,4 @@ func ParseNumber(what, text string) (int64, error) {
 		return 0, fmt.Errorf("%w: %s must be a whole number, not %.80q", files.ErrInvalid, what, text)
 	}
 	return int64(number), nil
-}
-
-// ForbidScript keeps a browser from running a stored page or image on the gateway's
-// origin, where the console holds the admin token.
-func ForbidScript(header http.Header) {
-	header.Set("Content-Security-Policy", "sandbox")
-	header.Set("X-Content-Type-Options", "nosniff")
 }

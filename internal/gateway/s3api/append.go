@@ -6,13 +6,12 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 func (x *exchange) append() error {
-	offset, err := httpheader.ParseNumber("x-amz-write-offset-bytes", x.header("X-Amz-Write-Offset-Bytes"))
+	offset, err := parseNumber("x-amz-write-offset-bytes", x.header("X-Amz-Write-Offset-Bytes"))
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,9 @@ const (
 // keptHeaders come back with an object, as do those that begin with userPrefix.
 var keptHeaders = []string{"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
 
+// cachingHeaders are those of them that a 304 repeats, since a cache renews its copy by them.
+var cachingHeaders = []string{"cache-control", "expires"}
+
 // storageClasses is indexed by tier.
 var storageClasses = []string{entry.Tier_TIER_HOT: "STANDARD", entry.Tier_TIER_COLD: "STANDARD_IA"}
 
@@ -51,10 +54,14 @@ func (x *exchange) requestedAttributes() (fields []*entry.Field, tier entry.Tier
 		if !utf8.ValidString(name + value) {
 			return nil, 0, invalidArgument("%q is not UTF-8", name)
 		}
-		fields, fieldBytes = append(fields, &entry.Field{Name: name, Value: strings.TrimSpace(value)}), fieldBytes+len(name)+len(value)
+		fields, fieldBytes = append(fields, &entry.Field{Name: name, Value: strings.Trim(value, " \t")}), fieldBytes+len(name)+len(value)
 	}
 	if userBytes > maxUserBytes || fieldBytes > entry.MaxFieldBytes {
-		return nil, 0, badRequest("MetadataTooLarge", "an object has at most %d bytes of user metadata, and %d of headers in all", maxUserBytes, entry.MaxFieldBytes)
+		err := badRequest("MetadataTooLarge", "an object has at most %d bytes of user metadata, and %d of headers in all", maxUserBytes, entry.MaxFieldBytes)
+		if userBytes > maxUserBytes {
+			return nil, 0, withFields(err, "Size", userBytes, "MaxSizeAllowed", maxUserBytes)
+		}
+		return nil, 0, withFields(err, "Size", fieldBytes, "MaxSizeAllowed", entry.MaxFieldBytes)
 	}
 	slices.SortFunc(fields, func(a, b *entry.Field) int { return cmp.Compare(a.Name, b.Name) })
 	tier, err = tierOf(cmp.Or(x.header("X-Amz-Storage-Class"), storageClasses[entry.Tier_TIER_HOT]))
@@ -76,16 +83,18 @@ func (x *exchange) showAttributes(info *catalog.Info) {
 	for _, field := range info.Attributes.GetFields() {
 		if strings.HasPrefix(field.Name, userPrefix) {
 			header[field.Name] = []string{field.Value} // Some clients keep the case that they are sent.
-		} else {
-			header.Set(field.Name, field.Value)
 		}
 	}
-	for _, name := range keptHeaders {
-		if value := x.query.Get("response-" + name); value != "" {
-			header.Set(name, value)
-		}
-	}
+	x.showKept(info, keptHeaders)
 	if info.Tier != entry.Tier_TIER_HOT {
 		header.Set("X-Amz-Storage-Class", storageClasses[info.Tier])
+	}
+}
+
+func (x *exchange) showKept(info *catalog.Info, headers []string) {
+	for _, name := range headers {
+		if value := cmp.Or(x.query.Get("response-"+name), info.Attributes.Field(name)); value != "" {
+			x.w.Header().Set(name, value)
+		}
 	}
 }

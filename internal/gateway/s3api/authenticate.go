@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -69,14 +69,15 @@ func (x *exchange) signatureInHeaders() (*signature, error) {
 		parts[name] = value
 	}
 	signed, err := time.Parse(stampLayout, x.header("X-Amz-Date"))
-	if !x.has("X-Amz-Date") {
-		signed, err = http.ParseTime(x.header("Date"))
+	if date := httpheader.ParseTime(x.header("Date")); date != nil && !x.has("X-Amz-Date") {
+		signed, err = *date, nil
 	}
 	switch {
 	case err != nil:
 		return nil, accessDenied("the request needs a well-formed x-amz-date")
 	case time.Since(signed).Abs() > clockSkew:
-		return nil, problem.New(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than %v from the gateway's", clockSkew)
+		return nil, withFields(problem.New(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than %v from the gateway's", clockSkew),
+			"RequestTime", signed.Format(stampLayout), "ServerTime", serverTime(), "MaxAllowedSkewMilliseconds", clockSkew.Milliseconds())
 	case !x.has("X-Amz-Content-Sha256"):
 		return nil, invalidRequest("the request needs x-amz-content-sha256")
 	}
@@ -89,18 +90,23 @@ func (x *exchange) signatureInQuery() (*signature, error) {
 	s := &signature{stamp: x.query.Get("X-Amz-Date"), payload: cmp.Or(x.query.Get("X-Amz-Content-Sha256"), unsignedPayload), last: x.query.Get("X-Amz-Signature")}
 	x.query.Del("X-Amz-Signature")
 	signed, dateErr := time.Parse(stampLayout, s.stamp)
-	seconds, lifeErr := strconv.ParseUint(x.query.Get("X-Amz-Expires"), 10, 32)
+	seconds, lifeErr := parseNumber("X-Amz-Expires", x.query.Get("X-Amz-Expires"))
 	switch life := time.Duration(seconds) * time.Second; {
-	case x.query.Get("X-Amz-Algorithm") != signatureAlgorithm || dateErr != nil || lifeErr != nil || life > longestPresigned:
+	case x.query.Get("X-Amz-Algorithm") != signatureAlgorithm || dateErr != nil || lifeErr != nil || seconds > int64(longestPresigned/time.Second):
 		return nil, badRequest(code, "a presigned URL needs X-Amz-Algorithm=%s, X-Amz-Date, and X-Amz-Expires of up to a week", signatureAlgorithm)
-	case time.Since(signed) > life || time.Until(signed) > clockSkew:
-		return nil, accessDenied("the URL has expired, or is not valid yet")
+	case time.Since(signed) > life: // Clients know these two from any other denial only by S3's own words.
+		return nil, withFields(accessDenied("Request has expired"),
+			"X-Amz-Expires", seconds, "Expires", signed.Add(life).Format(time.RFC3339), "ServerTime", serverTime())
+	case time.Until(signed) > clockSkew:
+		return nil, withFields(accessDenied("Request is not valid yet"), "ServerTime", serverTime())
 	}
 	if slices.Contains(strings.Split(x.query.Get("X-Amz-SignedHeaders"), ";"), "x-amz-content-sha256") {
 		s.payload = x.header("X-Amz-Content-Sha256")
 	}
 	return s, s.complete(code, x.query.Get("X-Amz-Credential"), x.query.Get("X-Amz-SignedHeaders"))
 }
+
+func serverTime() string { return time.Now().UTC().Format(time.RFC3339) }
 
 // complete takes any region: a cluster is in just one, whatever its clients call it.
 func (s *signature) complete(code, credential, headers string) error {
@@ -136,7 +142,7 @@ func (x *exchange) checkAllSigned() error {
 	for name := range x.r.Header {
 		name = strings.ToLower(name)
 		if strings.HasPrefix(name, "x-amz-") && name != "x-amz-content-sha256" && !slices.Contains(x.signature.headers, name) {
-			return accessDenied("the header %s is not signed", name)
+			return withFields(accessDenied("the header %s is not signed", name), "HeadersNotSigned", name)
 		}
 	}
 	return nil

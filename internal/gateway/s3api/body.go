@@ -11,10 +11,12 @@ import (
 	"hash"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/httpheader"
+	"fernhill.example/quarry/internal/gateway/digest"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -34,6 +36,8 @@ type body struct {
 		trailer     string
 	}
 	chunked *chunkedBody
+	sent    sentBody
+	digests *digest.Body
 }
 
 func newBody(from io.Reader, length int64, a algorithm) *body {
@@ -58,7 +62,11 @@ func (x *exchange) openBody(required algorithm) (*body, error) {
 	case inHeader != "" && inTrailer != "" || cmp.Or(named, a) != a || cmp.Or(required, a) != a:
 		return nil, invalidRequest("a request has one checksum, and a part that of its upload")
 	}
-	b := newBody(sentBody{x.r.Body}, x.r.ContentLength, a)
+	b := newBody(nil, x.r.ContentLength, a)
+	if b.digests, err = digest.Watch(x.r, digest.Lists); err != nil {
+		return nil, err
+	}
+	b.sent.from, b.from = x.r.Body, &b.sent
 	b.declared.checksum, b.declared.trailer = declared, trailer
 	if inHeader != "" {
 		if err := a.check(declared); err != nil {
@@ -67,7 +75,7 @@ func (x *exchange) openBody(required algorithm) (*body, error) {
 	}
 	if x.has("Content-Md5") {
 		if b.declared.md5, err = base64.StdEncoding.DecodeString(x.header("Content-Md5")); err != nil || len(b.declared.md5) != md5.Size {
-			return nil, badRequest("InvalidDigest", "Content-MD5 is not an MD5 in base64")
+			return nil, withFields(badRequest("InvalidDigest", "Content-MD5 is not an MD5 in base64"), "Content-MD5", x.header("Content-Md5"))
 		}
 	}
 	return b, x.unwrap(b)
@@ -94,7 +102,7 @@ func (x *exchange) unwrap(b *body) (err error) {
 	switch {
 	case b.chunked != nil && x.has("X-Amz-Decoded-Content-Length"):
 		b.from = b.chunked
-		b.length, err = httpheader.ParseNumber("x-amz-decoded-content-length", x.header("X-Amz-Decoded-Content-Length"))
+		b.length, err = parseNumber("x-amz-decoded-content-length", x.header("X-Amz-Decoded-Content-Length"))
 		return err
 	case b.chunked != nil || b.length < 0:
 		return problem.New(http.StatusLengthRequired, "MissingContentLength", "the request must say how long its body is")
@@ -112,6 +120,7 @@ func (b *body) Read(buffer []byte) (count int, err error) {
 	if b.read += int64(count); b.read > b.length || b.ended() && b.read < b.length {
 		b.err = errIncompleteBody
 	}
+	b.err = cmp.Or(b.sent.failure, b.err)
 	for _, h := range [...]hash.Hash{b.md5, b.checksum, b.sha256} {
 		if h != nil {
 			h.Write(buffer[:count])
@@ -142,16 +151,18 @@ func (b *body) verify() error {
 	}
 	switch {
 	case b.sha256 != nil && !bytes.Equal(b.sha256.Sum(nil), b.declared.sha256):
-		return badRequest("XAmzContentSHA256Mismatch", "the body does not have the SHA-256 that was declared")
+		return withFields(badRequest("XAmzContentSHA256Mismatch", "the body does not have the SHA-256 that was declared"),
+			"ClientComputedContentSHA256", hex.EncodeToString(b.declared.sha256), "S3ComputedContentSHA256", hex.EncodeToString(b.sha256.Sum(nil)))
 	case b.declared.md5 != nil && !bytes.Equal(b.md5.Sum(nil), b.declared.md5):
-		return badRequest("BadDigest", "the body does not have that Content-MD5")
+		return withFields(badRequest("BadDigest", "the body does not have that Content-MD5"),
+			"ExpectedDigest", base64.StdEncoding.EncodeToString(b.declared.md5), "CalculatedDigest", base64Sum(b.md5))
 	case declared == base64Sum(algorithms[b.algorithm].new()) && declared != base64Sum(b.checksum):
 		return badRequest("BadDigest", "the request gives the %s of an empty body. The AWS SDK for JavaScript puts that "+
 			"into a presigned URL, unless its client has requestChecksumCalculation: 'WHEN_REQUIRED'", b.algorithm)
 	case declared != "" && declared != base64Sum(b.checksum):
 		return badRequest("BadDigest", "the body does not have that %s", b.algorithm)
 	}
-	return nil
+	return b.digests.Verify()
 }
 
 // attributes describes a body that has been verified.
@@ -169,12 +180,23 @@ func (b *body) explain(err error) error {
 }
 
 // sentBody is a request's body, whose failures are the client's, unless its key was revoked.
-type sentBody struct{ io.Reader }
+type sentBody struct {
+	from io.Reader
+	// failure is kept here, since a decoder of chunks would report any as malformed.
+	failure error
+}
 
-func (b sentBody) Read(buffer []byte) (int, error) {
-	count, err := b.Reader.Read(buffer)
-	if err != nil && err != io.EOF && !errors.Is(err, keyring.ErrUnknown) {
-		err = errIncompleteBody
+func (b *sentBody) Read(buffer []byte) (int, error) {
+	count, err := b.from.Read(buffer)
+	switch {
+	case err == nil || err == io.EOF:
+		return count, err
+	case errors.Is(err, keyring.ErrUnknown):
+		b.failure = err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		b.failure = files.ErrStalledBody
+	default:
+		b.failure = errIncompleteBody
 	}
-	return count, err
+	return count, b.failure
 }

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 
@@ -23,12 +24,13 @@ func (x *exchange) createBucket() error {
 	var configuration struct {
 		// LocationConstraint may be anything, as a signature's region may.
 		LocationConstraint string
+		Tags               noTags
 		Unknown            unknown `xml:",any"`
 	}
 	if err := x.readDocument(&configuration); err != nil {
 		return err
 	}
-	if err := configuration.Unknown.refuse(); err != nil {
+	if err := cmp.Or(configuration.Unknown.refuse(), configuration.Tags.Unknown.refuse()); err != nil {
 		return err
 	}
 	x.w.Header().Set("Location", "/"+x.bucket)
@@ -49,23 +51,13 @@ func (x *exchange) headBucket() error {
 	return x.Buckets.Find(x.ctx, x.bucket)
 }
 
-// emptySetting answers for a setting that no bucket has, but that clients ask about unbidden.
-func emptySetting(root string) func(*exchange) error {
-	return func(x *exchange) error {
-		if err := x.headBucket(); err != nil {
-			return err
-		}
-		return x.answerDocument(root, struct{}{})
-	}
-}
-
 // listedBucketBytes is about the memory of a bucket in an answer.
 const listedBucketBytes = 128
 
 func (x *exchange) listBuckets() error {
 	limit, err := x.number("max-buckets", roster.MaxBuckets)
 	if err != nil || limit < 1 || limit > roster.MaxBuckets {
-		return invalidArgument("max-buckets is from 1 to %d", roster.MaxBuckets)
+		return badArgument("max-buckets", x.query.Get("max-buckets"), "max-buckets is from 1 to %d", roster.MaxBuckets)
 	}
 	names, err := x.Buckets.List(x.ctx)
 	if err != nil {

@@ -3,6 +3,7 @@ package s3api
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"fernhill.example/quarry/internal/gateway/files"
@@ -19,32 +20,35 @@ func (x *exchange) conditions(prefix string) *catalog.Conditions {
 // checkCondition refuses a header of a write that is a condition, but would be taken for none.
 func (x *exchange) checkCondition(name string) error {
 	switch {
-	case x.r.Method == http.MethodGet || x.r.Method == http.MethodHead || !hasMeaning(name) || strings.HasPrefix(name, userPrefix):
+	case x.r.Method == http.MethodGet || x.r.Method == http.MethodHead || !httpheader.Asks(name, x.r.Header.Values(name)) || strings.HasPrefix(name, userPrefix):
 		return nil
 	case strings.HasSuffix(name, "if-none-match"):
 		return httpheader.CheckNoneMatch(x.r.Header.Values(name))
 	case strings.HasSuffix(name, "modified-since"):
-		if _, err := http.ParseTime(x.header(name)); err != nil {
-			return invalidArgument("%s is not a time", name)
+		if httpheader.ParseTime(x.header(name)) == nil {
+			return badArgument(name, x.header(name), "%s is not a time", name)
 		}
 	}
 	return nil
 }
 
-// judgeRead weighs the four conditions that have a prefix as HTTP does: a condition
-// on the ETag overrules its counterpart on the time, and a malformed time is none.
-func (x *exchange) judgeRead(prefix string, info *catalog.Info) (unchanged bool, err error) {
-	c, at := x.conditions(prefix), modified(info.ChangedAt())
-	if before, err := http.ParseTime(x.header(prefix + "if-unmodified-since")); c.Match == nil && err == nil && at.After(before) ||
-		!(&catalog.Conditions{Match: c.Match}).Met(info) {
-		return false, files.ErrConditionFailed
+// errUnmet is the failure of the condition in a header.
+func errUnmet(header string) error { return withFields(files.ErrConditionFailed, "Condition", header) }
+
+// unmetByWrite returns the header whose condition has refused a write, or "" if it may have been one of several.
+func (x *exchange) unmetByWrite(err error) string {
+	suspects := []string{"If-Match", "If-None-Match", "x-amz-if-match-size", "x-amz-rename-source-If-Match", "x-amz-rename-source-If-None-Match"}
+	suspects = slices.DeleteFunc(suspects, func(name string) bool { return !x.has(name) })
+	if unmet, ok := errors.AsType[*files.UnmetError](err); ok && x.has("If-Match") && !x.has("X-Amz-Rename-Source") {
+		if !(&catalog.Conditions{Match: x.conditions("").Match}).Met(unmet.Found) {
+			return "If-Match"
+		}
+		suspects = suspects[1:]
 	}
-	if c.NoneMatch != nil {
-		return !(&catalog.Conditions{NoneMatch: c.NoneMatch}).Met(info), nil
+	if len(suspects) != 1 {
+		return ""
 	}
-	since, err := http.ParseTime(x.header(prefix + "if-modified-since"))
-	// The reader's copy may be an earlier content from the same second. In that doubt a read is answered, and a copy is refused.
-	return err == nil && (at.Before(since) || at.Equal(since) && x.r.Method == http.MethodPut), nil
+	return suspects[0]
 }
 
 // explainCondition follows S3, where an If-Match that finds no object is a missing key.

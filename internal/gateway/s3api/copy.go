@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/url"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -17,7 +18,8 @@ import (
 
 // source is one version of an object, as a stream. It must be closed.
 type source struct {
-	*io.PipeReader
+	io.Reader
+	io.Closer
 	name   string
 	info   *catalog.Info
 	length int64
@@ -44,8 +46,8 @@ func (x *exchange) openSource(part files.Range) (*source, error) {
 	bucket, key, _ := strings.Cut(name, "/")
 	switch {
 	case bucket == "" || key == "":
-		return nil, invalidArgument("x-amz-copy-source is bucket/key, URL-encoded")
-	case version != "":
+		return nil, badArgument("x-amz-copy-source", escaped, "x-amz-copy-source is bucket/key, URL-encoded")
+	case !isOnlyVersion(version):
 		return nil, notImplemented("versions")
 	case x.r.ContentLength != 0:
 		return nil, invalidRequest("a copy has no body")
@@ -55,20 +57,38 @@ func (x *exchange) openSource(part files.Range) (*source, error) {
 	}
 	reader, err := x.Files.Open(x.ctx, name, part)
 	if err != nil {
+		return nil, withFields(err, "BucketName", bucket, "Key", key)
+	}
+	info, err := x.judgeSource(reader.Info)
+	if err != nil {
+		reader.Close()
 		return nil, err
 	}
-	if unchanged, err := x.judgeRead("x-amz-copy-source-", reader.Info); unchanged || err != nil {
-		reader.Close()
-		return nil, files.ErrConditionFailed
-	}
 	from, to := io.Pipe()
-	s := &source{from, name, reader.Info, reader.Range.To - reader.Range.From}
+	part = part.Within(info.Size)
+	s := &source{io.LimitReader(from, part.To-part.From), from, name, info, part.To - part.From}
 	go func() {
 		defer reader.Close()
 		_, err := reader.WriteTo(to)
 		to.CloseWithError(err)
 	}()
 	return s, nil
+}
+
+// judgeSource returns the version to copy, if it meets the conditions. A part may come from an earlier one, as a range may.
+func (x *exchange) judgeSource(info *catalog.Info) (*catalog.Info, error) {
+	const prefix = "x-amz-copy-source-"
+	c := httpheader.ParseReadConditions(x.r.Header, prefix)
+	if x.query.Has("uploadId") {
+		info = cmp.Or(c.Earlier(info), info)
+	}
+	if c.ModifiedSince != nil { // A change within that second is in doubt. A read is then answered, but a copy is refused.
+		c.ModifiedSince = new(c.ModifiedSince.Add(time.Second))
+	}
+	if unmet := cmp.Or(c.Unmet(info), c.Unchanged(info)); unmet != "" {
+		return nil, errUnmet(prefix + unmet)
+	}
+	return info, nil
 }
 
 type copyResult struct {
@@ -84,7 +104,7 @@ func (x *exchange) copy() error {
 	if err := cmp.Or(err, namedErr); err != nil {
 		return err
 	} else if directive != "COPY" && directive != "REPLACE" {
-		return invalidArgument("x-amz-metadata-directive is COPY or REPLACE")
+		return badArgument("x-amz-metadata-directive", directive, "x-amz-metadata-directive is COPY or REPLACE")
 	}
 	from, err := x.openSource(files.Whole)
 	if err != nil {
@@ -118,9 +138,10 @@ func (x *exchange) copy() error {
 }
 
 func (x *exchange) copyPart() error {
-	part, partial := httpheader.ParseRange(x.header("X-Amz-Copy-Source-Range"))
-	if x.has("X-Amz-Copy-Source-Range") && (!partial || part.From >= part.To || part.To == entry.MaxSize) {
-		return invalidArgument("x-amz-copy-source-range is bytes=FIRST-LAST")
+	const rangeHeader = "x-amz-copy-source-range"
+	part, partial := httpheader.ParseRange(x.header(rangeHeader))
+	if x.has(rangeHeader) && (!partial || part.From >= part.To || part.To == entry.MaxSize) {
+		return badArgument(rangeHeader, x.header(rangeHeader), "%s is bytes=FIRST-LAST", rangeHeader)
 	}
 	number, a, err := x.beginPart()
 	if err != nil {
@@ -138,7 +159,7 @@ func (x *exchange) copyPart() error {
 	}
 	defer from.Close()
 	if partial && part.To > from.info.Size {
-		return invalidArgument("the source has only %d bytes", from.info.Size)
+		return badArgument(rangeHeader, x.header(rangeHeader), "the source has only %d bytes", from.info.Size)
 	}
 	fields, err := x.noteSource(from, part)
 	if err != nil {

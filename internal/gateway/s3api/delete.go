@@ -33,7 +33,7 @@ func (x *exchange) remove(key string, conditions *catalog.Conditions) error {
 func (x *exchange) delete() error {
 	conditions := x.conditions("")
 	if x.has("X-Amz-If-Match-Size") {
-		size, err := httpheader.ParseNumber("x-amz-if-match-size", x.header("X-Amz-If-Match-Size"))
+		size, err := parseNumber("x-amz-if-match-size", x.header("X-Amz-If-Match-Size"))
 		if err != nil {
 			return err
 		}
@@ -50,10 +50,10 @@ func (x *exchange) deleteMany() error {
 	var request struct {
 		Quiet  bool
 		Object []struct {
-			Key     string
-			ETag    []string
-			Size    *int64
-			Unknown unknown `xml:",any"`
+			Key, VersionId string
+			ETag           []string
+			Size           *int64
+			Unknown        unknown `xml:",any"`
 		}
 	}
 	if err := x.readDocument(&request); err != nil {
@@ -80,7 +80,7 @@ func (x *exchange) deleteMany() error {
 	deletions.SetLimit(parallelDeletions)
 	for i, object := range request.Object {
 		deletions.Go(func() error {
-			if errs[i] = cmp.Or(object.Unknown.refuse(), checkETag(object.ETag)); errs[i] == nil {
+			if errs[i] = cmp.Or(object.Unknown.refuse(), checkETag(object.ETag), checkVersion(object.VersionId)); errs[i] == nil {
 				errs[i] = x.remove(object.Key, &catalog.Conditions{Match: httpheader.ParseTags(object.ETag), Size: object.Size})
 			}
 			return nil
@@ -106,6 +106,13 @@ func (x *exchange) deleteMany() error {
 func checkETag(values []string) error {
 	if len(strings.Join(values, ",")) > maxETagBytes {
 		return invalidArgument("an object's ETag has at most %d bytes", maxETagBytes)
+	}
+	return nil
+}
+
+func checkVersion(id string) error {
+	if !isOnlyVersion(id) {
+		return notImplemented("versions")
 	}
 	return nil
 }

@@ -8,10 +8,13 @@ import (
 	"net/http"
 	"reflect"
 	"time"
+
+	"fernhill.example/quarry/internal/gateway/httpheader"
 )
 
 const (
-	namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
+	namespace       = "http://s3.amazonaws.com/doc/2006-03-01/"
+	schemaNamespace = "http://www.w3.org/2001/XMLSchema-instance"
 	// maxDocumentBytes is room for 10,000 parts with their checksums.
 	maxDocumentBytes   = 4 << 20
 	firstDocumentBytes = 4 << 10
@@ -103,7 +106,6 @@ func timestamp(nanoseconds int64) string {
 	return modified(nanoseconds).Format("2006-01-02T15:04:05.000Z")
 }
 
-// owner owns everything, as Quarry has keys but no accounts.
 type owner struct{ ID, DisplayName string }
 
-func theOwner() *owner { return &owner{"quarry", "quarry"} }
+func theOwner() *owner { return &owner{httpheader.Owner, httpheader.Owner} }

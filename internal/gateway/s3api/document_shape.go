@@ -38,7 +38,10 @@ func checkShape(text []byte, into reflect.Type) error {
 // checkElement reads an element to its end. It goes no deeper than the type that the element is decoded into.
 func checkElement(decoder *xml.Decoder, start xml.StartElement, into reflect.Type) error {
 	name := start.Name.Local
-	if slices.ContainsFunc(start.Attr, func(a xml.Attr) bool { return a.Name.Local != "xmlns" && a.Name.Space != "xmlns" }) {
+	saysMore := func(a xml.Attr) bool { // A grantee's type only repeats which element it has.
+		return a.Name.Local != "xmlns" && a.Name.Space != "xmlns" && (name != "Grantee" || a.Name.Local != "type")
+	}
+	if slices.ContainsFunc(start.Attr, saysMore) {
 		return malformedXML("%.80s takes no attribute", name)
 	}
 	for into.Kind() == reflect.Pointer || into.Kind() == reflect.Slice {

@@ -1,10 +1,10 @@
 package s3api
 
 import (
-	"encoding/xml"
 	"net/http"
 
 	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/gateway/digest"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -38,6 +38,8 @@ func notImplemented(format string, arguments ...any) error {
 var knownErrors = []problem.Known{
 	problem.Is(files.ErrLongKey, http.StatusBadRequest, "KeyTooLongError"),
 	problem.Is(buckets.ErrName, http.StatusBadRequest, "InvalidBucketName"),
+	problem.Is(files.ErrStalledBody, http.StatusBadRequest, "RequestTimeout"), // SDKs retry by this code.
+	problem.Is(digest.ErrMismatch, http.StatusBadRequest, "BadDigest"),
 	problem.Is(files.ErrInvalid, http.StatusBadRequest, "InvalidArgument"),
 	problem.Is(files.ErrTooLarge, http.StatusBadRequest, "EntityTooLarge"),
 	problem.Is(files.ErrNoSuchPart, http.StatusBadRequest, "InvalidPart"),
@@ -55,9 +57,3 @@ var knownErrors = []problem.Known{
 }
 
 func problemOf(err error) *problem.Problem { return problem.Of(err, knownErrors, "ServiceUnavailable") }
-
-func (x *exchange) fail(p *problem.Problem) {
-	x.w.Header().Set("Content-Type", "application/xml")
-	x.answer(p.Status)
-	_ = encode(x.w, xml.Name{Local: "Error"}, p) // The client has gone.
-}

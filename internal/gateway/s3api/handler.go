@@ -5,7 +5,9 @@ package s3api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -25,6 +27,8 @@ const (
 	// documentMemory bounds the XML bodies that are in memory at once, and what they are decoded into.
 	documentMemory = 128 << 20
 	decodedAtOnce  = 4
+
+	requestIDHeader = "X-Amz-Request-Id"
 )
 
 // Config holds the services behind the API.
@@ -74,6 +78,7 @@ type exchange struct {
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	began, x := time.Now(), &exchange{handler: h, ctx: r.Context(), w: w, r: r}
 	httpserver.KeepPipeline(r)
+	w.Header()[requestIDHeader] = []string{fmt.Sprintf("%016X", rand.Uint64())}
 	if r.ContentLength == 0 && strings.EqualFold(x.header("Expect"), "100-continue") {
 		// net/http would leave this out, and botocore then misreads the connection's next answer.
 		w.WriteHeader(http.StatusContinue)
@@ -86,7 +91,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			h.Logger.Warn("an S3 answer was broken off", "name", x.name(), "cause", err)
 		}
 	case err != nil:
-		x.fail(problemOf(err))
+		x.fail(err)
 	case x.status == 0:
 		x.answer(http.StatusOK)
 	}
@@ -143,5 +148,10 @@ func (x *exchange) number(parameter string, otherwise int64) (int64, error) {
 	if x.query.Get(parameter) == "" {
 		return otherwise, nil
 	}
-	return httpheader.ParseNumber(parameter, x.query.Get(parameter))
+	return parseNumber(parameter, x.query.Get(parameter))
+}
+
+func parseNumber(name, text string) (int64, error) {
+	number, err := httpheader.ParseNumber(name, text)
+	return number, withFields(err, "ArgumentName", name, "ArgumentValue", text)
 }

@@ -46,7 +46,7 @@ func (x *exchange) browse(limitParameter, after string, browse func(files.Listin
 	}
 	p := &page{EncodingType: x.query.Get("encoding-type"), limit: int(min(limit, maxPage))}
 	if p.EncodingType != "" && p.EncodingType != "url" {
-		return nil, invalidArgument("the only encoding-type is url")
+		return nil, badArgument("encoding-type", p.EncodingType, "the only encoding-type is url")
 	}
 	l := files.Listing{Bucket: x.bucket, Prefix: x.query.Get("prefix"), Delimiter: x.query.Get("delimiter"), After: after, Limit: p.limit}
 	if p.Prefix, p.Delimiter = p.encode(l.Prefix), p.encode(l.Delimiter); limit == 0 {
@@ -119,7 +119,7 @@ func (x *exchange) listByToken() error {
 		return invalidArgument("list-type is 2, and a continuation-token comes from the page before")
 	}
 	var shown *owner
-	if x.query.Get("fetch-owner") == "true" {
+	if strings.EqualFold(x.query.Get("fetch-owner"), "true") {
 		shown = theOwner()
 	}
 	p, err := x.listObjects(cmp.Or(string(after), startAfter), shown)
@@ -131,6 +131,36 @@ func (x *exchange) listByToken() error {
 		KeyCount                                             int
 		StartAfter, ContinuationToken, NextContinuationToken string `xml:",omitempty"`
 	}{p, len(p.Contents) + len(p.CommonPrefixes), p.encode(startAfter), token, base64.RawURLEncoding.EncodeToString([]byte(p.last.Key))})
+}
+
+// listVersions shows each object as its only version. Clients empty a bucket by this listing.
+func (x *exchange) listVersions() error {
+	marker, versionMarker := x.query.Get("key-marker"), x.query.Get("version-id-marker")
+	if err := checkVersion(versionMarker); err != nil {
+		return err
+	}
+	p, err := x.listObjects(marker, theOwner())
+	if err != nil {
+		return err
+	}
+	type version struct {
+		listedObject
+		VersionId string
+		IsLatest  bool
+	}
+	result := struct {
+		objectPage
+		KeyMarker, VersionIdMarker         string
+		NextKeyMarker, NextVersionIdMarker string `xml:",omitempty"`
+		Version                            []version
+	}{objectPage: p, KeyMarker: p.encode(marker), VersionIdMarker: versionMarker}
+	for _, object := range p.Contents {
+		result.Version = append(result.Version, version{object, onlyVersion, true})
+	}
+	if result.Contents = nil; p.IsTruncated {
+		result.NextKeyMarker, result.NextVersionIdMarker = p.encode(p.last.Key), onlyVersion
+	}
+	return x.answerDocument("ListVersionsResult", result)
 }
 
 func (x *exchange) listUploads() error {

@@ -79,7 +79,7 @@ func (x *exchange) uploadID() string { return x.query.Get("uploadId") }
 func (x *exchange) partNumber() (int64, error) {
 	number, err := x.number("partNumber", 0)
 	if err != nil || number < 1 || number > catalog.MaxParts {
-		return 0, invalidArgument("partNumber is from 1 to %d", catalog.MaxParts)
+		return 0, badArgument("partNumber", x.query.Get("partNumber"), "partNumber is from 1 to %d", catalog.MaxParts)
 	}
 	return number, nil
 }

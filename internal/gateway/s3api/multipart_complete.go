@@ -128,11 +128,13 @@ func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c
 	for i, choice := range whole.Parts {
 		at, found := slices.BinarySearchFunc(upload.Parts, choice.Number, func(p *catalog.Part, n int64) int { return cmp.Compare(p.Number, n) })
 		if !found || upload.Parts[at].Attributes.Tag != choice.Tag || !hasChecksums(upload.Parts[at], c.Part[i].Checksums) {
-			return nil, fmt.Errorf("%w: number %d with that ETag and checksum", files.ErrNoSuchPart, choice.Number)
+			return nil, withFields(fmt.Errorf("%w: number %d with that ETag and checksum", files.ErrNoSuchPart, choice.Number),
+				"PartNumber", choice.Number, "ETag", choice.Tag)
 		}
 		part := upload.Parts[at]
 		if part.Length < leastPartBytes && i < len(whole.Parts)-1 {
-			return nil, badRequest("EntityTooSmall", "every part but the last has at least %d bytes", leastPartBytes)
+			return nil, withFields(badRequest("EntityTooSmall", "every part but the last has at least %d bytes", leastPartBytes),
+				"ProposedSize", part.Length, "MinSizeAllowed", leastPartBytes, "PartNumber", choice.Number, "ETag", choice.Tag)
 		}
 		tag, _ := hex.DecodeString(choice.Tag) // It is the part's own.
 		tags.Write(tag)

@@ -1,9 +1,11 @@
 package s3api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
@@ -14,13 +16,14 @@ import (
 // selection is the bytes of one version that a read asks for.
 type selection struct {
 	files.Range
+	info    *catalog.Info
 	partial bool
 	// parts is how many the object has, if one of them was asked for.
 	parts int64
 }
 
 // get also serves HEAD. Which bytes are meant can depend on the version, through
-// If-Range or partNumber, so it guesses them and opens again if the guess was wrong.
+// If-Match, If-Range or partNumber, so it guesses them and opens again if the guess was wrong.
 func (x *exchange) get() error {
 	const mostGuesses = 4
 	guess, _ := httpheader.ParseRange(x.header("Range"))
@@ -62,16 +65,28 @@ func (x *exchange) send(reader *files.Reader) error {
 	return err
 }
 
-func (x *exchange) selectBytes(info *catalog.Info) (s selection, err error) {
-	if !x.query.Has("partNumber") {
-		// A date in If-Range is too coarse to tell versions apart, and so never fits.
-		if x.has("If-Range") && x.header("If-Range") != info.ETag() {
-			return selection{Range: files.Whole}, nil
-		}
-		s.Range, s.partial = httpheader.ParseRange(x.header("Range"))
-		s.partial = s.partial && (s.From >= 0 || info.Size > 0) // The last bytes of nothing are all of it.
-		return s, nil
+// selectRange may choose an earlier version. S3 tools fetch a large object in ranges, all under
+// the ETag that they saw first, and could otherwise never finish with a log that keeps growing.
+func (x *exchange) selectRange(current *catalog.Info) selection {
+	s := selection{info: current}
+	if s.Range, s.partial = httpheader.ParseRange(x.header("Range")); s.partial && x.r.Method == http.MethodGet {
+		s.info = cmp.Or(httpheader.ParseReadConditions(x.r.Header, "").Earlier(current), current)
 	}
+	if httpheader.RangeIsStale(x.r.Header, s.info) {
+		return selection{Range: files.Whole, info: current}
+	}
+	s.partial = s.partial && (s.From >= 0 || s.info.Size > 0) // The last bytes of nothing are all of it.
+	if s.info != current {
+		s.Range = s.Within(s.info.Size)
+	}
+	return s
+}
+
+func (x *exchange) selectBytes(info *catalog.Info) (selection, error) {
+	if !x.query.Has("partNumber") {
+		return x.selectRange(info), nil
+	}
+	s := selection{info: info}
 	number, err := x.partNumber()
 	if err != nil {
 		return s, err
@@ -81,7 +96,8 @@ func (x *exchange) selectBytes(info *catalog.Info) (s selection, err error) {
 	case x.has("Range"):
 		return s, invalidRequest("ask for a Range or a partNumber, not both")
 	case number > max(s.parts, 1):
-		return s, problem.New(http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "the object has %d parts", max(s.parts, 1))
+		return s, withFields(problem.New(http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "the object has %d parts", max(s.parts, 1)),
+			"PartNumberRequested", number, "ActualPartCount", max(s.parts, 1))
 	case s.parts == 0:
 		s.Range = files.Whole
 	}
@@ -90,12 +106,12 @@ func (x *exchange) selectBytes(info *catalog.Info) (s selection, err error) {
 }
 
 // beginRead sends the head of the answer, and reports whether the bytes are to follow.
-func (x *exchange) beginRead(info *catalog.Info) (bool, error) {
-	unchanged, err := x.judgeRead("", info)
-	if err != nil {
-		return false, err
+func (x *exchange) beginRead(current *catalog.Info) (bool, error) {
+	s, err := x.selectBytes(current)
+	info, conditions := s.info, httpheader.ParseReadConditions(x.r.Header, "")
+	if unmet := conditions.Unmet(info); unmet != "" {
+		return false, errUnmet(unmet)
 	}
-	s, err := x.selectBytes(info)
 	if err != nil {
 		return false, err
 	}
@@ -103,12 +119,14 @@ func (x *exchange) beginRead(info *catalog.Info) (bool, error) {
 	x.showVersion(info)
 	header.Set("Last-Modified", modified(info.ChangedAt()).Format(http.TimeFormat))
 	switch {
-	case unchanged:
+	case conditions.Unchanged(info) != "":
+		x.showKept(info, cachingHeaders)
 		x.answer(http.StatusNotModified)
 		return false, nil
 	case s.partial && served.From == served.To:
 		header.Set("Content-Range", httpheader.ContentRange(served, info.Size))
-		return false, problem.New(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "the object has %d bytes", info.Size)
+		return false, withFields(problem.New(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "the object has %d bytes", info.Size),
+			"RangeRequested", x.header("Range"), "ActualObjectSize", info.Size)
 	case s.partial:
 		header.Set("Content-Range", httpheader.ContentRange(served, info.Size))
 		status = http.StatusPartialContent
@@ -116,7 +134,7 @@ func (x *exchange) beginRead(info *catalog.Info) (bool, error) {
 	if s.parts > 0 {
 		header.Set("X-Amz-Mp-Parts-Count", strconv.FormatInt(s.parts, 10))
 	}
-	if x.header("X-Amz-Checksum-Mode") == "ENABLED" && served.To-served.From == info.Size {
+	if strings.EqualFold(x.header("X-Amz-Checksum-Mode"), "ENABLED") && served.To-served.From == info.Size {
 		x.showObjectChecksum(info.Attributes)
 	}
 	x.showAttributes(info)
@@ -125,12 +143,4 @@ func (x *exchange) beginRead(info *catalog.Info) (bool, error) {
 	header.Set("Content-Length", strconv.FormatInt(served.To-served.From, 10))
 	x.answer(status)
 	return true, nil
-}
-
-// getTagging is asked by clients before they copy an object. None has tags.
-func (x *exchange) getTagging() error {
-	if _, err := x.Files.Stat(x.ctx, x.name()); err != nil {
-		return err
-	}
-	return x.answerDocument("Tagging", struct{ TagSet struct{} }{})
 }

@@ -29,7 +29,10 @@ func (x *exchange) rename() error {
 	request.Conditions, request.DestinationConditions = x.conditions("x-amz-rename-source-"), x.conditions("")
 	_, err = x.Files.RenameTo(x.ctx, request)
 	if errors.Is(err, files.ErrNotFound) && strings.HasPrefix(source, x.bucket+"/"+x.bucket+"/") {
-		return fmt.Errorf("%w: a source is a key of this bucket, or /bucket/key with a first slash", err)
+		err = fmt.Errorf("%w: a source is a key of this bucket, or /bucket/key with a first slash", err)
+	}
+	if bucket, key, _ := strings.Cut(source, "/"); errors.Is(err, files.ErrNotFound) {
+		return withFields(err, "BucketName", bucket, "Key", key)
 	}
 	return err
 }

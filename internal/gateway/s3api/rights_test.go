@@ -28,7 +28,7 @@ const (
 	aCompletion = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>f97c5d29941bfb1b2fdab0874906ab82</ETag></Part></CompleteMultipartUpload>"
 )
 
-var attempts = []attempt{
+var attempts = append(settingAttempts(), []attempt{
 	{"list_buckets", "GET /", "", "", ""},
 	{"put_lifecycle", "PUT /one?lifecycle", "", fmt.Sprintf(aRule, "other"), "admin:one"},
 	{"get_lifecycle", "GET /one?lifecycle", "", "", "admin:one"},
@@ -36,8 +36,7 @@ var attempts = []attempt{
 	{"create_bucket", "PUT /new", "", "", "admin:new"},
 	{"delete_bucket", "DELETE /bare", "", "", "admin:bare"},
 	{"head_bucket", "HEAD /one", "", "", "any:one"},
-	{"get_location", "GET /one?location", "", "", "any:one"},
-	{"get_versioning", "GET /one?versioning", "", "", "any:one"},
+	{"list", "GET /one?versions", "", "", "read:one"},
 	{"list_uploads", "GET /one?uploads", "", "", "read:one"},
 	{"list", "GET /one?list-type=2", "", "", "read:one"},
 	{"list", "GET /one/", "", "", "read:one"},
@@ -62,10 +61,31 @@ var attempts = []attempt{
 	{"append", "PUT /one/new?x-amz-meta-a=b", "X-Amz-Write-Offset-Bytes: 0", "more", "write:one"},
 	{"put", "PUT /one/file", "", "other", "write:one"},
 	{"put", "PUT /one/../two/file", "", "other", "write:one"},
-	{"get_tagging", "GET /one/file?tagging", "", "", "read:one"},
 	{"get", "GET /one/file", "", "", "read:one"},
 	{"head", "HEAD /one/file", "", "", "read:one"},
 	{"delete", "DELETE /one/file", "", "", "write:one"},
+}...)
+
+func settingAttempts() (all []attempt) {
+	for a, parameters := range map[attempt]string{
+		{route: "get_setting", request: "GET /one/file?", needs: "read:one"}:        "tagging acl legal-hold retention",
+		{route: "put_setting", request: "PUT /one/file?", needs: "write:one"}:       "tagging acl legal-hold",
+		{route: "delete_setting", request: "DELETE /one/file?", needs: "write:one"}: "tagging",
+		{route: "put_setting", request: "PUT /one?", needs: "admin:one"}:            "acl versioning accelerate logging notification tagging",
+		{route: "delete_setting", request: "DELETE /one?", needs: "admin:one"}:      "tagging policy cors website encryption replication publicAccessBlock ownershipControls",
+		{route: "get_setting", request: "GET /one?", needs: "any:one"}: "acl location versioning accelerate logging notification requestPayment tagging " +
+			"policy policyStatus cors website encryption replication publicAccessBlock ownershipControls object-lock",
+	} {
+		for parameter := range strings.FieldsSeq(parameters) {
+			all = append(all, attempt{route: a.route, request: a.request + parameter, needs: a.needs})
+		}
+	}
+	return all
+}
+
+// saysUnset reports whether an answer is the 404 by which S3 says that a setting was never made.
+func saysUnset(body string) bool {
+	return slices.ContainsFunc(absentSettings, func(s absentSetting) bool { return strings.Contains(body, "<Code>"+s.missing+"<") })
 }
 
 func TestEveryRouteHasAnAttempt(t *testing.T) {
@@ -192,7 +212,7 @@ func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 		}
 		for _, key := range right {
 			status, body := s.try(key.Credentials, a)
-			if status/100 != 2 {
+			if status/100 != 2 && !saysUnset(body) {
 				t.Errorf("%+v with %s%v: %d %s", a, key.right, key.buckets, status, body)
 			}
 			if a.route == "list_buckets" && strings.Contains(body, ">two<") != key.may(attempt{needs: "any:two"}) {

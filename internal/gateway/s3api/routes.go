@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
@@ -32,37 +33,34 @@ type route struct {
 }
 
 const (
-	attributeHeaders = " x-amz-meta- x-amz-storage-class x-amz-acl"
+	attributeHeaders = " x-amz-meta- x-amz-storage-class"
 	matchHeaders     = " if-match if-none-match"
 	readHeaders      = matchHeaders + " if-modified-since if-unmodified-since range if-range x-amz-checksum-mode"
 	sourceHeaders    = " x-amz-copy-source-if-match x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since"
 	renameHeaders    = " x-amz-client-token x-amz-rename-source-if-match x-amz-rename-source-if-none-match"
 	// s3cmd sends back all that it was told of the source. x-amz-expiration only describes, and sets nothing in S3 either.
-	copyHeaders = "x-amz-metadata-directive x-amz-tagging-directive x-amz-expiration x-amz-checksum-algorithm"
-	// Nothing is ever retained, so there is nothing to bypass.
-	deleteHeaders = " x-amz-bypass-governance-retention"
+	copyHeaders = "x-amz-metadata-directive x-amz-expiration x-amz-checksum-algorithm"
 
 	listOptions = " prefix delimiter encoding-type"
 	readOptions = "partNumber response-cache-control response-content-disposition response-content-encoding response-content-language response-content-type response-expires"
 )
 
-var routes = []route{
-	{"list_buckets", onService, "GET", "", "", anyKey, (*exchange).listBuckets, "prefix max-buckets continuation-token", ""},
+var routes = append(settingRoutes(), []route{
+	{"list_buckets", onService, "GET", "", "", anyKey, (*exchange).listBuckets, "prefix max-buckets continuation-token bucket-region", ""},
 
 	{"put_lifecycle", onBucket, "PUT", "lifecycle", "", needs(keyring.Admin), (*exchange).putLifecycle, "", smallestColdHeader},
 	{"get_lifecycle", onBucket, "GET", "lifecycle", "", needs(keyring.Admin), (*exchange).getLifecycle, "", ""},
 	{"delete_lifecycle", onBucket, "DELETE", "lifecycle", "", needs(keyring.Admin), (*exchange).deleteLifecycle, "", ""},
-	{"create_bucket", onBucket, "PUT", "", "", needs(keyring.Admin), (*exchange).createBucket, "", "x-amz-acl x-amz-object-ownership x-amz-bucket-object-lock-enabled"},
+	{"create_bucket", onBucket, "PUT", "", "", needs(keyring.Admin), (*exchange).createBucket, "", ""},
 	{"delete_bucket", onBucket, "DELETE", "", "", needs(keyring.Admin), (*exchange).deleteBucket, "", ""},
 	{"head_bucket", onBucket, "HEAD", "", "", anyRight, (*exchange).headBucket, "", ""},
-	{"get_location", onBucket, "GET", "location", "", anyRight, emptySetting("LocationConstraint"), "", ""},
-	{"get_versioning", onBucket, "GET", "versioning", "", anyRight, emptySetting("VersioningConfiguration"), "", ""},
 	{"list_uploads", onBucket, "GET", "uploads", "", needs(keyring.Read), (*exchange).listUploads, "max-uploads key-marker upload-id-marker" + listOptions, ""},
+	{"list", onBucket, "GET", "versions", "", needs(keyring.Read), (*exchange).listVersions, "max-keys key-marker version-id-marker" + listOptions, ""},
 	{"list", onBucket, "GET", "list-type", "", needs(keyring.Read), (*exchange).listByToken, "max-keys continuation-token start-after fetch-owner" + listOptions, ""},
-	{"list", onBucket, "GET", "", "", needs(keyring.Read), (*exchange).listByMarker, "max-keys marker" + listOptions, ""},
-	{"delete_many", onBucket, "POST", "delete", "", needs(keyring.Write), (*exchange).deleteMany, "", deleteHeaders},
+	{"list", onBucket, "GET", "", "", needs(keyring.Read), (*exchange).listByMarker, "max-keys marker fetch-owner" + listOptions, ""},
+	{"delete_many", onBucket, "POST", "delete", "", needs(keyring.Write), (*exchange).deleteMany, "", ""},
 
-	{"begin_upload", onObject, "POST", "uploads", "", needs(keyring.Write), (*exchange).beginUpload, "", "x-amz-checksum-algorithm x-amz-checksum-type" + attributeHeaders},
+	{"begin_upload", onObject, "POST", "uploads", "", needs(keyring.Write), (*exchange).beginUpload, "", "x-amz-checksum-algorithm x-amz-checksum-type x-amz-metadata-directive" + attributeHeaders},
 	{"copy_part", onObject, "PUT", "uploadId", "x-amz-copy-source", needs(keyring.Write), (*exchange).copyPart, "partNumber", "x-amz-copy-source-range x-amz-checksum-algorithm" + sourceHeaders},
 	{"put_part", onObject, "PUT", "uploadId", "", needs(keyring.Write), (*exchange).putPart, "partNumber", ""},
 	{"complete_upload", onObject, "POST", "uploadId", "", needs(keyring.Write), (*exchange).completeUpload, "", "x-amz-checksum-type x-amz-mp-object-size" + matchHeaders},
@@ -72,11 +70,10 @@ var routes = []route{
 	{"copy", onObject, "PUT", "", "x-amz-copy-source", needs(keyring.Write), (*exchange).copy, "", copyHeaders + attributeHeaders + matchHeaders + sourceHeaders},
 	{"append", onObject, "PUT", "", "x-amz-write-offset-bytes", needs(keyring.Append), (*exchange).append, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
 	{"put", onObject, "PUT", "", "", needs(keyring.Write), (*exchange).put, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
-	{"get_tagging", onObject, "GET", "tagging", "", needs(keyring.Read), (*exchange).getTagging, "", ""},
 	{"get", onObject, "GET", "", "", needs(keyring.Read), (*exchange).get, readOptions, readHeaders},
 	{"head", onObject, "HEAD", "", "", needs(keyring.Read), (*exchange).get, readOptions, readHeaders},
-	{"delete", onObject, "DELETE", "", "", needs(keyring.Write), (*exchange).delete, "", "if-match x-amz-if-match-size" + deleteHeaders},
-}
+	{"delete", onObject, "DELETE", "", "", needs(keyring.Write), (*exchange).delete, "", "if-match x-amz-if-match-size"},
+}...)
 
 func needs(right keyring.Right) func(*keyring.Key, string) error {
 	return func(caller *keyring.Key, bucket string) error { return caller.Allow(right, bucket) }
@@ -112,21 +109,17 @@ func (x *exchange) route() (route, error) {
 // an offset would turn an append into an overwrite, and ?acl a setting into a put.
 func (x *exchange) understand(r route) error {
 	for parameter, values := range x.query {
-		// x-id only repeats the operation's name.
-		if parameter != r.parameter && parameter != "x-id" && !slices.Contains(strings.Fields(r.options), parameter) {
+		if parameter != r.parameter && !slices.Contains(strings.Fields(r.options), parameter) && !isNeutral(parameter, values[0]) {
 			return notImplemented("the parameter %q in this request", parameter)
 		}
 		if len(values) > 1 {
-			return invalidArgument("%s is given twice", parameter)
+			return badArgument(parameter, values[1], "%s is given twice", parameter)
 		}
 	}
-	for name := range x.r.Header {
+	for name, values := range x.r.Header {
 		name = strings.ToLower(name)
-		if hasMeaning(name) && name != r.header && !r.honours(name) {
-			return notImplemented("the header %s in this request", name)
-		}
-		if allowed, limited := onlyValues[name]; limited && !slices.Contains(allowed, x.header(name)) {
-			return notImplemented("%s: %s", name, x.header(name))
+		if httpheader.Asks(name, values) && name != r.header && !r.honours(name) {
+			return withFields(notImplemented("the header %s with this value, or in this request", name), "Header", name)
 		}
 		if err := x.checkCondition(name); err != nil {
 			return err
@@ -136,11 +129,18 @@ func (x *exchange) understand(r route) error {
 }
 
 func (r route) honours(header string) bool {
-	if header == sdkAlgorithmHeader {
+	switch header {
+	case sdkAlgorithmHeader:
 		header = algorithmField
+	case "x-amz-decoded-content-length", "x-amz-trailer": // They say how any body travels.
+		return true
+	case "range", "if-range", "if-none-match", "if-modified-since":
+		if r.method == http.MethodGet || r.method == http.MethodHead { // A cache adds these, and a whole answer is always right.
+			return true
+		}
 	}
 	for known := range strings.FieldsSeq(r.headers) {
-		if header == known || strings.HasSuffix(known, "-") && strings.HasPrefix(header, known) {
+		if httpheader.Fits(header, known) {
 			return true
 		}
 	}
@@ -150,21 +150,19 @@ func (r route) honours(header string) bool {
 	return hasBody && (header == "x-amz-checksum-algorithm" || algorithmOfHeader(header) != "")
 }
 
-// hasMeaning reports whether a header can change what a request does, beyond how it travels.
-func hasMeaning(header string) bool {
-	switch header {
-	case "x-amz-date", "x-amz-content-sha256", "x-amz-decoded-content-length", "x-amz-trailer",
-		"x-amz-user-agent", "x-amz-api-version", "x-amz-te":
-		return false
+// isNeutral reports whether a parameter leaves any request as it would be without.
+func isNeutral(parameter, value string) bool {
+	switch parameter {
+	case "versionId":
+		return isOnlyVersion(value)
+	case "marker", "start-after", "continuation-token": // Some clients send those of both kinds of listing.
+		return value == ""
 	}
-	return header == "range" || header == "content-range" ||
-		strings.HasPrefix(header, "if-") || strings.HasPrefix(header, "x-amz-") || strings.HasPrefix(header, "quarry-")
+	// S3 leaves these to its access logs. The SDKs' x-id only repeats the operation's name.
+	return strings.HasPrefix(parameter, "x-") && !httpheader.Asks(parameter, []string{value})
 }
 
-// onlyValues has the settings that Quarry lacks, with the values that describe it as it is.
-var onlyValues = map[string][]string{
-	"x-amz-acl":                        {"", "private", "bucket-owner-full-control"},
-	"x-amz-object-ownership":           {"BucketOwnerEnforced"},
-	"x-amz-bucket-object-lock-enabled": {"false"},
-	"x-amz-tagging-directive":          {"COPY", "REPLACE"},
-}
+// onlyVersion is the id of every object in a bucket without versions.
+const onlyVersion = "null"
+
+func isOnlyVersion(id string) bool { return id == "" || id == onlyVersion }

@@ -39,12 +39,34 @@ func (s *signature) verify(r *http.Request, query url.Values, secret string) err
 	for step := range strings.SplitSeq(s.scope, "/") {
 		s.signingKey = mac(s.signingKey, step)
 	}
-	lines := []string{r.Method, canonicalPath(r.URL), canonicalQuery(query)}
-	for _, name := range s.headers {
-		lines = append(lines, name+":"+canonicalValue(r, name))
+	var refusal error
+	path, parameters := canonicalPath(r.URL), canonicalQuery(query)
+	for _, tidy := range tidyings {
+		lines := []string{r.Method, path, parameters}
+		for _, name := range s.headers {
+			lines = append(lines, name+":"+canonicalValue(r, name, tidy))
+		}
+		text := strings.Join(append(lines, "", strings.Join(s.headers, ";"), s.payload), "\n")
+		err := s.accept(s.last, signatureAlgorithm, s.stamp, s.scope, hexSHA256(text))
+		if err == nil {
+			return nil
+		}
+		refusal = cmp.Or(refusal, withFields(err, "CanonicalRequest", text))
 	}
-	lines = append(lines, "", strings.Join(s.headers, ";"), s.payload)
-	return s.accept(s.last, signatureAlgorithm, s.stamp, s.scope, hexSHA256(strings.Join(lines, "\n")))
+	return refusal
+}
+
+// tidyings are what signers do to the white space in a header, on which they disagree. The Go SDK shortens only runs
+// of spaces, others runs of tabs too, botocore and minio-go those of all Unicode's spaces, and s3cmd none.
+var tidyings = []func(string) string{
+	func(value string) string { return squeeze(strings.TrimSpace(value), " ") },
+	func(value string) string { return squeeze(value, " \t") },
+	func(value string) string { return strings.Join(strings.Fields(value), " ") },
+	func(value string) string { return value },
+}
+
+func squeeze(value, spaces string) string {
+	return strings.Join(strings.FieldsFunc(value, func(c rune) bool { return strings.ContainsRune(spaces, c) }), " ")
 }
 
 func (s *signature) verifyChunk(declared string, sum []byte) error {
@@ -56,8 +78,8 @@ func (s *signature) verifyTrailer(declared, trailer string) error {
 }
 
 func (s *signature) accept(declared string, signed ...string) error {
-	if !hmac.Equal([]byte(declared), hex.AppendEncode(nil, mac(s.signingKey, strings.Join(signed, "\n")))) {
-		return errWrongSignature
+	if text := strings.Join(signed, "\n"); !hmac.Equal([]byte(declared), hex.AppendEncode(nil, mac(s.signingKey, text))) {
+		return withFields(errWrongSignature, "StringToSign", text, "SignatureProvided", declared)
 	}
 	s.last = declared
 	return nil
@@ -100,7 +122,7 @@ func canonicalQuery(query url.Values) string {
 	return strings.Join(texts, "&")
 }
 
-func canonicalValue(r *http.Request, header string) string {
+func canonicalValue(r *http.Request, header string, tidy func(string) string) string {
 	values := slices.Clone(r.Header.Values(header))
 	switch header { // net/http keeps these apart.
 	case "host":
@@ -109,7 +131,7 @@ func canonicalValue(r *http.Request, header string) string {
 		values = slices.Clone(r.TransferEncoding)
 	}
 	for i, value := range values {
-		values[i] = strings.Join(strings.FieldsFunc(value, func(c rune) bool { return c == ' ' }), " ")
+		values[i] = tidy(value)
 	}
 	return strings.Join(values, ",")
 }

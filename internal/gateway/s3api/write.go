@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"strconv"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -9,8 +10,10 @@ import (
 )
 
 // idempotencyKey is the invocation id, which the AWS SDKs give all attempts at one
-// call alike, so that one whose answer was lost is not applied twice.
-func (x *exchange) idempotencyKey() string { return x.header("Amz-Sdk-Invocation-Id") }
+// call alike, so that one whose answer was lost is not applied twice. A key as in the HTTP API comes first.
+func (x *exchange) idempotencyKey() string {
+	return cmp.Or(x.header("Idempotency-Key"), x.header("Amz-Sdk-Invocation-Id"))
+}
 
 // request begins a change to the path's object.
 func (x *exchange) request(verb catalog.Verb) *files.Request {

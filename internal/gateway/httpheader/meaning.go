@@ -1,0 +1,93 @@
+package httpheader
+
+import (
+	"slices"
+	"strings"
+)
+
+// HTTP lets a server ignore a header that it does not know. But a put that ignores another store's append
+// header replaces the log, and one that ignores a copy's source empties it. So an API must heed each header
+// for which Asks is true, or refuse the request. In these tables a name that ends in a hyphen stands for all that begin so.
+
+// meaningful are the headers that say what a request is to do, in Quarry or elsewhere.
+var meaningful = []string{
+	"quarry-", "x-quarry-", "x-idempotency-key", "if-", "range", "content-range",
+	"x-http-method-override", "x-http-method", "x-method-override",
+	// S3 and the stores of other clouds.
+	"x-amz-", "x-goog-", "x-ms-", "x-oss-", "x-cos-", "x-obs-", "x-tos-", "x-bce-", "x-bz-", "x-emc-", "x-rgw-",
+	// Swift and Artifactory.
+	"x-copy-from", "x-delete-at", "x-delete-after", "x-object-", "x-symlink-", "x-checksum", "x-checksum-",
+	// WebDAV, and uploads that can be resumed.
+	"if", "destination", "overwrite", "x-update-range", "upload-",
+}
+
+// incidental are those among them that only say who sends a request, or how it travels. Proxies and tracers add many.
+var incidental = []string{
+	"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-id", "x-amz-id-2", "x-amz-cf-",
+	"x-goog-date", "x-goog-api-", "x-goog-iap-", "x-goog-authenticated-user-",
+	"x-ms-date", "x-ms-version", "x-ms-useragent", "x-ms-client-", "x-ms-request-", "x-ms-correlation-", "x-ms-token-", "x-ms-proxy",
+	"x-ms-workflow-", "x-ms-tracking-id", "x-ms-action-tracking-id", "x-ms-execution-location", "x-ms-activity-",
+}
+
+// Owner is the account that owns everything, as Quarry has keys but no accounts.
+const Owner = "quarry"
+
+// neutral has settings of S3, with the values that describe Quarry as it is. Any of them may also be empty.
+var neutral = []struct {
+	name   string
+	values []string
+}{
+	{"x-amz-acl", []string{"private", "bucket-owner-full-control", "bucket-owner-read"}},
+	{"x-amz-grant-", []string{"id=" + Owner, `id="` + Owner + `"`}},
+	{"x-amz-expected-bucket-owner", []string{Owner}},
+	{"x-amz-source-expected-bucket-owner", []string{Owner}},
+	{"x-amz-object-ownership", []string{"BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"}},
+	{"x-amz-request-payer", []string{"requester"}},
+	{"x-amz-bucket-namespace", []string{"global"}},
+	{"x-amz-security-token", nil},
+	{"x-amz-mfa", nil},
+	{"x-amz-tagging", nil},
+	{"x-amz-tagging-directive", []string{"COPY", "REPLACE"}},
+	{"x-amz-metadata-directive", []string{"REPLACE"}},
+	{"x-amz-storage-class", []string{"STANDARD"}},
+	{"x-amz-optional-object-attributes", []string{"RestoreStatus"}},
+	{"x-amz-checksum-mode", []string{"ENABLED"}},
+	{"x-amz-checksum-algorithm", nil},
+	{"x-amz-sdk-checksum-algorithm", nil},
+	{"x-amz-version-id", []string{"null"}},
+	{"x-amz-bucket-object-lock-enabled", []string{"false"}},
+	{"x-amz-object-lock-legal-hold", []string{"OFF"}},
+	{"x-amz-object-lock-", nil},
+	{"x-amz-bypass-governance-retention", []string{"true", "false"}},
+	{"x-amz-server-side-encryption-bucket-key-enabled", []string{"false"}},
+	{"x-amz-server-side-encryption", nil},
+	{"x-amz-server-side-encryption-", nil},
+	{"x-amz-copy-source-server-side-encryption-", nil},
+	{"x-amz-website-redirect-location", nil},
+}
+
+// Asks reports whether a request with this header asks for something else than it would without.
+func Asks(name string, values []string) bool {
+	isName := func(pattern string) bool { return Fits(name, pattern) }
+	if !slices.ContainsFunc(meaningful, isName) || slices.ContainsFunc(incidental, isName) {
+		return false
+	}
+	value := strings.Join(values, ",")
+	for _, setting := range neutral {
+		if isName(setting.name) {
+			return value != "" && !slices.ContainsFunc(setting.values, func(v string) bool { return strings.EqualFold(v, value) })
+		}
+	}
+	return true
+}
+
+// Fits reports whether a header, in any case, has a name in lower case, or begins with one that ends in a hyphen.
+func Fits(header, pattern string) bool {
+	if header == "" || header[0]|('a'-'A') != pattern[0] { // Each header of each append comes here for each pattern.
+		return false
+	}
+	if strings.HasSuffix(pattern, "-") {
+		header = header[:min(len(header), len(pattern))]
+	}
+	return len(header) == len(pattern) && strings.EqualFold(header, pattern)
+}
