@@ -9,8 +9,8 @@ TOOLS         = $(CURDIR)/bin/tools
 # They show that real programs work with Quarry; there is no gain to measure. The tag is off because they need
 # those packages. Turn it on ("make test-tools") after a change to the APIs, the console or the metrics. No
 # journal entry treats the tag: see test/README.md.
-TOOL_TESTS    = ./test/console ./test/ffmpeg ./test/monitoring ./test/s3tools
-TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone
+TOOL_TESTS    = ./test/console ./test/ffmpeg ./test/monitoring ./test/proxies ./test/s3tools
+TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone nginx haproxy
 
 COMPARE_PACKAGES = librados-dev gcc libc6-dev
 install          = [ "$$(dpkg-query -W -f '$${db:Status-Status}\n' $(1) 2>&1 | sort -u)" = installed ] || \

@@ -871,3 +871,14 @@ and no file once the new name is deleted.
 
 Such versions [now end](bugs/begun-version-outlives-the-admin-token.md). `TestAnOldAdminTokenGetsNoVersionThatOutlivesTheRotation` expected a refusal and a second run, and now demands that the first run ends the thief's version.
 `TestARecoveryWithAnEarlierSaltEndsTheVersionsOfATokenThatHadEnded` spares its two versions of `s3`, and its checks are unchanged.
+
+## `TestWhatIsNotSupportedChangesNothing`
+
+It demanded 501 for a private ACL, and for deleting tags or a policy, which [ask for nothing](what-clients-send.md). It now demands that these succeed, and 501 for a public ACL and for a delete with an unknown parameter.
+Its check that the object is unchanged stays.
+
+## Three tests that followed a new form
+
+- `TestEachKeyCanDoWhatItMayAndNothingElse` in `s3api` has an attempt for each setting's route. From a key with the right, it also accepts the 404 that says that a setting is off. Its checks of wrong keys are unchanged.
+- `TestAFollowerNoticesARewriteWhileItResumes` cuts the stream at the same byte of the file as before, and so counts the frames' lines too.
+- The helper that makes keys in `httpapi`'s tests sent `"buckets": null` for all buckets, and now sends `[]`.
