@@ -12,6 +12,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -41,7 +42,7 @@ func standInsFor(c *rig.Cluster, lost ...string) (names []string) {
 	c.Must(err)
 	c.Check(len(report.Names) == len(lost) && report.Linked == int64(len(lost)), "%d names were lost, and the report is %+v", len(lost), report)
 	for i, found := range report.Names {
-		c.Check(found.Name == lost[i] && strings.HasPrefix(found.LinkedAs, "default/lost+found/"), "for %s it has %+v", lost[i], found)
+		c.Check(found.Name == lost[i] && strings.HasPrefix(found.LinkedAs, entry.BucketOf(found.Name)+"/lost+found/"), "for %s it has %+v", lost[i], found)
 		names = append(names, found.LinkedAs)
 	}
 	return names
@@ -156,5 +157,28 @@ func TestTheSearchForLostNamesIsNotMisledByRenames(t *testing.T) {
 		_, err := renaming.Result()
 		c.Must(err)
 		deleteLastNames(c, c.NameIn(1+rounds%3))
+	})
+}
+
+func TestALostNameWaitsForItsBucket(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, oneGroupEach, func(c *rig.Cluster) {
+		name := "later/x"
+		for entry.ShardOfName(name, 2) != 2 {
+			name += "x"
+		}
+		createBucket := func() {
+			_, err := c.Meta.ChangeRoster(context.Background(), &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: &roster.PutBucket{Bucket: "later"}}})
+			c.Must(err)
+		}
+		c.Must(c.Append(c.NameIn(1), []byte("bytes")))
+		forgetIn(c, roster.RootGroup, func() {
+			createBucket()
+			forgetIn(c, 2, func() { c.Must(giveName(c, catalog.Verb_VERB_RENAME, c.NameIn(1), name)) })
+		})
+		report, err := c.Files.LinkLostNames(context.Background())
+		c.Check(err == nil && report.Linked == 0 && report.WithoutBucket == 1, "without the bucket: %+v, %v", report, err)
+		createBucket()
+		deleteLastNames(c, standInsFor(c, name)...)
 	})
 }
