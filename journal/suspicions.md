@@ -106,7 +106,7 @@ Four leads about the root group and recoveries were run in the simulation.
 
 - A store could push true points out of `REFUTED`. Real, [fixed](bugs/store-fills-the-refuted-points.md); `TestAStoreCannotNameAChangeAsAcknowledged`.
 - A drained gateway could be removed after the last other one had died. Real, [fixed](bugs/last-live-gateway-is-removed.md); `TestTheLastGatewayThatIsUpCannotBeRemoved`.
-- A recovery with only some groups old leaves files without names. Real, and [open](bugs/partial-recovery-leaves-nameless-files.md); `TestARecoveryOfOneShardLeavesNoFileWithoutAName`.
+- A recovery with only some groups old leaves files without names. Real, and [fixed](bugs/partial-recovery-leaves-nameless-files.md); `TestARecoveryOfOneShardLeavesNoFileWithoutAName`.
 - Waiting calls on buckets and keys get 503 at round trips of a second. True, and a limit of the timeouts, which guarantees.md now names. A throwaway test made 15 such calls and 15 writes at each round trip.
   None failed at 600 and 690 ms. At 800 and 950 ms, which is longer than a heartbeat waits, three calls and one failed, and no write. At one second all failed, as the gateway could no longer confirm which meta nodes are members.
 
