@@ -36,8 +36,10 @@ func (l *load) workUnderRules() {
 func (l *load) changeLifetimes(shards int) {
 	var unanswered []*operation
 	for last := (*ruling)(nil); l.world.Elapsed() < l.end || len(unanswered) > 0; {
-		l.sleepBetween(0, oneOf(l.world, time.Second, 20*time.Second))
-		l.sleepIntoBurst()
+		if len(unanswered) == 0 {
+			l.sleepBetween(0, oneOf(l.world, time.Second, 20*time.Second))
+			l.sleepIntoBurst()
+		}
 		last = &ruling{previous: last, wide: l.drawLife(), narrow: oneOf(l.world, life{}, l.drawLife())}
 		last.existing = last.wide != life{} && last.wide != forEver() && l.world.Chance(0.3)
 		for _, homes := range namesByShard(shards) {
@@ -46,7 +48,7 @@ func (l *load) changeLifetimes(shards int) {
 			l.begin(o)
 			unanswered = append(unanswered, o)
 		}
-		if !l.setLifetimes(last) {
+		if !l.setLifetimes(last, unanswered) {
 			l.record.exercised["check: rules that a shard may have missed"]++
 			continue
 		}
@@ -60,7 +62,7 @@ func (l *load) changeLifetimes(shards int) {
 }
 
 // setLifetimes returns once the root group has the rules, and reports whether the call was answered too.
-func (l *load) setLifetimes(r *ruling) bool {
+func (l *load) setLifetimes(r *ruling, unanswered []*operation) bool {
 	call := buckets.Call{Bucket: ruledBucket, IdempotencyKey: fmt.Sprint(l.world.Elapsed())}
 	rules := []*entry.Rule{{Name: call.IdempotencyKey, Expiry: r.wide.expiry(), ColdAfter: entry.Never}}
 	if r.narrow != (life{}) {
@@ -69,17 +71,28 @@ func (l *load) setLifetimes(r *ruling) bool {
 	if r.existing {
 		call.Existing = []string{""}
 	}
-	for stored := false; ; l.sleepBetween(0, 2*time.Second) {
+	for stored := false; ; {
+		const patient = 2 * time.Second
+		began, patience := l.world.Elapsed(), oneOf(l.world, patient, l.world.Between(0, 10*time.Millisecond), l.world.Between(0, 10*time.Millisecond))
 		err := l.tell(func(ctx context.Context, g *node.Gateway) error {
-			ctx, cancel := g.Runtime.WithTimeout(ctx, 2*time.Second)
+			hasty, cancel := g.Runtime.WithTimeout(ctx, patience)
 			defer cancel()
-			err := g.Buckets.SetRules(ctx, call, rules)
+			err := g.Buckets.SetRules(hasty, call, rules)
+			if err != nil {
+				_, _ = g.Meta.RefreshRoster(ctx) // Without it, the call is only repeated once more.
+			}
 			stored = stored || slices.ContainsFunc(g.Meta.Roster().RuleSet.In(ruledBucket), func(r *entry.Rule) bool { return r.Name == call.IdempotencyKey })
 			return err
 		})
+		if err != nil && patience < patient { // It is not the cluster's fault that the admin gave up.
+			for _, o := range unanswered {
+				o.dawdled += l.world.Elapsed() - began
+			}
+		}
 		if err == nil || stored {
 			return err == nil
 		}
+		l.sleepBetween(0, patience)
 	}
 }
 
