@@ -38,7 +38,8 @@ func (r *Roster) Recover(floor uint64) *Roster {
 	next.Revocations, next.Rotations = max(r.Revocations, floor)+1, max(r.Rotations, floor)+1
 	next.Version = max(r.Version, floor) + 1
 	next.DrainsChangedAt = next.Version
-	next.RuleSet = &entry.RuleSet{Revision: max(r.RuleSet.GetRevision(), floor) + 1, Rules: r.RuleSet.GetRules(), Followed: r.RuleSet.GetFollowed()}
+	next.RuleSet = cmp.Or(next.RuleSet, &entry.RuleSet{})
+	next.RuleSet.Revision = max(next.RuleSet.Revision, floor) + 1
 	return next
 }
 
