@@ -56,6 +56,9 @@ func (i *Info) ETag() string {
 	if i.Tag != "" {
 		return `"` + i.Tag + `"`
 	}
+	if i.SizedEtag {
+		return entry.SizedETag(i.File, i.ContentVersion, i.Size)
+	}
 	return entry.ETag(i.File, i.ContentVersion)
 }
 
