@@ -12,8 +12,13 @@ import (
 // The request lies unread until the script makes it.
 func (c *Cluster) Abandoned() context.Context { return c.arrive(true) }
 
-// Awaited is Abandoned for a request whose connection stays open.
+// Awaited is Abandoned for a request whose connection stays open, and which never counts as stalled, as one that waits in a pipeline.
 func (c *Cluster) Awaited() context.Context { return c.arrive(false) }
+
+// Departed is Abandoned without a moment on either side.
+func (c *Cluster) Departed() context.Context {
+	return sender.With(context.Background(), scriptedSender{c.Runtime, c.Runtime.Elapsed(), true})
+}
 
 // arrive lets a moment pass on either side, so that the order of requests is beyond doubt.
 func (c *Cluster) arrive(leaves bool) context.Context {
@@ -28,19 +33,29 @@ type scriptedSender struct {
 	left   bool
 }
 
-func (s scriptedSender) Ages() (first, last time.Duration) {
-	return s.rt.Elapsed() - s.sentAt, s.rt.Elapsed() - s.sentAt
+func (s scriptedSender) Ages() sender.Ages {
+	age := s.rt.Elapsed() - s.sentAt
+	return sender.Ages{Most: age, Least: age, InTurn: age, Last: age}
 }
 
-func (s scriptedSender) HeadAge() time.Duration { return s.rt.Elapsed() - s.sentAt }
-
-func (scriptedSender) Leeway() time.Duration { return 0 }
-
-func (scriptedSender) HeadLeeway() time.Duration { return 0 }
-
-func (s scriptedSender) LeastAge() time.Duration { return s.HeadAge() }
+func (scriptedSender) Progress() time.Duration { return 0 }
 
 func (s scriptedSender) Left() bool { return s.left }
+
+// BehindAProxy returns the context of a request that reaches the gateway now, on a connection that stays open whatever its
+// client does. Any time that passes between its steps counts as it does in a real gateway.
+func (c *Cluster) BehindAProxy() context.Context {
+	s := &proxiedSender{scriptedSender: scriptedSender{rt: c.Runtime, sentAt: c.Runtime.Elapsed()}}
+	s.stalls.Resume(s.sentAt)
+	return sender.With(context.Background(), s)
+}
+
+type proxiedSender struct {
+	scriptedSender
+	stalls sender.Stalls
+}
+
+func (s *proxiedSender) Progress() time.Duration { return s.stalls.Progress(s.rt.Elapsed()) }
 
 // Freeze pauses the gateway, and with it the script, for a time.
 func (c *Cluster) Freeze(pause time.Duration) {

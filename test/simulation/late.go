@@ -28,17 +28,12 @@ func (c *cluster) newClient() *client {
 	return &client{world: c.world, firstByte: c.world.Elapsed(), lastByte: c.world.Elapsed()}
 }
 
-func (c *client) Ages() (first, last time.Duration) {
-	return c.world.Elapsed() - c.firstByte, c.world.Elapsed() - c.lastByte
+func (c *client) Ages() sender.Ages {
+	first := c.world.Elapsed() - c.firstByte
+	return sender.Ages{Most: first, Least: first, InTurn: first, Last: c.world.Elapsed() - c.lastByte}
 }
 
-func (c *client) HeadAge() time.Duration { return c.world.Elapsed() - c.firstByte }
-
-func (*client) Leeway() time.Duration { return 0 }
-
-func (*client) HeadLeeway() time.Duration { return 0 }
-
-func (c *client) LeastAge() time.Duration { return c.HeadAge() }
+func (*client) Progress() time.Duration { return 0 }
 
 func (c *client) Left() bool { return c.left }
 

@@ -6,23 +6,27 @@ import (
 	"time"
 )
 
+// Simultaneous is how close two requests must be for either to count as the later one.
+const Simultaneous = 20 * time.Millisecond
+
 // Sender is the client of one request. Its methods are safe for concurrent use.
 type Sender interface {
-	// Ages returns how long ago the request began to arrive, at the most, and how long ago the
-	// last of its bytes so far was sent. Both include the time that they lay unread.
-	Ages() (first, last time.Duration)
-	// HeadAge returns how long ago the request's first bytes were sent, at the least.
-	HeadAge() time.Duration
-	// LeastAge is HeadAge without its presumptions about a client that has left: the head is known to be that old.
-	LeastAge() time.Duration
-	// Leeway returns how much later than Ages says the request counts as having begun, in the order of writes.
-	// It is zero unless the true moment is unknown. A request is then judged by the earliest only for being too old.
-	Leeway() time.Duration
-	// HeadLeeway returns how much older than HeadAge the head may be. That counts against the writes of other gateways.
-	// Against this one's it does not, as the request may have to follow one of those. It can grow when the body ends.
-	HeadLeeway() time.Duration
+	Ages() Ages
 	// Left reports whether the client has closed the connection, or its own half of it.
 	Left() bool
+	// Progress notes that the request has got a step further, and returns how long it has stalled so far.
+	Progress() (stalled time.Duration)
+}
+
+// Ages say how long ago a request reached this machine. After a pause, only bounds are known.
+type Ages struct {
+	// Its first bytes came between Most and Least ago. It must not undo a write that is younger than Most, and no
+	// request that is older than Least may undo it. Least may be too high by Simultaneous.
+	Most, Least time.Duration
+	// InTurn replaces Most against the writes of this gateway. It is lower if the request is known to follow one of them.
+	InTurn time.Duration
+	// Last is the age of the last of its bytes so far.
+	Last time.Duration
 }
 
 type contextKey struct{}
@@ -40,19 +44,16 @@ func From(ctx context.Context) Sender {
 	return caller{}
 }
 
-// NoteStored tells the server that a request has taken effect, whatever its answer will say.
-func NoteStored(ctx context.Context) {
-	if s, ok := From(ctx).(interface{ NoteStored() }); ok {
-		s.NoteStored()
+// NoteRefused tells the server that a request has not taken effect, though its answer may leave that open.
+func NoteRefused(ctx context.Context) {
+	if s, ok := From(ctx).(interface{ NoteRefused() }); ok {
+		s.NoteRefused()
 	}
 }
 
 // caller has only just asked, and waits for its answer.
 type caller struct{}
 
-func (caller) Ages() (first, last time.Duration) { return 0, 0 }
-func (caller) HeadAge() time.Duration            { return 0 }
-func (caller) LeastAge() time.Duration           { return 0 }
-func (caller) Leeway() time.Duration             { return 0 }
-func (caller) HeadLeeway() time.Duration         { return 0 }
-func (caller) Left() bool                        { return false }
+func (caller) Ages() Ages              { return Ages{} }
+func (caller) Left() bool              { return false }
+func (caller) Progress() time.Duration { return 0 }

@@ -6,29 +6,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// unread describes a socket's unread bytes, and reports whether the kernel could tell.
-func unread(descriptor uintptr) (queue, bool) {
-	count, err := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ)
-	if err != nil || count == 0 {
-		return queue{}, err == nil
-	}
-	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return queue{}, false
-	}
-	return queue{count, time.Duration(info.Last_data_recv) * time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED}, true
+func unread(descriptor uintptr) int64 {
+	count, _ := unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) // A broken socket has none.
+	return int64(count)
+}
+
+// infoOf returns zeros for a broken socket.
+func infoOf(descriptor uintptr) *unix.TCPInfo {
+	info, _ := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	return info
+}
+
+func sinceReceived(descriptor uintptr) time.Duration {
+	return time.Duration(infoOf(descriptor).Last_data_recv) * time.Millisecond
 }
 
 // sinceSent returns how long ago bytes were last sent, or else the connection was made.
 func sinceSent(descriptor uintptr) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return time.Duration(info.Last_data_sent) * time.Millisecond
+	return time.Duration(infoOf(descriptor).Last_data_sent) * time.Millisecond
 }
 
-func peerLeft(descriptor uintptr) bool {
-	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err != nil || info.State != unix.BPF_TCP_ESTABLISHED
-}
+func peerLeft(descriptor uintptr) bool { return infoOf(descriptor).State != unix.BPF_TCP_ESTABLISHED }

@@ -9,7 +9,9 @@ import (
 )
 
 // unread cannot tell on this system, so bytes count as arriving when they are read.
-func unread(uintptr) (queue, bool) { return queue{}, false }
+func unread(uintptr) int64 { return 0 }
+
+func sinceReceived(uintptr) time.Duration { return 0 }
 
 func sinceSent(uintptr) time.Duration { return 0 }
 

@@ -21,8 +21,6 @@ type Conn struct {
 	tcpConn
 	raw         syscall.RawConn
 	read, write transfer
-	// sightings is set by NoteArrivals.
-	sightings *sightings
 }
 
 // tcpConn is net.TCPConn without ReadFrom and WriteTo, which would go around Read and Write.
@@ -62,9 +60,6 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, nil
 	}
 	count, err := c.read.run(buffer, c.raw.Read)
-	if c.sightings != nil {
-		c.sightings.watcher.add(c)
-	}
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}

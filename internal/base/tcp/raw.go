@@ -16,10 +16,8 @@ func write(descriptor uintptr, data []byte) (int, error) {
 }
 
 func rawCall(number, descriptor uintptr, data []byte) (int, error) {
-	// The garbage collector cannot stop a raw call, so none may take long.
-	const mostBytes = 1 << 20
 	for {
-		count, _, failure := syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(min(len(data), mostBytes)))
+		count, _, failure := syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(min(len(data), longestRead)))
 		switch failure {
 		case 0:
 			return int(count), nil

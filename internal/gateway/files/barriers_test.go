@@ -72,7 +72,7 @@ func TestABarrierEndsWhenItsSenderLeaves(t *testing.T) {
 		for _, verb := range []catalog.Verb{catalog.Verb_VERB_TRUNCATE, catalog.Verb_VERB_LINK} {
 			for checks := range 6 {
 				request := &files.Request{Verb: verb, Name: busyLog, Destination: fmt.Sprint("default/", checks)}
-				ctx := sender.With(context.Background(), impatient{sender.From(departingNow(c)), &checks, func() {}})
+				ctx := sender.With(context.Background(), impatient{sender.From(c.Departed()), &checks, func() {}})
 				longest := slowestBeside(c, appendToLog, func() { _ = changeIn(ctx, c, request) })
 				c.Check(longest < 300*time.Millisecond, "beside a %v an append took %v", request.Verb, longest)
 			}
@@ -84,7 +84,7 @@ func TestABarrierEndsWhenItsSenderLeaves(t *testing.T) {
 func TestAPauseMakesNoBarrierLonger(t *testing.T) {
 	playBusyLog(t, 50*time.Millisecond, func(c *rig.Cluster) {
 		checks := 0
-		ctx := sender.With(context.Background(), dawdling{sender.From(departingNow(c)), func() {
+		ctx := sender.With(context.Background(), dawdling{sender.From(c.Departed()), func() {
 			if checks++; checks <= 3 {
 				c.Sleep(3 * time.Second)
 			}

@@ -20,12 +20,13 @@ type haltingSender struct {
 	halted bool
 }
 
-func (s *haltingSender) Ages() (first, last time.Duration) {
+func (s *haltingSender) Ages() sender.Ages {
 	if !s.halted {
 		s.halted = true
 		s.c.Sleep(time.Millisecond)
 	}
-	return s.c.Runtime.Elapsed() - s.sent, 0
+	age := s.c.Runtime.Elapsed() - s.sent
+	return sender.Ages{Most: age, Least: age}
 }
 
 // A client repeats what was too late, so that would land behind what was not.

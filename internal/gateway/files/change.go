@@ -72,7 +72,6 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 func (s *Service) Serve(ctx context.Context, request *Request) (*catalog.Info, error) {
 	info, err := s.Change(ctx, request)
 	if err == nil && request.yielded {
-		sender.NoteStored(ctx)
 		return nil, fmt.Errorf("%w: its client seemed to have left, and a later request has set the file's expiry or tier", ErrUncertain)
 	}
 	return info, err
@@ -83,7 +82,11 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 	request.sender = keyring.From(ctx)
 	w := write{request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
 	w.key, w.term = s.hashKey(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
-	defer w.body.release()
+	defer func() {
+		if w.body.release(); err != nil && !w.uncertain {
+			sender.NoteRefused(ctx)
+		}
+	}()
 	var receipt *catalog.Receipt
 	if request.Body != nil || request.Prepare != nil {
 		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {

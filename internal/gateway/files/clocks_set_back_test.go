@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -34,22 +33,6 @@ func TestAnAbandonedRequestUndoesNothingAfterTheClocksWereSetBack(t *testing.T) 
 	})
 }
 
-// departed is a sender that left as soon as it had sent its request.
-type departed struct{ age func() time.Duration }
-
-func (d departed) HeadAge() time.Duration            { return d.age() }
-func (d departed) Ages() (first, last time.Duration) { return d.age(), d.age() }
-func (departed) Leeway() time.Duration               { return 0 }
-func (departed) HeadLeeway() time.Duration           { return 0 }
-
-func (d departed) LeastAge() time.Duration { return d.HeadAge() }
-func (departed) Left() bool                { return true }
-
-func departingNow(c *rig.Cluster) context.Context {
-	sent := c.Runtime.Elapsed()
-	return sender.With(context.Background(), departed{func() time.Duration { return c.Runtime.Elapsed() - sent }})
-}
-
 // Commands that share a log entry bring back the same time, though no clock is wrong.
 func TestOneTimeHeardTwiceShedsNoWrite(t *testing.T) {
 	t.Parallel()
@@ -62,7 +45,7 @@ func TestOneTimeHeardTwiceShedsNoWrite(t *testing.T) {
 		c.Sleep(20 * time.Millisecond)
 		putText(c, name, "second")
 		c.Sleep(50 * time.Millisecond)
-		last := departingNow(c)
+		last := c.Departed()
 		c.Sleep(2 * time.Second)
 		c.Must(changeIn(last, c, textRequest(catalog.Verb_VERB_PUT, name, "last", "")))
 	})
@@ -76,7 +59,7 @@ func TestAnAbandonedRequestUndoesNothingJustAsTheClocksAreSetBack(t *testing.T) 
 		putText(c, name, "old")
 		c.Processes["meta-1"].SetSkew(-time.Hour)
 		c.Sleep(50 * time.Millisecond)
-		abandoned := departingNow(c)
+		abandoned := c.Departed()
 		c.Sleep(300 * time.Millisecond)
 		putText(c, name, "newer")
 		err := changeIn(abandoned, c, textRequest(catalog.Verb_VERB_PUT, name, "late", ""))
@@ -110,7 +93,7 @@ func TestNoSetbackLetsAnAbandonedRequestUndoALaterOne(t *testing.T) {
 							c.Processes[fmt.Sprint("meta-", i+1)].SetSkew(skew)
 						}
 						c.Sleep(400 * time.Millisecond)
-						abandoned := departingNow(c)
+						abandoned := c.Departed()
 						c.Sleep(300 * time.Millisecond)
 						putText(c, name, "newer")
 						c.Sleep(wait)
@@ -133,7 +116,7 @@ func TestAbandonedRequestsKeepTheirOrderWhileTheClocksCatchUp(t *testing.T) {
 		c.Sleep(20 * time.Second)
 		var senders []context.Context
 		for range 4 {
-			senders = append(senders, departingNow(c))
+			senders = append(senders, c.Departed())
 			c.Sleep(200 * time.Millisecond)
 		}
 		c.Sleep(3 * time.Second)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -35,26 +34,6 @@ func TestAllRequestsOfASuspendedGatewayAreLate(t *testing.T) {
 	})
 }
 
-// departedSender sent its request at a moment, and did not wait for the answer.
-type departedSender struct {
-	rt     task.Runtime
-	sentAt time.Duration
-}
-
-func (departedSender) Leeway() time.Duration { return 0 }
-
-func (departedSender) HeadLeeway() time.Duration { return 0 }
-
-func (s departedSender) LeastAge() time.Duration { return s.HeadAge() }
-
-func (s departedSender) Left() bool { return true }
-
-func (s departedSender) HeadAge() time.Duration { return s.rt.Elapsed() - s.sentAt }
-
-func (s departedSender) Ages() (first, last time.Duration) {
-	return s.rt.Elapsed() - s.sentAt, s.rt.Elapsed() - s.sentAt
-}
-
 // Refusals in one entry of the log tell the same time, though the shard's clock does not stand still.
 func TestOthersRefusalsDropNoLatestRequest(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
@@ -68,7 +47,7 @@ func TestOthersRefusalsDropNoLatestRequest(t *testing.T) {
 		c.Sleep(50 * time.Millisecond)
 		putText(c, name, "earlier")
 		c.Sleep(50 * time.Millisecond)
-		latest := sender.With(context.Background(), departedSender{c.Runtime, c.Runtime.Elapsed()})
+		latest := c.Departed()
 		c.Sleep(2 * time.Second)
 		c.Must(changeIn(latest, c, textRequest(catalog.Verb_VERB_PUT, name, "latest", "")))
 	})

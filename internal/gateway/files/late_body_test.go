@@ -13,11 +13,6 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-// lateBody is a sender whose last byte has only just come.
-type lateBody struct{ sender.Sender }
-
-func (s lateBody) Ages() (first, last time.Duration) { return s.HeadAge(), 0 }
-
 func TestABodyThatEndsAfterItsSenderHasLeftUndoesNothing(t *testing.T) {
 	const name = "default/name"
 	for story, c := range map[string]struct {
@@ -37,7 +32,7 @@ func TestABodyThatEndsAfterItsSenderHasLeftUndoesNothing(t *testing.T) {
 			}
 			rig.Play(t, rig.Shape{Shards: 1}, func(cluster *rig.Cluster) {
 				putText(cluster, name, "first")
-				ctx := sender.With(context.Background(), lateBody{sender.From(c.arrive(cluster))})
+				ctx := redate(c.arrive(cluster), func(ages *sender.Ages) { ages.Last = 0 })
 				request := textRequest(catalog.Verb_VERB_PUT, name, "slow", "")
 				request.Body = &trickle{from: strings.NewReader("slow"), before: func() {
 					if c.newer != "" {

@@ -94,19 +94,11 @@ func TestAPutWithoutKeyOrConditionsYieldsWhereverItsFileLies(t *testing.T) {
 	})
 }
 
-// presumedOlder is a sender whose request may be younger than it is taken for, as under TLS.
-type presumedOlder struct {
-	sender.Sender
-	truly sender.Sender
-}
-
-func (s presumedOlder) LeastAge() time.Duration { return s.truly.LeastAge() }
-
 func TestAPutYieldsToNoExpiryThatMayHaveComeFirst(t *testing.T) {
 	inBothPlacements(t, func(c *rig.Cluster) {
-		presumed := sender.From(c.Abandoned())
+		presumed := sender.From(c.Abandoned()) // As after a pause.
 		expireInAMinute(c, nil)
-		checkDropped(sender.With(context.Background(), presumedOlder{presumed, sender.From(c.Abandoned())}), c, putOf("late", ""))
+		checkDropped(redate(c.Abandoned(), func(ages *sender.Ages) { ages.Most, ages.InTurn = presumed.Ages().Most, presumed.Ages().Most }), c, putOf("late", ""))
 	})
 }
 

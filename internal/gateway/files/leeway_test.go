@@ -12,18 +12,26 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-// perhapsOlder is a sender whose request may have come earlier than it seems to.
-type perhapsOlder struct {
+// redated is a sender whose ages are known less exactly than the rig knows them.
+type redated struct {
 	sender.Sender
-	by time.Duration
+	change func(*sender.Ages)
 }
 
-func (s perhapsOlder) Ages() (first, last time.Duration) {
-	first, last = s.Sender.Ages()
-	return first + s.by, last
+func (s redated) Ages() sender.Ages {
+	ages := s.Sender.Ages()
+	s.change(&ages)
+	return ages
 }
 
-func (s perhapsOlder) Leeway() time.Duration { return s.by }
+func redate(ctx context.Context, change func(*sender.Ages)) context.Context {
+	return sender.With(ctx, redated{sender.From(ctx), change})
+}
+
+// perhapsOlder is for a request that may have come earlier than it seems to.
+func perhapsOlder(ctx context.Context, by time.Duration) context.Context {
+	return redate(ctx, func(ages *sender.Ages) { ages.Most, ages.InTurn = ages.Most+by, ages.InTurn+by })
+}
 
 func TestAWriteOfUncertainAgeIsNotUndoneByAnEarlierOne(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
@@ -31,7 +39,7 @@ func TestAWriteOfUncertainAgeIsNotUndoneByAnEarlierOne(t *testing.T) {
 		putText(c, name, "first")
 		c.Sleep(time.Minute)
 		older := c.Abandoned()
-		newer := sender.With(context.Background(), perhapsOlder{sender.From(c.Abandoned()), 5 * time.Second})
+		newer := perhapsOlder(c.Abandoned(), 5*time.Second)
 		c.Must(changeIn(newer, c, textRequest(catalog.Verb_VERB_PUT, name, "newer", "")))
 		err := changeIn(older, c, textRequest(catalog.Verb_VERB_PUT, name, "older", ""))
 		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, name) == "newer", "the older put got %v, and the file is %q", err, textOf(c, name))
@@ -41,21 +49,16 @@ func TestAWriteOfUncertainAgeIsNotUndoneByAnEarlierOne(t *testing.T) {
 func TestARepeatOfUncertainAgeHasTheShortestTerm(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
 		c.Sleep(3 * time.Minute)
-		ctx := sender.With(context.Background(), perhapsOlder{sender.From(c.Abandoned()), catalog.KeyedTerm})
+		ctx := perhapsOlder(c.Abandoned(), catalog.KeyedTerm)
 		err := changeIn(ctx, c, textRequest(catalog.Verb_VERB_PUT, "default/name", "again", "key"))
 		c.Check(errors.Is(err, meta.ErrTooLate), "it got %v", err)
 	})
 }
 
-// following is a sender whose request came some time earlier than it is dated, and has to follow another of its gateway.
-type following struct {
-	sender.Sender
-	by time.Duration
+// following is for a request that came some time earlier than it is dated, and has to follow another of its gateway.
+func following(ctx context.Context, by time.Duration) context.Context {
+	return redate(ctx, func(ages *sender.Ages) { ages.Most += by })
 }
-
-func (s following) HeadLeeway() time.Duration { return s.by }
-
-func (s following) LeastAge() time.Duration { return s.HeadAge() }
 
 func TestARequestThatFollowsAnotherUndoesNothingOfAnotherGateway(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
@@ -64,12 +67,12 @@ func TestARequestThatFollowsAnotherUndoesNothingOfAnotherGateway(t *testing.T) {
 		c.Sleep(time.Minute)
 		putText(c, here, "first")
 		throughSecond(c, textRequest(catalog.Verb_VERB_PUT, there, "newer", ""))
-		ctx := sender.With(context.Background(), following{sender.From(c.Abandoned()), 5 * time.Second})
+		ctx := following(c.Abandoned(), 5*time.Second)
 		c.Must(changeIn(ctx, c, textRequest(catalog.Verb_VERB_PUT, here, "second", "")))
 		err := changeIn(ctx, c, textRequest(catalog.Verb_VERB_PUT, there, "older", ""))
 		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, there) == "newer", "the older put got %v, and the file is %q", err, textOf(c, there))
 
-		ctx = sender.With(context.Background(), following{sender.From(c.Awaited()), time.Minute})
+		ctx = following(c.Awaited(), time.Minute)
 		c.Must(changeIn(ctx, c, textRequest(catalog.Verb_VERB_PUT, there, "awaited", "")))
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -116,6 +117,7 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 		if err := keyring.From(r.ctx).Check(r.ctx); err != nil {
 			return written, err
 		}
+		sender.From(r.ctx).Progress() // A copy or a checksum is a write that reads.
 		began := r.fetcher.rt.Elapsed()
 		count, err := w.Write(data)
 		if written += int64(count); err != nil {

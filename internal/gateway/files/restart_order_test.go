@@ -17,7 +17,7 @@ import (
 // queuePlaylists returns the puts of versions "0" to "3", whose senders have left as ffmpeg does.
 func queuePlaylists(c *rig.Cluster, name string, gap time.Duration) (puts []func() error) {
 	for version := range 4 {
-		ctx := departingNow(c)
+		ctx := c.Departed()
 		puts = append(puts, func() error {
 			return changeIn(ctx, c, textRequest(catalog.Verb_VERB_PUT, name, fmt.Sprint(version), ""))
 		})
@@ -73,10 +73,13 @@ func TestASecondTryIsNotDroppedForAnEarlierPut(t *testing.T) {
 				c.Start("meta-1")
 				c.Processes["meta-1"].SetSkew(-setback)
 				c.Must(c.Repacker.Resume(context.Background())) // The shard notes the restart, and does not tell the time.
-				paused := c.Runtime.Elapsed()
+				paused := c.Departed()
 				c.Freeze(8 * time.Second)
 				after := func(wait time.Duration) sender.Sender {
-					return departed{func() time.Duration { return c.Runtime.Elapsed() - paused - wait }}
+					return sender.From(redate(paused, func(ages *sender.Ages) {
+						age := ages.Most - wait
+						*ages = sender.Ages{Most: age, Least: age, InTurn: age, Last: age}
+					}))
 				}
 				put := func(s sender.Sender, text string) {
 					c.Must(changeIn(sender.With(context.Background(), s), c, textRequest(catalog.Verb_VERB_PUT, name, text, "")))

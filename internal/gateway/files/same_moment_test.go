@@ -16,7 +16,7 @@ type slowToAsk struct {
 	holdUp func()
 }
 
-func (s slowToAsk) Ages() (first, last time.Duration) {
+func (s slowToAsk) Ages() sender.Ages {
 	s.holdUp()
 	return s.Sender.Ages()
 }

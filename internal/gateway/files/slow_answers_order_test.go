@@ -25,7 +25,7 @@ func TestAnAbandonedPutUndoesNothingOverASlowLink(t *testing.T) {
 			return nil
 		}
 		c.Sleep(3 * time.Minute) // What the last fast answer showed of the shard's clock has worn off.
-		abandoned := departingNow(c)
+		abandoned := c.Departed()
 		c.Sleep(200 * time.Millisecond)
 		putText(c, name, "newer")
 		err := changeIn(abandoned, c, textRequest(catalog.Verb_VERB_PUT, name, "late", ""))

@@ -75,7 +75,7 @@ func TestAnAbandonedRequestUndoesNothingThatAnotherGatewayTook(t *testing.T) {
 							skew -= 400 * time.Millisecond
 							c.Processes["meta-1"].SetSkew(skew)
 						}
-						abandoned := departingNow(c)
+						abandoned := c.Departed()
 						c.Sleep(50 * time.Millisecond)
 						throughSecond(c, textRequest(later.verb, name, later.text, ""))
 						err := changeIn(abandoned, c, late)
@@ -118,7 +118,7 @@ func abandonAfterAnother(t *testing.T, fault func(*rig.Cluster)) {
 		var last context.Context
 		task.All(c.Runtime, func() { throughSecond(c, textRequest(catalog.Verb_VERB_PUT, name, "earlier", "")) }, func() {
 			c.Sleep(100 * time.Millisecond)
-			last = departingNow(c)
+			last = c.Departed()
 		})
 		c.Must(changeIn(last, c, textRequest(catalog.Verb_VERB_PUT, name, "last", "")))
 	})
@@ -190,7 +190,7 @@ func TestAPutThatIsGivenUpBetweenItsTriesUndoesNothing(t *testing.T) {
 			putText(c, name, "old")
 			slowDown(c, "gateway-1", 200*time.Millisecond, 0)
 			stop, left := appendMeanwhile(c, name), checks
-			ctx := sender.With(context.Background(), impatient{sender.From(departingNow(c)), &left, func() {
+			ctx := sender.With(context.Background(), impatient{sender.From(c.Departed()), &left, func() {
 				stop()
 				c.Runtime.AfterFunc(100*time.Millisecond, func() { throughSecond(c, textRequest(catalog.Verb_VERB_PUT, name, "newer", "")) })
 			}})

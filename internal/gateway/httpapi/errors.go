@@ -38,7 +38,6 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"),
 	problem.Is(files.ErrUnsupportedEncoding, http.StatusUnsupportedMediaType, "unsupported_encoding"),
 	problem.Is(files.ErrOverloaded, http.StatusTooManyRequests, "overloaded"),
-	problem.Is(httpserver.ErrOvertaken, http.StatusServiceUnavailable, "unavailable"),
 	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "no_space"),
 }
 

@@ -110,6 +110,7 @@ func (x *exchange) serve() (operation string, err error) {
 	if err := x.admit(); err != nil {
 		return route.name, err
 	}
+	httpserver.AwaitTurn(x.r, x.write(route))
 	return route.name, route.serve(x)
 }
 

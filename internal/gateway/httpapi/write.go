@@ -72,17 +72,10 @@ func (x *exchange) append() error {
 const longestBufferedPut = 1 << 20
 
 func (x *exchange) put() error {
-	if err := httpserver.AwaitTurn(x.r); err != nil {
-		return err
-	}
 	if x.r.ContentLength < 0 || x.r.ContentLength > longestBufferedPut {
 		httpserver.AllowPauses(x.r)
 	}
-	err := x.create(x.withBody(catalog.Verb_VERB_PUT))
-	if err != nil && httpserver.Overtaken(x.r) {
-		return httpserver.ErrOvertaken // Its client has done nothing wrong, as a broken body would suggest.
-	}
-	return err
+	return x.create(x.withBody(catalog.Verb_VERB_PUT))
 }
 
 func (x *exchange) overwrite() (err error) {

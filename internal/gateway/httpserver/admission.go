@@ -2,8 +2,10 @@ package httpserver
 
 import (
 	"context"
+	"hash/maphash"
 	"net"
 	"net/http"
+	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
@@ -49,8 +51,9 @@ type Admission struct {
 	longHeads *flow.Limit
 	// largestReserve is what a request that is alone can surely get.
 	largestReserve int64
-	// unread dates the requests that come behind one that is being served.
-	unread tcp.Watcher
+	turnWait       time.Duration
+	watcher        tcp.Watcher
+	lines          lines
 }
 
 // NewAdmission returns room for a number of ordinary connections.
@@ -62,6 +65,8 @@ func NewAdmission(rt task.Runtime, connections int) *Admission {
 		longHeads: flow.NewSemaphore(rt, longHeadTurns),
 
 		largestReserve: capacity / 2,
+		turnWait:       turnWait,
+		lines:          lines{byAddress: map[flow.Key]*line{}, seed: maphash.MakeSeed()},
 	}
 }
 
@@ -90,6 +95,7 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 		c.request.Release()
 		return flow.ErrOverloaded
 	}
+	c.key = key
 	c.setCaller(caller)
 	c.holding.admitted.Store(true)
 	return nil

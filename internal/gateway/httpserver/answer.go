@@ -151,7 +151,7 @@ func (a *answer) endHead(next []byte) {
 		writeField(a.out, "Content-Type", http.DetectContentType(append(a.shortBody, next[:min(len(next), 512)]...)))
 	}
 	// The request's body is read first, since some clients read nothing before they have sent all.
-	a.last = a.last || a.request.Close || a.session.conn.age.stale() || a.session.mustStop() || !a.session.body.discard()
+	a.last = a.last || a.request.Close || a.session.conn.age.stale.Load() || a.session.mustStop() || !a.session.body.discard()
 	if keptByDefault := a.request.ProtoMinor > 0; keptByDefault && a.last {
 		writeField(a.out, "Connection", "close")
 	} else if !keptByDefault && !a.last {

@@ -1,13 +1,9 @@
 package httpserver
 
 import (
-	"bufio"
-	"bytes"
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httputil"
-	"net/textproto"
 	"time"
 )
 
@@ -56,41 +52,23 @@ func KeepPipeline(r *http.Request) {
 func (b *body) begin(s *session, r *http.Request) {
 	if r.ContentLength == 0 {
 		*b = body{err: io.EOF}
-		s.conn.age.endRequest(s.hasRawInput)
 		return
 	}
 	*b = body{session: s, from: r.Body, unread: r.ContentLength, uninvited: r.ProtoMinor > 0 && expectsContinue(r)}
 	r.Body = b
-	s.conn.age.endRequest(func() bool { return s.followsBody(r) }) // A handler that needs no body does not read it.
-}
-
-// followsBody reports whether the buffer holds all of a body that is yet to be read, and more has come behind it.
-func (s *session) followsBody(r *http.Request) bool {
-	buffered, _ := s.in.Peek(s.in.Buffered()) // These are there.
-	behind := int64(len(buffered)) - r.ContentLength
-	if r.ContentLength < 0 {
-		rest := bufio.NewReader(bytes.NewReader(buffered))
-		if _, err := io.Copy(io.Discard, httputil.NewChunkedReader(rest)); err != nil {
-			return false
-		}
-		if _, err := textproto.NewReader(rest).ReadMIMEHeader(); err != nil { // The trailers.
-			return false
-		}
-		behind, _ = io.Copy(io.Discard, rest) // Memory does not fail.
-	}
-	return behind > 0 || behind == 0 && s.conn.holding.hasInput()
 }
 
 func (b *body) Read(buffer []byte) (int, error) {
 	if b.discarded {
 		return 0, errBodyLeft
 	}
+	if b.err != nil {
+		return 0, b.err
+	}
+	b.session.conn.age.Progress()
 	count, err := b.read(buffer, b.pause)
-	if b.ended() {
-		if err := b.session.arrival.endBody(); err != nil {
-			b.err = err
-			return 0, err
-		}
+	if b.session.conn.age.resume(0); b.ended() {
+		b.session.endBody()
 	}
 	return count, err
 }
@@ -109,9 +87,7 @@ func (b *body) read(buffer []byte, pause time.Duration) (count int, _ error) {
 		b.session.answer.WriteHeader(http.StatusContinue)
 	}
 	b.session.conn.allowForRead(b.session.conn.writerStall + pause)
-	if count, b.err = b.from.Read(buffer); b.ended() {
-		b.session.conn.age.endRequest(b.session.hasRawInput)
-	}
+	count, b.err = b.from.Read(buffer)
 	b.unread -= int64(count)
 	return count, b.err
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 const cutLasts, wholePut = time.Second, "PUT / HTTP/1.1\r\nHost: h\r\nContent-Length: 4\r\n\r\nbody"
@@ -41,7 +40,7 @@ func serveHeadAges(t *testing.T, l net.Listener) <-chan time.Duration {
 	ages := make(chan time.Duration, 1)
 	serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		_, _ = io.ReadAll(r.Body)
-		ages <- sender.From(r.Context()).HeadAge()
+		ages <- sender.From(r.Context()).Ages().InTurn
 	}))
 	return ages
 }
@@ -88,7 +87,6 @@ func TestAHeadIsDatedByTheBeginningOfItsTLSRecord(t *testing.T) {
 }
 
 func TestAHeadThatLayUnreadIsNotDatedByItsTail(t *testing.T) {
-	knownbug.Open(t, "cut-upload-undoes-later-write")
 	l, plain := listen(t)
 	if _, err := io.WriteString(&cutConn{Conn: plain, cut: true}, wholePut); err != nil {
 		t.Fatal(err)
@@ -113,7 +111,7 @@ func behindAWaitingRequest(t *testing.T, secured bool, first string, rest func(c
 	begun, sent, ages := make(chan struct{}), make(chan struct{}), make(chan time.Duration, 2)
 	serve(t, port, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
-			ages <- sender.From(r.Context()).HeadAge()
+			ages <- sender.From(r.Context()).Ages().InTurn
 			return
 		}
 		if r.URL.Path == "/watched" {

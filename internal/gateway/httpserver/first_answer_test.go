@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 	"net/http"
@@ -93,53 +92,6 @@ func TestAHeldRefusalLeavesBeforeTheLingering(t *testing.T) {
 			t.Error("the refusal was held to the end")
 		}
 	})
-}
-
-// Each upload is held at its commit, and the newer has stopped waiting for the older one's body.
-func TestOneOffUploadsNeverCommitSideBySide(t *testing.T) {
-	for _, first := range []string{"older", "newer"} {
-		t.Run("the "+first+" body ends first", func(t *testing.T) {
-			t.Parallel()
-			l, older := listen(t)
-			begun, committing, commit := make(chan string, 2), make(chan string, 2), make(chan struct{})
-			serve(t, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				arrival := sessionOf(r).arrival
-				arrival.all.mu.Lock()
-				arrival.accepted = arrival.accepted.Add(-turnWait)
-				arrival.all.mu.Unlock()
-				_ = AwaitTurn(r)
-				begun <- r.URL.RawQuery
-				if _, err := io.ReadAll(r.Body); err != nil {
-					w.WriteHeader(http.StatusServiceUnavailable)
-					return
-				}
-				committing <- r.URL.RawQuery
-				<-commit
-			}))
-			const end = "0\r\n\r\n"
-			_, _ = io.WriteString(older, strings.TrimSuffix(chunkedPut("list?older", "Connection: close\r\n"), end))
-			wantServed(t, begun, "older")
-			newer, olderStatus := (&site{t: t, address: l.Addr().String()}).dial(), http.StatusOK
-			steps := []func(){
-				func() { _, _ = io.WriteString(older, end) },
-				func() { _, _ = io.WriteString(newer, chunkedPut("list?newer", "Connection: close\r\n")) },
-			}
-			if first == "newer" {
-				steps[0], steps[1], olderStatus = steps[1], steps[0], http.StatusServiceUnavailable
-			}
-			steps[0]()
-			wantServed(t, committing, first)
-			steps[1]()
-			select {
-			case other := <-committing:
-				t.Errorf("the %s commits beside the %s", other, first)
-			case <-time.After(pause):
-			}
-			close(commit)
-			visitor{older, bufio.NewReader(older)}.wantAnswer(t, olderStatus)
-			newer.wantAnswer(t, http.StatusOK)
-		})
-	}
 }
 
 // To a read, a pause of the gateway is a deadline that has passed while bytes were waiting.

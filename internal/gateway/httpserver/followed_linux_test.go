@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -9,8 +10,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
-	"fernhill.example/quarry/internal/base/tcp"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // lyingUnread sends two texts, cutLasts apart, and leaves, all before the gateway runs. It returns the first request's dates.
@@ -20,14 +19,14 @@ func lyingUnread(t *testing.T, first, second string) (headAge, leeway time.Durat
 	time.Sleep(cutLasts)
 	_, _ = io.WriteString(client, second)
 	_ = client.(*net.TCPConn).CloseWrite()
-	time.Sleep(5 * tcp.ArrivalError)
+	time.Sleep(5 * sender.Simultaneous)
 	dates := make(chan [2]time.Duration, 2)
 	serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodDelete {
 			_, _ = io.ReadAll(r.Body)
 		}
-		from := sender.From(r.Context())
-		dates <- [2]time.Duration{from.HeadAge(), from.HeadLeeway()}
+		ages := sender.From(r.Context()).Ages()
+		dates <- [2]time.Duration{ages.InTurn, ages.Most - ages.InTurn}
 	}))
 	found := <-dates
 	return found[0], found[1]
@@ -61,7 +60,6 @@ func TestARequestWhoseBodyIsNotReadIsNotDatedByTheNext(t *testing.T) {
 }
 
 func TestARequestWhoseLongBodyIsNotReadIsNotDatedByTheNext(t *testing.T) {
-	knownbug.Open(t, "cut-upload-undoes-later-write")
 	request := "DELETE / HTTP/1.1\r\nHost: h\r\nContent-Length: 5000\r\n\r\n" + strings.Repeat(" ", 5000)
 	if age, leeway := lyingUnread(t, request, wholePut); age+leeway < cutLasts {
 		t.Errorf("its head is %v old", age+leeway)
@@ -69,16 +67,19 @@ func TestARequestWhoseLongBodyIsNotReadIsNotDatedByTheNext(t *testing.T) {
 }
 
 func TestARequestThatLayUnreadIsNotDatedByTheNextForItsOwnGateway(t *testing.T) {
-	knownbug.Open(t, "cut-upload-undoes-later-write")
 	if age, _ := lyingUnread(t, wholePut, wholePut); age < cutLasts {
 		t.Errorf("its head is %v old", age)
 	}
 }
 
-func TestAHeadAmongMergedSightingsIsAsOldAsTheFirst(t *testing.T) {
-	now, a := time.Now(), &age{}
-	a.note(tcp.Arrival{At: now, Seen: tcp.Sighting{At: now.Add(-time.Second), From: now.Add(-time.Minute)}})
-	if a.begin(); a.HeadAge()+a.HeadLeeway() < time.Minute {
-		t.Errorf("its head is %v old", a.HeadAge()+a.HeadLeeway())
+// The request came at the beginning of a wait, and its client gave up at the end, which under TLS sends bytes.
+func TestARequestBehindTheEndOfTLSIsNotDatedByThatEnd(t *testing.T) {
+	age := behindAWaitingRequest(t, true, "/ HTTP/1.1\r\nHost: h\r\n\r\n", func(client io.Writer, _ *cutConn) {
+		_, _ = io.WriteString(client, wholePut)
+		time.Sleep(cutLasts)
+		_ = client.(*tls.Conn).Close()
+	})
+	if age < cutLasts*3/4 {
+		t.Errorf("its head is %v old", age)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestAOneOffUploadIsPlacedByItsHeadAndDropsNoneThatWaitedForIt(t *testing.T) {
@@ -20,7 +19,6 @@ func TestAOneOffUploadIsPlacedByItsHeadAndDropsNoneThatWaitedForIt(t *testing.T)
 
 // An upload that gets 503 may have taken effect.
 func TestAOneOffUploadOfUnknownOutcomeDropsNoneThatWaitedForIt(t *testing.T) {
-	knownbug.Open(t, "one-off-put-is-backdated-to-its-connection")
 	checkOneOffPlaces(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
 }
 
@@ -38,15 +36,14 @@ func checkOneOffPlaces(t *testing.T, answer http.HandlerFunc) {
 	defer second.Close()
 	served := map[string]chan *dates{"first": make(chan *dates, 1), "second": make(chan *dates, 1)}
 	serve(t, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if AwaitTurn(r) != nil {
+		if AwaitTurn(r, Write{Names: []string{"list"}}); sessionOf(r).conn.age.givenUp() {
 			served[r.URL.RawQuery] <- nil
 			return
 		}
-		from, before := sender.From(r.Context()), time.Now()
-		began, last := from.Ages()
-		head, leeway := from.HeadAge(), from.Leeway()
+		before := time.Now()
+		ages := sender.From(r.Context()).Ages()
 		after := time.Now()
-		served[r.URL.RawQuery] <- &dates{before.Add(leeway - began), after.Add(leeway - began), after.Add(-head), after.Add(-last)}
+		served[r.URL.RawQuery] <- &dates{before.Add(-ages.Least), after.Add(-ages.Least), after.Add(-ages.InTurn), after.Add(-ages.Last)}
 		answer(w, r)
 	}))
 	_, _ = io.WriteString(second, "PUT /list?second"+upload)
@@ -63,11 +60,4 @@ func checkOneOffPlaces(t *testing.T, answer http.HandlerFunc) {
 	if two.head.Before(one.placedFrom) || two.ended.Before(one.placedFrom) {
 		t.Errorf("the first supersedes the second by %v", one.placedFrom.Sub(two.head))
 	}
-}
-
-func TestAOneOffUploadThatIsStoredWithoutASuccessDropsNoneThatWaitedForIt(t *testing.T) {
-	checkOneOffPlaces(t, func(w http.ResponseWriter, r *http.Request) {
-		sender.NoteStored(r.Context())
-		w.WriteHeader(http.StatusServiceUnavailable)
-	})
 }

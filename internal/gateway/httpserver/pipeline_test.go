@@ -1,11 +1,9 @@
 package httpserver
 
 import (
-	"bufio"
 	"crypto/tls"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -148,36 +146,4 @@ func TestAServerThatStopsGoesOnWithAPipeline(t *testing.T) {
 			client.wantAnswer(t, http.StatusOK)
 		}
 	})
-}
-
-// The older connection sends nothing until the newer one has stopped waiting for it.
-func TestAOneOffUploadThatWasPassedIsRefusedUnlessTheLaterOneFails(t *testing.T) {
-	for newerStatus, olderStatus := range map[int]int{200: 503, 503: 503, 400: 200} {
-		t.Run(fmt.Sprint(newerStatus), func(t *testing.T) {
-			t.Parallel()
-			l, older := listen(t)
-			passed, asked := make(chan struct{}), make(chan struct{})
-			serve(t, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if r.URL.RawQuery == "older" {
-					close(asked)
-				}
-				if AwaitTurn(r) != nil {
-					w.WriteHeader(http.StatusServiceUnavailable)
-				} else if r.URL.RawQuery == "newer" {
-					close(passed)
-					<-asked
-					w.WriteHeader(newerStatus)
-				}
-			}))
-			newer, err := net.Dial("tcp", l.Addr().String())
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer newer.Close()
-			_, _ = io.WriteString(newer, chunkedPut("list?newer", "Connection: close\r\n"))
-			<-passed
-			_, _ = io.WriteString(older, chunkedPut("list?older", "Connection: close\r\n"))
-			visitor{older, bufio.NewReader(older)}.wantAnswer(t, olderStatus)
-		})
-	}
 }

@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"log/slog"
@@ -28,7 +27,6 @@ func Stopping(ctx context.Context) bool { return errors.Is(context.Cause(ctx), e
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	s := &server{
 		handler: handler, logger: logger, sessions: map[*session]struct{}{},
-		arrivals:    arrivals{byAddress: map[flow.Key]*list.List{}, written: map[target]uint64{}},
 		heldAnswers: flow.NewLimit(task.System(), flow.Config{Capacity: allHeldBytes}),
 		overflows:   flow.NewLimit(task.System(), flow.Config{Capacity: allOverflowBytes}),
 	}
@@ -55,11 +53,9 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 type server struct {
 	handler      http.Handler
 	logger       *slog.Logger
-	arrivals     arrivals
 	heldAnswers  *flow.Limit
 	overflows    *flow.Limit
 	handshakeLog handshakeLog
-	pulse        pulse
 
 	// stopping is set once only pipelined requests are still begun, and running ends when those in progress are to give up.
 	stopping    atomic.Bool

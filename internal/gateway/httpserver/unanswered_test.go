@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"bufio"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -123,38 +122,6 @@ func TestARefusalEndsTheConnectionOnlyOfAClientThatWaitsForItsInvitation(t *test
 			t.Errorf("one that waits got %+v, %v", answer, err)
 		}
 	})
-}
-
-func TestAOneOffUploadWhoseBodyWasPassedIsRefusedUnlessTheLaterOneFails(t *testing.T) {
-	for newerStatus, olderStatus := range map[int]int{200: 503, 400: 200} {
-		t.Run(fmt.Sprint(newerStatus), func(t *testing.T) {
-			l, older := listen(t)
-			begun := make(chan string, 2)
-			serve(t, l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if r.URL.RawQuery == "newer" { // It has waited for as long as it will.
-					arrival := sessionOf(r).arrival
-					arrival.all.mu.Lock()
-					arrival.accepted = arrival.accepted.Add(-turnWait)
-					arrival.all.mu.Unlock()
-				}
-				_ = AwaitTurn(r)
-				begun <- r.URL.RawQuery
-				if _, err := io.ReadAll(r.Body); err != nil && Overtaken(r) {
-					w.WriteHeader(http.StatusServiceUnavailable)
-				} else if r.URL.RawQuery == "newer" {
-					w.WriteHeader(newerStatus)
-				}
-			}))
-			const end = "0\r\n\r\n"
-			_, _ = io.WriteString(older, strings.TrimSuffix(chunkedPut("list?older", "Connection: close\r\n"), end))
-			wantServed(t, begun, "older")
-			newer := (&site{t: t, address: l.Addr().String()}).dial()
-			_, _ = io.WriteString(newer, chunkedPut("list?newer", "Connection: close\r\n"))
-			newer.wantAnswer(t, newerStatus)
-			_, _ = io.WriteString(older, end)
-			visitor{older, bufio.NewReader(older)}.wantAnswer(t, olderStatus)
-		})
-	}
 }
 
 // Whoever sends an endless body without a key has no safe place, and fills no disk with answers.

@@ -128,6 +128,7 @@ func (x *exchange) serve() (operation string, err error) {
 	if err := httpserver.Admit(x.r, x.caller.FlowKey(), x.caller); err != nil {
 		return route.name, err
 	}
+	httpserver.AwaitTurn(x.r, x.write(route))
 	defer x.document.Release()
 	return route.name, route.serve(x)
 }

@@ -8,32 +8,16 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/rpc"
-	"fernhill.example/quarry/internal/base/sender"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/rig"
 )
 
-// departed is a sender that has left without waiting.
-type departed struct {
-	rt     task.Runtime
-	sentAt time.Duration
-}
-
-func (d departed) HeadAge() time.Duration            { return d.rt.Elapsed() - d.sentAt }
-func (d departed) Ages() (first, last time.Duration) { return d.HeadAge(), d.HeadAge() }
-func (departed) Leeway() time.Duration               { return 0 }
-func (departed) HeadLeeway() time.Duration           { return 0 }
-
-func (d departed) LeastAge() time.Duration { return d.HeadAge() }
-func (departed) Left() bool                { return true }
-
 // departInTurn returns the contexts of requests that have arrived 50 ms apart.
 func departInTurn(c *rig.Cluster, count int) (requests []context.Context) {
 	for range count {
-		requests = append(requests, sender.With(context.Background(), departed{c.Runtime, c.Runtime.Elapsed()}))
+		requests = append(requests, c.Departed())
 		c.Sleep(50 * time.Millisecond)
 	}
 	return requests

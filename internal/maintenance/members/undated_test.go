@@ -69,12 +69,8 @@ type impatient struct {
 	leave  func()
 }
 
-func (impatient) Leeway() time.Duration     { return 0 }
-func (impatient) HeadLeeway() time.Duration { return 0 }
-
-func (i impatient) LeastAge() time.Duration         { return i.HeadAge() }
-func (impatient) HeadAge() time.Duration            { return 0 }
-func (impatient) Ages() (first, last time.Duration) { return 0, 0 }
+func (impatient) Ages() sender.Ages       { return sender.Ages{} }
+func (impatient) Progress() time.Duration { return 0 }
 
 func (i impatient) Left() bool {
 	if *i.checks--; *i.checks == 0 {

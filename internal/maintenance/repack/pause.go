@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -40,6 +41,7 @@ func (r *Repacker) switchEverywhere(ctx context.Context, wanted *catalog.SwitchR
 			}
 			if err != nil {
 				term.GiveUp(ctx)
+				sender.NoteRefused(ctx)
 				return err
 			}
 		}

@@ -1,0 +1,30 @@
+package sender
+
+import "time"
+
+const (
+	// LongestStep is more than any step of a request takes without a fault.
+	LongestStep = time.Second
+	// StallsKept is how long a stall counts. A request that has kept moving for so long since is being sent by a live client.
+	StallsKept = time.Minute
+)
+
+// Stalls adds up the time for which a request has stood still. Its methods take the time of any one clock.
+type Stalls struct{ movedAt, stalledAt, total time.Duration }
+
+// Resume leaves out the time since the last step, as that was the client's.
+func (s *Stalls) Resume(now time.Duration) { s.movedAt = now }
+
+// Add counts a stall that has just ended.
+func (s *Stalls) Add(now, length time.Duration) { s.stalledAt, s.total = now, s.total+length }
+
+// Progress is that of a Sender.
+func (s *Stalls) Progress(now time.Duration) (stalled time.Duration) {
+	if step := now - s.movedAt; step > LongestStep {
+		s.Add(now, step)
+	} else if now-s.stalledAt > StallsKept {
+		s.total = 0
+	}
+	s.movedAt = now
+	return s.total
+}

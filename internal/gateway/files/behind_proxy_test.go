@@ -1,0 +1,79 @@
+package files_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/test/rig"
+)
+
+func TestAnOpenConnectionDoesNotVouchForARequestThatHasStalled(t *testing.T) {
+	const name, other = yieldingName, "default/other"
+	for verb, request := range map[string]files.Request{
+		"put":         {Verb: catalog.Verb_VERB_PUT, Name: name, Length: 4},
+		"overwrite":   {Verb: catalog.Verb_VERB_OVERWRITE, Name: name, Length: 4},
+		"delete":      {Verb: catalog.Verb_VERB_DELETE, Name: name},
+		"truncate":    {Verb: catalog.Verb_VERB_TRUNCATE, Name: name},
+		"expiry":      {Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(time.Hour)}},
+		"tier":        {Verb: catalog.Verb_VERB_SET_TIER, Name: name, Tier: entry.Tier_TIER_COLD},
+		"link":        {Verb: catalog.Verb_VERB_LINK, Name: name, Destination: "default/link"},
+		"rename away": {Verb: catalog.Verb_VERB_RENAME, Name: name, Destination: other},
+		"rename onto": {Verb: catalog.Verb_VERB_RENAME, Name: other, Destination: name},
+	} {
+		t.Run(verb, func(t *testing.T) {
+			inBothPlacements(t, func(c *rig.Cluster) {
+				send := func(ctx context.Context) error {
+					attempt := request
+					attempt.IdempotencyKey, attempt.Body = "k", textRequest(0, "", "late"[:request.Length], "").Body
+					return changeIn(ctx, c, &attempt)
+				}
+				putText(c, other, "other")
+				old := c.BehindAProxy()
+				c.Sleep(2 * time.Second)
+				putText(c, name, "newer")
+				version, err := c.Stat(name).Version, send(old)
+				c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, name) == "newer" && c.Stat(name).Version == version, "the old request got %v", err)
+				c.Must(send(c.BehindAProxy()))
+			})
+		})
+	}
+}
+
+// Each of their many steps is slow, and none stalls.
+func TestASlowLinkDoesNotMakeAWaitingWriterOfABusyFileLate(t *testing.T) {
+	playBusyLog(t, 300*time.Millisecond, func(c *rig.Cluster) {
+		defer appendMeanwhile(c, busyLog)()
+		c.Must(changeIn(c.BehindAProxy(), c, textRequest(catalog.Verb_VERB_PUT, busyLog, "new", "")))
+		c.Must(changeIn(c.BehindAProxy(), c, &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: busyLog, Destination: "default/taken"}))
+	})
+}
+
+// The body takes twenty seconds, of which the request stands still for the last five.
+func TestAnUploadThatHasStalledPassesOnlyWhatCameWhileItWasBeingSent(t *testing.T) {
+	for rivalAt, want := range map[int]string{5: "slow", 17: "newer"} {
+		rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+			ctx, request := redate(c.BehindAProxy(), func(ages *sender.Ages) { ages.Last = 0 }), putOf("slow", "")
+			request.Body = &trickle{from: request.Body, before: func() {
+				for second := range 20 {
+					if second == rivalAt {
+						c.Runtime.Go(func() { putText(c, yieldingName, "newer") })
+					}
+					for range 2 {
+						if c.Sleep(time.Second / 2); second < 15 {
+							sender.From(ctx).Progress()
+						}
+					}
+				}
+			}}
+			err := changeIn(ctx, c, request)
+			c.Check(textOf(c, yieldingName) == want && (err == nil) == (want == "slow"), "beside a put after %d s it got %v", rivalAt, err)
+		})
+	}
+}

@@ -1,0 +1,18 @@
+package httpapi
+
+import "fernhill.example/quarry/internal/gateway/httpserver"
+
+// write says what a request changes, if it changes anything.
+func (x *exchange) write(r *route) httpserver.Write {
+	switch r.name {
+	case "batch":
+		return httpserver.Write{Batch: true, Partial: true}
+	case "append", "overwrite":
+		return httpserver.Write{Names: []string{x.name}, Partial: true}
+	case "link", "rename":
+		return httpserver.Write{Names: []string{x.name, x.query.Get(r.parameter)}}
+	case "repack", "fsck": // Nothing waits for these.
+		return httpserver.Write{}
+	}
+	return httpserver.Write{Names: []string{x.name}}
+}

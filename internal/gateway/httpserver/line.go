@@ -1,0 +1,164 @@
+package httpserver
+
+import (
+	"container/list"
+	"hash/maphash"
+	"net/http"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+)
+
+// mostStamps is how many of the latest stamps are kept at least.
+const mostStamps = 16 << 10
+
+// lines has a line for each address that has a connection.
+type lines struct {
+	mu          sync.Mutex
+	byAddress   map[flow.Key]*line
+	connections uint64
+	// stamps are those of the last writes that nobody waited for, by a hash of address and name.
+	stamps, olderStamps map[uint64]stamp
+	seed                maphash.Seed
+}
+
+// stamp is what a later write needs in order to follow one that is over.
+type stamp struct {
+	at         time.Time
+	connection uint64
+	// certain is false of a pipelined write whose client may get an answer. That may have come after a later connection's.
+	certain bool
+}
+
+// line is the writes of one address that are under way, in order (order.go). Its mutex also guards its turns.
+type line struct {
+	// sessions is guarded by the mutex of all lines.
+	sessions int
+
+	mu    sync.Mutex
+	turns list.List
+	// pipelines are the sessions that have been sent a write without waiting for an answer, each with its key.
+	pipelines map[*session]flow.Key
+}
+
+// turn is a place in a line. A connection has one from the start, for its first request.
+type turn struct {
+	session *session
+	place   *list.Element
+	first   bool
+	// The following are set once it is declared.
+	Write
+	declared, lastOnItsConnection bool
+	key                           flow.Key
+	offset                        int64
+	// unawaited is set once its client is known not to wait for the answer.
+	unawaited bool
+	// behind has, for each pipeline, the offset up to which its requests go first.
+	behind  map[*session]int64
+	started time.Time
+	// whole is set once its body is in, and stalled if it is over and has stood still.
+	whole, stalled bool
+	changed        chan struct{}
+}
+
+// join must be called in the order in which connections were accepted.
+func (all *lines) join(s *session) {
+	all.mu.Lock()
+	if s.line = all.byAddress[s.conn.address]; s.line == nil {
+		s.line = &line{pipelines: map[*session]flow.Key{}}
+		all.byAddress[s.conn.address] = s.line
+	}
+	s.line.sessions++
+	all.connections++
+	s.number, s.turn = all.connections, &turn{session: s, first: true}
+	all.mu.Unlock()
+	s.line.update(s.turn, func(t *turn) { t.place = s.line.turns.PushBack(t) })
+}
+
+func (all *lines) leave(s *session) {
+	s.endTurn(http.StatusBadRequest)
+	s.line.mu.Lock()
+	delete(s.line.pipelines, s)
+	s.line.mu.Unlock()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if s.line.sessions--; s.line.sessions == 0 {
+		delete(all.byAddress, s.conn.address)
+	}
+}
+
+func (all *lines) hash(s *session, name string) uint64 {
+	return maphash.Comparable(all.seed, [...]string{string(s.conn.address), string(s.turn.key), name})
+}
+
+func (all *lines) setStamp(s *session, name string, last stamp) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.stamps == nil || len(all.stamps) == mostStamps {
+		all.stamps, all.olderStamps = map[uint64]stamp{}, all.stamps
+	}
+	all.stamps[all.hash(s, name)] = last
+}
+
+func (all *lines) stampOf(s *session, name string) stamp {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if last, ok := all.stamps[all.hash(s, name)]; ok {
+		return last
+	}
+	return all.olderStamps[all.hash(s, name)]
+}
+
+// update changes a turn, and wakes those that wait for it.
+func (l *line) update(t *turn, change func(*turn)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if change(t); t.changed != nil {
+		close(t.changed)
+		t.changed = nil
+	}
+}
+
+// endBody is called when all of a write has come.
+func (s *session) endBody() {
+	if s.turn == nil || !s.turn.declared {
+		return
+	}
+	// A client that has waited for each answer so far is not worth a system call, unless the gateway has stood still.
+	came := s.conn.age.came
+	followed := s.in.Buffered() > 0 || (s.turn.first || s.pipelined || came.From.Before(came.To)) && s.hasInput()
+	s.line.update(s.turn, func(t *turn) {
+		if t.whole = true; followed {
+			s.pipelined, t.unawaited, s.line.pipelines[s] = true, true, t.key
+		}
+	})
+	if !followed {
+		s.conn.age.inbox.UsedAll()
+	}
+}
+
+// endTurn follows a request, and is told the status of its answer, or zero for a 200 that is yet to be sent.
+func (s *session) endTurn(status int) {
+	t, a := s.turn, s.conn.age
+	if t == nil {
+		return
+	}
+	if t.first && s.body.ended() && s.answer.sink == nil {
+		s.endBody() // The next request may have come meanwhile, although the answer has not left.
+	}
+	mayHaveChanged, stalled := t.declared && status/100 != 4 && !a.refused.Load(), t.declared && a.Progress() > 0
+	s.line.update(t, func(t *turn) {
+		if mayHaveChanged && (t.unawaited || t.first && a.Left()) {
+			for _, name := range t.Names {
+				s.conn.admission.lines.setStamp(s, name, stamp{a.stamp(), s.number, t.first || s.conn.holding.muted.Load()})
+			}
+		}
+		if t.unawaited {
+			s.pipelined, s.line.pipelines[s] = true, t.key
+		}
+		s.line.turns.Remove(t.place)
+		t.place, t.stalled = nil, stalled
+	})
+	s.turn = nil
+}

@@ -1,0 +1,268 @@
+package httpserver
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const oneOff, lastChunk = "Connection: close\r\n", "0\r\n\r\n"
+
+// shard serves writes by the rule of the real ones. A request's path is its name, and its query tells it from the others.
+type shard struct {
+	*site
+	// commit, if set, is called before a write is judged. It may refuse it with a status.
+	commit func(query string) (status int)
+
+	mu      sync.Mutex
+	stamps  map[string]time.Time
+	written map[string][]string
+}
+
+func serveShard(t *testing.T, turnWait time.Duration, commit func(query string) int) *shard {
+	l, unused := listen(t)
+	_ = unused.Close()
+	l.check, l.admission = check, NewAdmission(task.System(), 1024)
+	l.admission.turnWait = turnWait
+	s := &shard{site: &site{t: t, address: l.Addr().String()}, commit: commit, stamps: map[string]time.Time{}, written: map[string][]string{}}
+	serve(t, l, s)
+	return s
+}
+
+func (s *shard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	name, from := r.URL.Path, sender.From(r.Context())
+	_ = Admit(r, flow.Key("key"+r.Header.Get("Key")), nil)
+	AwaitTurn(r, Write{Names: []string{name}, Partial: r.Method == http.MethodPost})
+	status := http.StatusOK
+	if _, err := io.Copy(io.Discard, r.Body); err != nil {
+		status = http.StatusBadRequest
+	} else if s.commit != nil {
+		status = s.commit(r.URL.RawQuery)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before, ages := time.Now(), from.Ages()
+	if r.Method != http.MethodPost && time.Since(s.stamps[name]) < ages.InTurn && from.Left() {
+		sender.NoteRefused(r.Context())
+		status = http.StatusServiceUnavailable
+	}
+	if w.WriteHeader(status); status == http.StatusOK {
+		s.stamps[name], s.written[name] = later(s.stamps[name], before.Add(-ages.Least)), append(s.written[name], r.URL.RawQuery)
+	}
+}
+
+func (s *shard) send(text string) visitor {
+	client := s.dial()
+	_, _ = io.WriteString(client, text)
+	return client
+}
+
+func (s *shard) wantWritten(name string, want ...string) {
+	s.t.Helper()
+	var got []string
+	for deadline := time.Now().Add(30 * time.Second); len(got) < len(want) && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		s.mu.Lock()
+		got = s.written[name]
+		s.mu.Unlock()
+	}
+	if !slices.Equal(got, want) {
+		s.t.Fatalf("%s was written by %v, want %v", name, got, want)
+	}
+}
+
+// slowerAtFirst would turn the order of writes round if they ran side by side.
+func slowerAtFirst(query string) int {
+	if query == "first" {
+		time.Sleep(5 * time.Millisecond)
+	}
+	return http.StatusOK
+}
+
+func TestWritesThatAreNotAwaitedKeepTheOrderOfTheirConnections(t *testing.T) {
+	s, methods := serveShard(t, turnWait, slowerAtFirst), []string{"PUT", "POST", "DELETE"}
+	for _, first := range methods {
+		for _, second := range methods {
+			for _, length := range []int{0, 30_000} {
+				name := fmt.Sprint(first, second, length)
+				_ = s.send(writeWithLength(first, name+"?first", length)).Close()
+				_ = s.send(writeWithLength(second, name+"?second", 0)).Close()
+				s.wantWritten("/"+name, "first", "second")
+			}
+		}
+	}
+}
+
+func TestWritesKeepTheirOrderOnTheOpenConnectionsOfAProxy(t *testing.T) {
+	s := serveShard(t, turnWait, slowerAtFirst)
+	s.send(writeWithLength("PUT", "name?first", 1000))
+	s.send(writeWithLength("DELETE", "name?second", 0))
+	s.wantWritten("/name", "first", "second")
+}
+
+// Most of the puts are still in their client's kernel when their deletes arrive.
+func TestADeleteWaitsForItsPutInAnotherConnectionsPipeline(t *testing.T) {
+	const files = 60
+	for _, pipelined := range []bool{false, true} {
+		s := serveShard(t, turnWait, slowerAtFirst)
+		puts, deletes := s.dial(), s.dial()
+		for i := range files {
+			_, _ = io.WriteString(puts, writeWithLength("PUT", fmt.Sprint(i, "?first"), 30_000))
+			if request := strings.Replace(chunkedPut(fmt.Sprint(i, "?second"), ""), "PUT", "DELETE", 1); pipelined {
+				_, _ = io.WriteString(deletes, request)
+			} else {
+				_ = s.send(request).Close()
+			}
+		}
+		for i := range files {
+			s.wantWritten(fmt.Sprint("/", i), "first", "second")
+		}
+	}
+}
+
+// Each first write stays at its commit until the second has been answered.
+func TestWritesOfClientsThatWaitRunSideBySide(t *testing.T) {
+	for story, c := range map[string]struct{ earlier, first, second string }{
+		"appends on new connections": {"", writeWithLength("POST", "name?first", 1), writeWithLength("POST", "name", 1)},
+		"puts on used connections":   {"GET /other HTTP/1.1\r\nHost: h\r\n\r\n", writeWithLength("PUT", "name?first", 1), writeWithLength("PUT", "name", 1)},
+		"uploads to other names":     {"", chunkedPut("name?first", oneOff), chunkedPut("other", oneOff)},
+		"uploads of another key":     {"", chunkedPut("name?first", oneOff), chunkedPut("name", oneOff+"Key: other\r\n")},
+	} {
+		t.Run(story, func(t *testing.T) {
+			committing, answered := make(chan string, 1), make(chan struct{})
+			defer close(answered)
+			s := serveShard(t, turnWait, func(query string) int {
+				if query == "first" {
+					committing <- query
+					<-answered
+				}
+				return http.StatusOK
+			})
+			s.send(c.first)
+			wantServed(t, committing, "first")
+			second := s.send(c.earlier)
+			if c.earlier != "" {
+				second.wantAnswer(t, http.StatusOK)
+			}
+			_, _ = io.WriteString(second, c.second)
+			_ = second.SetDeadline(time.Now().Add(turnWait / 3))
+			second.wantAnswer(t, http.StatusOK)
+		})
+	}
+}
+
+// The older connection holds back its head, or the end of its body, until the newer one has stopped waiting for it.
+func TestAOneOffUploadThatWasPassedIsRefusedUnlessTheLaterOneFails(t *testing.T) {
+	upload := chunkedPut("list?older", oneOff)
+	for _, early := range []int{0, len(upload) - len(lastChunk)} {
+		for newerStatus, olderStatus := range map[int]int{200: 503, 400: 200} {
+			t.Run(fmt.Sprint(early, newerStatus), func(t *testing.T) {
+				t.Parallel()
+				s := serveShard(t, headWait, func(query string) int { return map[string]int{"older": http.StatusOK, "newer": newerStatus}[query] })
+				older := s.send(upload[:early])
+				s.send(chunkedPut("list?newer", oneOff)).wantAnswer(t, newerStatus)
+				_, _ = io.WriteString(older, upload[early:])
+				older.wantAnswer(t, olderStatus)
+			})
+		}
+	}
+}
+
+// The newer upload has stopped waiting, and its client has left. The older then gets to its commit first.
+func TestAOneOffUploadThatWasPassedDropsNoLaterOne(t *testing.T) {
+	committing, commit := make(chan string, 1), make(chan struct{})
+	s := serveShard(t, headWait, func(query string) int {
+		if query == "newer" {
+			committing <- query
+			<-commit
+		}
+		return http.StatusOK
+	})
+	older := s.dial()
+	_ = s.send(chunkedPut("list?newer", oneOff)).Close()
+	wantServed(t, committing, "newer")
+	_, _ = io.WriteString(older, chunkedPut("list?older", oneOff))
+	older.wantAnswer(t, http.StatusOK)
+	close(commit)
+	s.wantWritten("/list", "older", "newer")
+}
+
+func TestNoUploadWaitsForOneThatHasBeenPassed(t *testing.T) {
+	l := &line{}
+	var turns []*turn
+	for range 3 {
+		next := &turn{session: &session{line: l, conn: &conn{age: &age{}, admission: &Admission{turnWait: turnWait}}}}
+		next.Names, next.declared, next.unawaited, next.place = []string{"list"}, true, true, l.turns.PushBack(next)
+		next.session.conn.age.oneOff.Store(true)
+		turns = append(turns, next)
+	}
+	if obstacle, _ := turns[1].obstacle(time.Now()); obstacle != turns[0] {
+		t.Fatal("the second upload does not wait for the first")
+	}
+	turns[1].obstacle(time.Now().Add(-turnWait))
+	l.turns.Remove(turns[1].place)
+	if obstacle, _ := turns[2].obstacle(time.Now()); obstacle != nil {
+		t.Error("the third upload waits for the stalled one")
+	}
+}
+
+// Three puts lay unread, and only the date of the last is known.
+func TestAPipelinedWriteFollowsOnlyOneThatHasChangedItsName(t *testing.T) {
+	for first, follows := range map[string]bool{"name": true, "other": false, "name?refused": false} {
+		t.Run(first, func(t *testing.T) {
+			t.Parallel()
+			l, client := listen(t)
+			_, _ = io.WriteString(client, writeWithLength("PUT", first, 1)+writeWithLength("PUT", "name?second", 1))
+			time.Sleep(cutLasts)
+			resumed, dated := time.Now(), make(chan time.Time, 1)
+			_, _ = io.WriteString(client, wholePut)
+			serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				AwaitTurn(r, Write{Names: []string{r.URL.Path}})
+				if _, _ = io.Copy(io.Discard, r.Body); r.URL.RawQuery == "refused" {
+					sender.NoteRefused(r.Context())
+				} else if r.URL.RawQuery == "second" {
+					dated <- time.Now().Add(-sender.From(r.Context()).Ages().InTurn)
+				}
+			}))
+			if early := resumed.Sub(<-dated); (early < cutLasts/2) != follows {
+				t.Errorf("the second put is dated %v before the third", early)
+			}
+		})
+	}
+}
+
+func TestOnlyTheGatewaysWaitsCountAsStalls(t *testing.T) {
+	const long = 2 * sender.LongestStep
+	for waiter, counts := range map[string]bool{"client": false, "handler": true, "listener": true} {
+		t.Run(waiter, func(t *testing.T) {
+			t.Parallel()
+			waitIn := func(place string) {
+				if place == waiter {
+					time.Sleep(long)
+				}
+			}
+			l, client := listen(t)
+			_, _ = io.WriteString(client, wholePut[:len(wholePut)-1])
+			waitIn("listener")
+			stalls := make(chan time.Duration, 1)
+			serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				waitIn("handler")
+				_, _ = io.Copy(io.Discard, r.Body)
+				stalls <- sender.From(r.Context()).Progress()
+			}))
+			waitIn("client")
+			_, _ = io.WriteString(client, "y")
+			if stalled := <-stalls; (stalled >= long*9/10) != counts {
+				t.Errorf("it has stalled for %v", stalled)
+			}
+		})
+	}
+}

@@ -1,0 +1,25 @@
+package s3api
+
+import (
+	"strings"
+
+	"fernhill.example/quarry/internal/gateway/httpserver"
+)
+
+// write says what a request changes, if it changes anything. A source that cannot be read is refused later.
+func (x *exchange) write(r route) httpserver.Write {
+	names := []string{x.name()}
+	switch r.name {
+	case "delete_many":
+		return httpserver.Write{Batch: true}
+	case "put_part", "copy_part": // A client needs their answers before it can complete the upload.
+		return httpserver.Write{}
+	case "rename":
+		source, _ := x.renameSource()
+		names = append(names, source)
+	case "copy":
+		source, _ := unescapeSource(x.header("X-Amz-Copy-Source"))
+		names = append(names, strings.TrimPrefix(source, "/"))
+	}
+	return httpserver.Write{Names: names, Partial: r.name == "append"}
+}
