@@ -16,7 +16,7 @@ share for each file and period.
   notice carries the revision, and waits for it. The same notice follows a link or a rename into the prefix.
 - A change names the revision that it replaces, or a late repeat of it could undo the next.
 - Cooling covers files that exist, as it loses nothing. A TTL does not: a mistyped rule would delete an archive at once. S3's
-  lifecycle rules differ in that.
+  lifecycle rules differ in that. A longer TTL has since [come to cover them](files-follow-rules.md).
 
 ## A new bucket inherited a deleted one's TTL
 

@@ -882,3 +882,14 @@ Its check that the object is unchanged stays.
 - `TestEachKeyCanDoWhatItMayAndNothingElse` in `s3api` has an attempt for each setting's route. From a key with the right, it also accepts the 404 that says that a setting is off. Its checks of wrong keys are unchanged.
 - `TestAFollowerNoticesARewriteWhileItResumes` cuts the stream at the same byte of the file as before, and so counts the frames' lines too.
 - The helper that makes keys in `httpapi`'s tests sent `"buckets": null` for all buckets, and now sends `[]`.
+
+## Four tests of rules and lifecycles
+
+They were wrong once [a change of one setting left the others alone](files-follow-rules.md). Nobody else has checked these yet.
+
+| test | demanded | demands now |
+|---|---|---|
+| `internal/cli/testdata/rules.txtar` | `--ttl none` removes a rule | `--remove` does, and `none` keeps files under a wider rule |
+| `TestARuleKeepsTheSettingsThatHaveNoFlag` (renamed) | a prefix's rules are merged, and keep their name and limit for uploads | they keep those, and their anchor and time for going cold too |
+| `TestLifecycleBecomesTheBucketsRules` | 501 for a disabled rule | 501 for a filter by size. `TestObjectsFollowTheirLifecycle` demands that a disabled rule expires nothing |
+| `TestGettingAndPuttingALifecycleChangesNoRule` | edited days reset the anchor | they change nothing else |

@@ -70,8 +70,8 @@ func (t *ruleTable) adopt(rules *entry.RuleSet) {
 	}
 	t.queueChanged(rules, before)
 	t.queueChanged(t.current(), rules)
-	t.ruleSet = rules.CloneVT()
-	save(t.w, ruleSetSpace.key(), rules)
+	t.ruleSet = (&entry.RuleSet{Revision: rules.Revision, Rules: rules.Rules}).CloneVT()
+	save(t.w, ruleSetSpace.key(), t.ruleSet)
 }
 
 // giveUp lets any rule set take the place of one revision, and reports whether that is the present one.
