@@ -50,7 +50,7 @@ kept in the file that --unstored names. The exit code is then 9.`,
 			// A size of zero counts as a stream's, as the files of /proc have it.
 			if !split && size > 0 && size <= client.MaxAppendBytes {
 				return a.withFiles(cmd, args[:1], func(file client.File) error {
-					return a.appendWhole(cmd, file, io.LimitReader(source, size), client.WithExpiry(expiry))
+					return a.appendWhole(cmd, file, io.LimitReader(source, size), expiry)
 				})
 			}
 			losses := &lossReport{messages: cmd.ErrOrStderr(), quote: size <= 0}
@@ -66,7 +66,7 @@ kept in the file that --unstored names. The exit code is then 9.`,
 					losses.kept.keepLinesApart()
 				}
 			}
-			s := &stream{expiry: client.WithExpiry(expiry), losses: losses, size: size}
+			s := &stream{expiry: expiry, losses: losses, size: size}
 			return a.appendStream(cmd, source, s, func() error {
 				if split {
 					return s.splitInto(args[0])
@@ -81,16 +81,17 @@ kept in the file that --unstored names. The exit code is then 9.`,
 	return cmd
 }
 
-func (a *app) appendWhole(cmd *cobra.Command, file client.File, source io.Reader, expiry client.WriteOption) error {
+func (a *app) appendWhole(cmd *cobra.Command, file client.File, source io.Reader, expiry client.Expiry) error {
 	whole, err := io.ReadAll(source)
 	if err != nil {
 		return err
 	}
 	bar := transferProgress(cmd, file.String(), int64(len(whole)))
-	appended, err := file.Append(cmd.Context(), whole, expiry, client.WithProgress(bar.set))
+	appended, err := file.Append(cmd.Context(), whole, client.WithExpiry(expiry), client.WithProgress(bar.set))
 	if bar.finish(); err != nil {
 		return err
 	}
+	warnIfStillExpiring(cmd, expiry, file, appended.Info)
 	return a.print(cmd, appended, nil)
 }
 

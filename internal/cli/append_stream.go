@@ -36,7 +36,7 @@ type stream struct {
 	app    *app
 	cmd    *cobra.Command
 	client *client.Client
-	expiry client.WriteOption
+	expiry client.Expiry
 	losses *lossReport
 	// size is that of a local file, and not positive for a pipe.
 	size int64
@@ -46,6 +46,8 @@ type stream struct {
 	// stopped is why nothing more is sent. What is still read is reported as not stored.
 	stopped  error
 	printErr error
+	// warned is set once a file has been named whose expiry the flags could not change.
+	warned bool
 }
 
 // appendStream runs work on a stream, which handles the signals from the start.
@@ -121,9 +123,12 @@ func (s *stream) ship(appends []client.Append) []client.Shipped {
 		return !gaveUp
 	}
 	for i := range appends {
-		appends[i].Options = []client.WriteOption{s.expiry}
+		appends[i].Options = []client.WriteOption{client.WithExpiry(s.expiry)}
 	}
 	results := s.shipper.AppendAll(ctx, appends)
+	for i, result := range results {
+		s.warned = s.warned || warnIfStillExpiring(s.cmd, s.expiry, appends[i].File, result.Info)
+	}
 	if announced && !gaveUp && ctx.Err() == nil {
 		s.cmd.PrintErrln("quarry: the cluster answers again")
 	}

@@ -58,3 +58,12 @@ func (f *expiryFlags) expiry() (client.Expiry, error) {
 	}
 	return client.AfterCreation(ttl), nil
 }
+
+// warnIfStillExpiring says so if an append with "--ttl none" has met a file that expires, and reports whether it did.
+func warnIfStillExpiring(cmd *cobra.Command, asked client.Expiry, file client.File, info client.Info) bool {
+	if asked != client.Never() || info.Expires.IsZero() {
+		return false
+	}
+	cmd.PrintErrf("quarry: %s still expires %s, as --ttl counts only for a new file: \"quarry expire\" can keep it\n", file, formatTime(info.Expires))
+	return true
+}
