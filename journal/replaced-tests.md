@@ -893,3 +893,32 @@ They were wrong once [a change of one setting left the others alone](files-follo
 | `TestARuleKeepsTheSettingsThatHaveNoFlag` (renamed) | a prefix's rules are merged, and keep their name and limit for uploads | they keep those, and their anchor and time for going cold too |
 | `TestLifecycleBecomesTheBucketsRules` | 501 for a disabled rule | 501 for a filter by size. `TestObjectsFollowTheirLifecycle` demands that a disabled rule expires nothing |
 | `TestGettingAndPuttingALifecycleChangesNoRule` | edited days reset the anchor | they change nothing else |
+
+## Tests that demanded service without most stores
+
+A group now [waits for its panel](panels.md). Unless a line says otherwise, the checks of data are unchanged. In `metadata/meta`:
+
+| test | now |
+|---|---|
+| Ten tests of unnoticed rollbacks and forgotten slabs, and `TestOldFoldersStopThoughNoStoreWasToldOfTheLaterWrites` (now `…Remembers…`) | They wrote while the stores were cut off. Now the stores agree and then forget (`forgetfulStores`) |
+| The marked `TestWholeMachinesThatGoBackDenyNoWriteThatNoStoreCouldBeToldOf` | `TestNoWriteIsAcknowledgedThatNoStoreCouldBeToldOf` demands a refusal, no loss, and service afterwards |
+| `TestAGatewayTakesNoAnswerFromBeforeItsOwnWrite`, and the marked one with another gateway | `TestAChangeThatTheStoresDoNotSaveIsNeitherAcknowledgedNorRead` does the same |
+| `TestStoresThatHangHoldUpAtMostOneChange`, `TestRestartedMetaNodesWaitForMostStoresButAFailoverDoesNot`, the marked `TestMetaNodesRestartThoughHalfOfTheStoresDoNotComeBack` | So do `TestAHungMinorityOfThePanelHoldsUpNothingAndAMajorityEverything`, with the same times, `TestBothAFailoverAndARestartWaitForMostOfThePanel` and `TestMetaNodesThatRestartWithoutMostOfThePanelWaitForIt` |
+| `TestStoresThatWereOnceSilentAreWaitedForAgain` | Its first write must be refused |
+| `TestHalfOfTheStoresCannotVouchForOldMetadata` | The halves are swapped, so that the change has its quorum |
+| `TestOldMetadataDeletesNothingWhenTheStoresThatKnowBetterAreDown`, `TestAStoreWithADamagedWitnessFileVouchesForNothing` | One of the stores that were down for the change hears of it, and goes back. As few know of it as before |
+| `excused_test.go` | Its stories of old machines are `TestOldMachinesDoNotStartOnAnEarlierPanel`. Half of the stores dying at once now takes the operator (`TestARecoveryNamesANewPanelAndLosesNothing`) |
+| `panel_test.go` | Three tests expect other words in the status, one of which also drains a member. Five of nine die in turn, not at once. Urgent calls are counted, not files. `TestAStoreThatLostItsPlaceCeasesToCount` gave way to `TestAWholePanelCanBeDrainedAndRemoved` |
+| `TestAGatewayStopsWholeMachinesThatGoBackByAMoment`, `TestRestartingAGatewayEndsItsLateObjection`, and `TestAStoreCannotNameAChangeAsAcknowledged` in `node/policy` | Deleted with the gateways' part. The first one's checks are now in `TestWholeMachinesThatGoBackByAMomentDenyNoWrite` |
+
+Elsewhere:
+
+| test | now |
+|---|---|
+| `TestStatusAndFsckFollowACopyCount`, `TestTheSweepKeepsTheLastCopyOfALiveSlab`, `TestADiskWhoseWritesHangIsStillASource`, `TestAStoreThatWasGivenUpIsStillASource` | All groups must wait, and then the operator names new panels |
+| `TestADeadWritersSlabKeepsAStoppedShardsBytes`, `TestADeadWritersSlabIsRepairedBeforeItsLeaseLapses`, `TestCompressedFilesMoveAwayFromALostFrame` | A dead store returns with an empty disk before the read |
+| `TestAReplacedCopyOutlivesARottenSuccessor`, "away and reported" | The report comes just before the last two stores stop |
+| `TestAStoreThatRestartsOutOfTouchKeepsRoomForItsStagedBytes` | Only the stores' questions to the shards are dropped, not all that they send |
+| `TestALostSlabKeepsNoOtherFromBeingRead` | Seven stores, not six, of which three die |
+| `TestAWriteThatLacksRacksDoesNotBlameTheMetadata` | Its four stores die in turn |
+| The simulation's "copies of the running nodes" | The stores' records go back, where the stores were cut off. As before, only the marks can tell |

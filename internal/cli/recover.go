@@ -42,7 +42,8 @@ nodes ask the other nodes about those, so start all that you can first.
 The gateways may take no admin_token while the metadata is old. So the command uses the
 token in authority.json, if that lies beside cluster.json and $QUARRY_TOKEN is not set.
 
-It also starts a cluster that waits because half of its stores or more are gone for good.`,
+It also starts a cluster that waits because most of the stores in its panel are gone for
+good: it names a new panel from those that answer. On current folders that loses no write.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !accepted {

@@ -46,7 +46,6 @@ type Gateway struct {
 // NewGateway assembles a gateway, which keeps only temporary files in scratch.
 func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	n, session, data := newWriter(w)
-	n.Meta.GiveAcknowledged(n.Mux)
 	n.reporters = append(n.reporters, func(report *inspect.Report) {
 		space, err := scratch.Space()
 		report.ScratchFull = err == nil && space.FreeBytes < chunks.MaxLength

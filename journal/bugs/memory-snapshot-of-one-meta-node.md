@@ -57,3 +57,5 @@ The leader logs that once, and the status names the gateway after a restart of t
 
 Other gateways still get the old answer: `TestAGatewayTakesNoAnswerFromBeforeAWriteThatOnlyAnotherKnowsOf` is expected to fail. The leader, the stores and the reader are then all as after a pause, so nothing marks the read that should ask.
 Every read would have to ask every gateway, and wait a second for one that falls silent. A timer does not help, as the leader's has gone back with it. Stores could say that they were lately out of touch, but one that has only missed its updates does not know that.
+
+**Closed** by [panels](../panels.md): nothing is acknowledged or read without a quorum of named stores. The gateways' part is gone, and the marked tests [were replaced](../replaced-tests.md#tests-that-demanded-service-without-most-stores) or pass.

@@ -92,3 +92,5 @@ A start now also needs five of those nine (`areEnough`). `TestOldMachinesOfALarg
 It costs availability in clusters of over ten stores: if five of the nine go down with the meta nodes, the start waits for one of them, or for `quarry recover`. One rack has that many only in a cluster of two racks, or if it has most of all stores.
 A change is still unprotected if five of the nine were down, or over 50 ms late, so that others stood in.
 The nine [shifted while the root group ran](running-root-shifts-the-nine-stores.md), which is mended.
+
+**Closed** by [panels](../panels.md): nothing is acknowledged or read without a quorum of named stores. The gateways' part is gone, and the marked tests [were replaced](../replaced-tests.md#tests-that-demanded-service-without-most-stores) or pass.

@@ -45,3 +45,5 @@ returned must refuse writes while those that count are down, and the guarantees 
 A tie-breaker, by which half suffices if it has one chosen store, fails on paper too: the two histories only need their stores renamed, since changes go on with the other half.
 
 **Review of the second fix.** Its test fails without it. By reading, no cluster with a majority of its stores up waits where it did not before, and adding a store beside excused ones leaves a set that can start.
+
+**Closed** as [a stated limit](../../docs/guarantees.md#the-panel), by the argument above. [Panels](../panels.md) took the place of excusing: a dead member is replaced within half a minute, if a majority of the panel is left.

@@ -48,7 +48,7 @@ type Cluster struct {
 	HungState string
 	// BeforeListing, if set, runs in a meta node as it begins to scan names for a listing. It may take time.
 	BeforeListing func(task.Runtime)
-	// GatewayForgets has the gateway tell the meta nodes nothing of what they have acknowledged, as if it had restarted, nor of its roster.
+	// GatewayForgets has the gateway tell the meta nodes nothing of its roster, as if it had restarted.
 	GatewayForgets bool
 
 	world    *sim.World
@@ -111,11 +111,8 @@ type overheard struct {
 }
 
 func (o overheard) Call(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
-	if o.cluster.GatewayForgets && (route.Name == "gateway.acknowledged" || route.Name == "node.access" && strings.Contains(address, "gateway-1")) {
+	if o.cluster.GatewayForgets && route.Name == "node.access" && strings.Contains(address, "gateway-1") {
 		return nil
-	}
-	if o.cluster.GatewayForgets {
-		forgetAcknowledged(request)
 	}
 	err := o.carry(ctx, address, route, request, response)
 	if delay := o.cluster.CommitDelay; err == nil && delay > 0 && strings.HasPrefix(route.Name, "meta.propose") && !task.Sleep(ctx, o.cluster.Processes[o.from], delay) {
@@ -130,19 +127,6 @@ func (o overheard) Call(ctx context.Context, address string, route rpc.Route, re
 		}
 	}
 	return err
-}
-
-func forgetAcknowledged(request rpc.Message) {
-	switch r := request.(type) {
-	case *meta.AskRequest:
-		r.Acknowledged = nil
-	case *meta.ProposeRequest:
-		r.Acknowledged = nil
-	case *meta.ProposeAllRequest:
-		for _, proposal := range r.Proposals {
-			proposal.Acknowledged = nil
-		}
-	}
 }
 
 func (o overheard) carry(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {

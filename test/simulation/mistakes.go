@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // mistake is a way to start all meta nodes on the wrong folders.
@@ -66,10 +68,10 @@ func (n *nemesis) misrestore() {
 	n.staleMeta, n.storeLosses = metas[0], placement.Copies-1 // No other fault may make a node forget.
 	defer n.disturb(n.with(config.Gateway)...)()
 	n.sleepBetween(0, 10*time.Second)
-	mend := func() {}
+	forget := func() {}
 	if kind.name == runningFolders && n.world.Chance(0.5) {
-		n.change()                              // The groups need the stores to start.
-		mend = n.cut(n.waysFromMetasToStores()) // Only the marks can tell.
+		n.change()                      // The groups need the stores to start.
+		forget = n.copyWitnessRecords() // Only the marks can tell.
 	}
 	var identities []*sim.Disk
 	for _, m := range metas {
@@ -99,8 +101,11 @@ func (n *nemesis) misrestore() {
 	}
 	n.note("mistake: %s", kind.name)
 	n.record.exercised["mistake: "+kind.name]++
+	for _, m := range metas {
+		m.cutPower()
+	}
+	forget()
 	swap(kind.founding)
-	mend()
 	if n.world.Chance(0.5) {
 		n.run()
 	}
@@ -114,13 +119,23 @@ func (n *nemesis) misrestore() {
 	swap(false)
 }
 
-func (n *nemesis) waysFromMetasToStores() (ways []direction) {
-	for _, meta := range n.with(config.Meta) {
-		for _, store := range n.with(config.Store) {
-			ways = append(ways, direction{meta, store})
+// copyWitnessRecords returns a function that restarts all stores with those copies, and with the slabs that they have by then.
+func (n *nemesis) copyWitnessRecords() (putBack func()) {
+	stores, records := n.with(config.Store), map[*machine][]byte{}
+	for _, m := range stores {
+		records[m], _ = disk.ReadFile(m.disk.Clone().Mount(n.director), store.WitnessFile) // A store without one has forgotten even more.
+	}
+	return func() {
+		for _, m := range stores {
+			m.cutPower()
+			for _, name := range []string{store.WitnessFile, store.WitnessFile + ".copy"} {
+				if err := disk.Replace(m.disk.Mount(n.director), name, records[m]); err != nil {
+					n.world.Fail(err)
+				}
+			}
+			m.start()
 		}
 	}
-	return ways
 }
 
 // change makes a change that the folders lack.

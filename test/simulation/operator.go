@@ -13,7 +13,7 @@ import (
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
-	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/metadata/witness"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/placement"
 )
@@ -143,37 +143,33 @@ func (o *operator) add(like *machine) {
 			return
 		}
 		o.sleep(time.Second)
-		o.recoverIfHalfTheStoresAreLost()
+		o.recoverIfMostOfAPanelIsLost()
 	}
 }
 
-// recoverIfHalfTheStoresAreLost does what the status advises when no majority of the
-// stores will ever answer again. The folders are current, so the checks still allow no loss.
-func (o *operator) recoverIfHalfTheStoresAreLost() {
+// recoverIfMostOfAPanelIsLost does what the status advises when no majority of a
+// panel will ever answer again. The folders are current, so the checks still allow no loss.
+func (o *operator) recoverIfMostOfAPanelIsLost() {
 	if o.world.Elapsed() < o.end+2*time.Minute {
 		return
 	}
 	_ = o.tell(func(ctx context.Context, g *node.Gateway) error {
 		known := g.Meta.Roster()
-		stores, lost := known.WithRole(config.Store), 0
-		for _, m := range o.machines {
-			if m.lost && slices.ContainsFunc(stores, func(n *roster.Node) bool { return n.Name == m.Name }) {
-				lost++
-			}
-		}
-		if 2*lost < len(stores) {
-			return nil
-		}
 		objections := inspect.Objections(known, g.Operator().Reports(ctx, known.Nodes))
+		lost := false
+		mayReturn := func(store string) bool {
+			return !slices.ContainsFunc(o.machines, func(m *machine) bool { return m.lost && m.Name == store })
+		}
 		for _, report := range objections {
 			if report.Objection != timeline.Objection_OBJECTION_TOO_FEW_STORES {
 				return nil
 			}
+			lost = lost || !witness.QuorumOf(report.Panel).MetBy(mayReturn)
 		}
-		if len(objections) == 0 {
+		if !lost {
 			return nil
 		}
-		o.record.exercised["check: half of the stores lost"]++
+		o.record.exercised["check: most of a panel lost"]++
 		return g.Operator().AcceptLoss(ctx)
 	})
 }

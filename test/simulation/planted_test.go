@@ -169,10 +169,10 @@ func plantedBugs() []plantedBug {
 			{"metadata/raftgroup/walowner.go", "if !o.mark(o.host.marks.raise) {", "if false {"},
 		}},
 		{"a change is acknowledged before the stores know", wrongAnswer + `|` + wrongFolders, []edit{
-			{"metadata/meta/witnessed.go", "response.GetCommitted().GetTimeline() == 0", "response.GetCommitted().GetTimeline() != 1"},
+			{"metadata/meta/witnessed.go", "if !waits {", "if waits {\nresult, waits = c.Response, false\n}\nif !waits {"},
 		}},
 		{"stores forget what they have witnessed", wrongAnswer + `|` + wrongFolders, []edit{
-			{"storage/store/witness.go", "if !wanted {", "if !wanted || true {"},
+			{"storage/store/witness.go", "if w.saved[file] >= changes {", "if w.saved[file] >= changes || true {"},
 		}},
 		{"stripes left short", `lack a fragment`, []edit{
 			{"maintenance/repair/restripe.go", "s.shortLeft = mostShortRestripes", ""},

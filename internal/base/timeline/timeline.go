@@ -66,6 +66,7 @@ func (h *History) Begin(id, firstIndex uint64, recoveries uint32) *History {
 	return &History{
 		Founding:   cmp.Or(h.GetFounding(), id),
 		Recovery:   recovery,
+		Panel:      h.GetPanel(),
 		Recoveries: max(h.GetRecoveries(), recoveries),
 		Timelines:  append(slices.Clone(kept), &Timeline{Id: id, FirstIndex: firstIndex}),
 	}

@@ -26,7 +26,7 @@ type Objection int32
 
 const (
 	Objection_OBJECTION_NONE Objection = 0
-	// Too few stores have answered to tell whether the metadata is current.
+	// No quorum of the group's panel answers, so nobody can tell whether the metadata is current.
 	Objection_OBJECTION_TOO_FEW_STORES Objection = 1
 	// This group's disks are not behind, but they may come from the same backup as those of a group that is.
 	Objection_OBJECTION_OTHER_GROUP Objection = 2
@@ -200,7 +200,7 @@ type Points struct {
 	Points []*Point               `protobuf:"bytes,1,rep,name=points,proto3" json:"points,omitempty"`
 	// The store once lost its record, so it may have seen any point of a group that is missing here.
 	Partial bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
-	// In a store's answer to updates: its disk is full, so it has these points only in memory.
+	// The store has these points only in memory, or could not save the last ones.
 	Unsaved       bool `protobuf:"varint,40,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -269,7 +269,9 @@ type History struct {
 	// Where the counters went on when the latest timeline began.
 	Floor uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The timeline that began with the last recovery.
-	Recovery      *Timeline `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Timeline `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Unset only before the group's first panel.
+	Panel         *Panel `protobuf:"bytes,6,opt,name=panel,proto3" json:"panel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,86 @@ func (x *History) GetRecovery() *Timeline {
 	return nil
 }
 
+func (x *History) GetPanel() *Panel {
+	if x != nil {
+		return x.Panel
+	}
+	return nil
+}
+
+// Panel names the stores that are part of a group's every quorum. Package witness has its rules.
+type Panel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cell whose plan it follows.
+	Cell uint32 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Rises with each change.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Sorted.
+	Members []string `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// During a change, the members before it. A majority of them is needed too.
+	Former        []string `protobuf:"bytes,4,rep,name=former,proto3" json:"former,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Panel) Reset() {
+	*x = Panel{}
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Panel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Panel) ProtoMessage() {}
+
+func (x *Panel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Panel.ProtoReflect.Descriptor instead.
+func (*Panel) Descriptor() ([]byte, []int) {
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Panel) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Panel) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Panel) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Panel) GetFormer() []string {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
 // Timeline is the part of a log from one entry up to the next timeline.
 type Timeline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -353,7 +435,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[3]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +447,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[3]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +460,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Timeline) GetId() uint64 {
@@ -414,7 +496,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[4]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +508,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[4]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +521,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Updates) GetUpdates() []*Update {
@@ -463,15 +545,15 @@ type Update struct {
 	Checked *Point `protobuf:"bytes,2,opt,name=checked,proto3" json:"checked,omitempty"`
 	// The history does not contain that point.
 	LacksChecked bool `protobuf:"varint,3,opt,name=lacks_checked,json=lacksChecked,proto3" json:"lacks_checked,omitempty"`
-	// Even within a timeline, the store moves on only from the checked point.
-	OnlyFromChecked bool `protobuf:"varint,60,opt,name=only_from_checked,json=onlyFromChecked,proto3" json:"only_from_checked,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A store that has no point of the group is to take this one.
+	Refill        bool `protobuf:"varint,4,opt,name=refill,proto3" json:"refill,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[5]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +565,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[5]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +578,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Update) GetLatest() *Point {
@@ -520,9 +602,9 @@ func (x *Update) GetLacksChecked() bool {
 	return false
 }
 
-func (x *Update) GetOnlyFromChecked() bool {
+func (x *Update) GetRefill() bool {
 	if x != nil {
-		return x.OnlyFromChecked
+		return x.Refill
 	}
 	return false
 }
@@ -547,7 +629,7 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x06Points\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x18\n" +
-	"\aunsaved\x18( \x01(\bR\aunsaved\"\xcb\x01\n" +
+	"\aunsaved\x18( \x01(\bR\aunsaved\"\xf9\x01\n" +
 	"\aHistory\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x06R\bfounding\x12\x1e\n" +
 	"\n" +
@@ -555,7 +637,13 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"recoveries\x127\n" +
 	"\ttimelines\x18\x03 \x03(\v2\x19.quarry.timeline.TimelineR\ttimelines\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x125\n" +
-	"\brecovery\x18\x05 \x01(\v2\x19.quarry.timeline.TimelineR\brecovery\"O\n" +
+	"\brecovery\x18\x05 \x01(\v2\x19.quarry.timeline.TimelineR\brecovery\x12,\n" +
+	"\x05panel\x18\x06 \x01(\v2\x16.quarry.timeline.PanelR\x05panel\"c\n" +
+	"\x05Panel\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\x12\x16\n" +
+	"\x06former\x18\x04 \x03(\tR\x06former\"O\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -563,12 +651,12 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"T\n" +
 	"\aUpdates\x121\n" +
 	"\aupdates\x18\x01 \x03(\v2\x17.quarry.timeline.UpdateR\aupdates\x12\x16\n" +
-	"\x06urgent\x18< \x01(\bR\x06urgent\"\xbb\x01\n" +
+	"\x06urgent\x18< \x01(\bR\x06urgent\"\xad\x01\n" +
 	"\x06Update\x12.\n" +
 	"\x06latest\x18\x01 \x01(\v2\x16.quarry.timeline.PointR\x06latest\x120\n" +
 	"\achecked\x18\x02 \x01(\v2\x16.quarry.timeline.PointR\achecked\x12#\n" +
-	"\rlacks_checked\x18\x03 \x01(\bR\flacksChecked\x12*\n" +
-	"\x11only_from_checked\x18< \x01(\bR\x0fonlyFromChecked*\x8e\x01\n" +
+	"\rlacks_checked\x18\x03 \x01(\bR\flacksChecked\x12\x16\n" +
+	"\x06refill\x18\x04 \x01(\bR\x06refillJ\x04\b<\x10=*\x8e\x01\n" +
 	"\tObjection\x12\x12\n" +
 	"\x0eOBJECTION_NONE\x10\x00\x12\x1c\n" +
 	"\x18OBJECTION_TOO_FEW_STORES\x10\x01\x12\x19\n" +
@@ -589,28 +677,30 @@ func file_internal_base_timeline_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_timeline_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_timeline_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_base_timeline_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_base_timeline_timeline_proto_goTypes = []any{
 	(Objection)(0),   // 0: quarry.timeline.Objection
 	(*Point)(nil),    // 1: quarry.timeline.Point
 	(*Points)(nil),   // 2: quarry.timeline.Points
 	(*History)(nil),  // 3: quarry.timeline.History
-	(*Timeline)(nil), // 4: quarry.timeline.Timeline
-	(*Updates)(nil),  // 5: quarry.timeline.Updates
-	(*Update)(nil),   // 6: quarry.timeline.Update
+	(*Panel)(nil),    // 4: quarry.timeline.Panel
+	(*Timeline)(nil), // 5: quarry.timeline.Timeline
+	(*Updates)(nil),  // 6: quarry.timeline.Updates
+	(*Update)(nil),   // 7: quarry.timeline.Update
 }
 var file_internal_base_timeline_timeline_proto_depIdxs = []int32{
 	1, // 0: quarry.timeline.Points.points:type_name -> quarry.timeline.Point
-	4, // 1: quarry.timeline.History.timelines:type_name -> quarry.timeline.Timeline
-	4, // 2: quarry.timeline.History.recovery:type_name -> quarry.timeline.Timeline
-	6, // 3: quarry.timeline.Updates.updates:type_name -> quarry.timeline.Update
-	1, // 4: quarry.timeline.Update.latest:type_name -> quarry.timeline.Point
-	1, // 5: quarry.timeline.Update.checked:type_name -> quarry.timeline.Point
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 1: quarry.timeline.History.timelines:type_name -> quarry.timeline.Timeline
+	5, // 2: quarry.timeline.History.recovery:type_name -> quarry.timeline.Timeline
+	4, // 3: quarry.timeline.History.panel:type_name -> quarry.timeline.Panel
+	7, // 4: quarry.timeline.Updates.updates:type_name -> quarry.timeline.Update
+	1, // 5: quarry.timeline.Update.latest:type_name -> quarry.timeline.Point
+	1, // 6: quarry.timeline.Update.checked:type_name -> quarry.timeline.Point
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_timeline_timeline_proto_init() }
@@ -624,7 +714,7 @@ func file_internal_base_timeline_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_timeline_timeline_proto_rawDesc), len(file_internal_base_timeline_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

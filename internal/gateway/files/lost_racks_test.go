@@ -14,6 +14,7 @@ func TestAWriteThatLacksRacksDoesNotBlameTheMetadata(t *testing.T) {
 		c.Must(c.Append("default/log", []byte("x")))
 		for _, store := range []string{"store-2", "store-3", "store-5", "store-6"} {
 			c.CutPower(store)
+			c.AwaitPanelsWithout(store)
 		}
 		c.Sleep(2 * time.Minute)
 		for range 10 {

@@ -359,7 +359,7 @@ type GroupReport struct {
 	BacklogSeconds float64 `protobuf:"fixed64,30,opt,name=backlog_seconds,json=backlogSeconds,proto3" json:"backlog_seconds,omitempty"`
 	// Set by any replica: it waits because too few members answer.
 	NoQuorum bool `protobuf:"varint,31,opt,name=no_quorum,json=noQuorum,proto3" json:"no_quorum,omitempty"`
-	// Set on a replica that has the votes to lead, but not the stores' consent.
+	// Set on a replica that has the votes to lead, but not the stores' consent, and on a leader that lacks its panel.
 	Objection      timeline.Objection `protobuf:"varint,32,opt,name=objection,proto3,enum=quarry.timeline.Objection" json:"objection,omitempty"`
 	ObjectingStore string             `protobuf:"bytes,33,opt,name=objecting_store,json=objectingStore,proto3" json:"objecting_store,omitempty"`
 	// The replica knows of its group's founding. One on an empty folder does not.
@@ -368,6 +368,8 @@ type GroupReport struct {
 	Unconfirmed bool `protobuf:"varint,35,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The replica has no leader, and hears a peer that has not been through the same recovery.
 	Estranged bool `protobuf:"varint,36,opt,name=estranged,proto3" json:"estranged,omitempty"`
+	// The stores that are part of the group's quorum, as far as this replica knows.
+	Panel *timeline.Panel `protobuf:"bytes,37,opt,name=panel,proto3" json:"panel,omitempty"`
 	// The replica has been waiting for its disk for several seconds.
 	Stalled bool `protobuf:"varint,45,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Set by the leader: the members for which the log grows too quickly to catch up from a snapshot.
@@ -555,6 +557,13 @@ func (x *GroupReport) GetEstranged() bool {
 	return false
 }
 
+func (x *GroupReport) GetPanel() *timeline.Panel {
+	if x != nil {
+		return x.Panel
+	}
+	return nil
+}
+
 func (x *GroupReport) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
@@ -678,7 +687,7 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xca\x06\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xf8\x06\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -703,7 +712,8 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\x0fobjecting_store\x18! \x01(\tR\x0eobjectingStore\x12\x18\n" +
 	"\afounded\x18\" \x01(\bR\afounded\x12 \n" +
 	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12\x1c\n" +
-	"\testranged\x18$ \x01(\bR\testranged\x12\x18\n" +
+	"\testranged\x18$ \x01(\bR\testranged\x12,\n" +
+	"\x05panel\x18% \x01(\v2\x16.quarry.timeline.PanelR\x05panel\x12\x18\n" +
 	"\astalled\x18- \x01(\bR\astalled\x12\x16\n" +
 	"\x06outrun\x18. \x03(\x04R\x06outrun\x12(\n" +
 	"\x10rack_bound_slabs\x18< \x01(\x03R\x0erackBoundSlabs\"l\n" +
@@ -735,6 +745,7 @@ var file_internal_maintenance_inspect_inspect_proto_goTypes = []any{
 	(*GroupReport)(nil),     // 4: quarry.inspect.GroupReport
 	(*Remainder)(nil),       // 5: quarry.inspect.Remainder
 	(timeline.Objection)(0), // 6: quarry.timeline.Objection
+	(*timeline.Panel)(nil),  // 7: quarry.timeline.Panel
 }
 var file_internal_maintenance_inspect_inspect_proto_depIdxs = []int32{
 	4, // 0: quarry.inspect.Report.groups:type_name -> quarry.inspect.GroupReport
@@ -742,11 +753,12 @@ var file_internal_maintenance_inspect_inspect_proto_depIdxs = []int32{
 	2, // 2: quarry.inspect.Report.mismatches:type_name -> quarry.inspect.Mismatch
 	5, // 3: quarry.inspect.GroupReport.remainders:type_name -> quarry.inspect.Remainder
 	6, // 4: quarry.inspect.GroupReport.objection:type_name -> quarry.timeline.Objection
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: quarry.inspect.GroupReport.panel:type_name -> quarry.timeline.Panel
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_inspect_inspect_proto_init() }

@@ -64,6 +64,9 @@ func TestStatusAndFsckFollowACopyCount(t *testing.T) {
 
 		c.CutPower("store-2")
 		c.CutPower("store-3")
+		c.Until("a missed panel", time.Minute, func() bool { return says(status(c), "no majority of the stores answers") })
+		c.AddStore("store-4", "store-4")
+		c.NameNewPanels()
 		c.Until("a missed slab", time.Minute, func() bool { return says(status(c), "1 slabs have no copy within reach") })
 		c.Check(fsck(c) == inspect.Fsck{Files: 1, MissingChunks: 1}, "%+v", fsck(c))
 

@@ -6,15 +6,11 @@ import (
 	"maps"
 	"slices"
 
-	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// largestPlainCluster is the most stores of which any majority can start the metadata.
-const largestPlainCluster = 10
-
-// Objections returns, for each group that does not start for its folders' sake, the report with the gravest objection.
+// Objections returns, for each group that waits for its panel or for its folders' sake, the report with the gravest objection.
 // If one group is outdated, so are those that only wait for it. The reports are those of the roster's nodes.
 func Objections(known *roster.Roster, reports []*Report) map[uint32]*GroupReport {
 	objections, leaders, held := map[uint32]*GroupReport{}, Leaders(reports), map[uint32]bool{}
@@ -23,7 +19,7 @@ func Objections(known *roster.Roster, reports []*Report) map[uint32]*GroupReport
 		answered[known.Nodes[i].Id] = report != nil
 		for _, group := range report.GetGroups() {
 			held[group.Group] = held[group.Group] || len(group.Voters) > 0
-			if leaders[group.Group] == nil && outweighs(group, objections[group.Group]) {
+			if leader := leaders[group.Group]; (leader == nil || leader == group) && outweighs(group, objections[group.Group]) {
 				objections[group.Group] = group
 			}
 		}
@@ -75,15 +71,8 @@ func (o observation) objectionProblems() (problems []Problem) {
 			"To begin a new cluster and give up all data, empty all folders, and give every node a new identity from \"quarry init\".")
 	add(outdated, "the meta nodes' folders are an old copy ("+stores[outdated]+" has seen later changes)",
 		`Stop all meta nodes, then start them on their newest folders, and nothing is lost. If it is only that store which has a wrong folder, stop it, or name it in a file excluded-stores in each meta node's identity. `+
-			`If it is a gateway, and the cluster has run on these folders since they were restored, restart the gateway. `+
 			`Only if the newest folders are gone for good, see "quarry recover".`)
 	add(timeline.Objection_OBJECTION_OTHER_GROUP, "in another group, all replicas that answer are behind the stores, so their own folders may be an old copy too",
 		`Start the meta nodes that are down. Only if they are gone for good, see "quarry recover".`)
-	tooFew := "no majority of the stores answers"
-	if o.roster.Count(config.Store) > largestPlainCluster {
-		tooFew = "either most stores do not answer, or five of the nine that are told of changes first"
-	}
-	add(timeline.Objection_OBJECTION_TOO_FEW_STORES, tooFew+", so they cannot tell whether the meta nodes' folders are current",
-		`Start the stores. Only if they are gone for good, see "quarry recover".`)
-	return problems
+	return append(problems, o.panelProblems(objections)...)
 }

@@ -109,7 +109,7 @@ func describe(current *roster.Roster, node *roster.Node, leaders map[uint32]*ins
 			}
 		}
 	}
-	if m.State = Draining; m.Replicas == 0 && m.CopiesLeft == 0 && m.UncountedShards == 0 {
+	if m.State = Draining; m.Replicas == 0 && m.CopiesLeft == 0 && m.UncountedShards == 0 && !isLeavingPanels(current, node, leaders) {
 		m.State = Drained
 	}
 	return m

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/test/rig"
 )
@@ -76,9 +79,14 @@ func TestAStoreThatRestartsOutOfTouchKeepsRoomForItsStagedBytes(t *testing.T) {
 			c.Must(c.Append(fmt.Sprint("default/", i), content))
 		}
 		c.Sleep(20 * time.Second)
+		c.Carry = func(_ context.Context, from string, message rpc.Message) error { // They still serve as witnesses.
+			if _, asks := message.(*meta.AskRequest); asks && slices.Contains(stores, from) {
+				return rpc.ErrNotSent
+			}
+			return nil
+		}
 		for _, store := range stores {
 			c.CutPower(store)
-			c.Cut(store, "meta-1")
 			c.Start(store)
 		}
 		written := before
@@ -90,7 +98,7 @@ func TestAStoreThatRestartsOutOfTouchKeepsRoomForItsStagedBytes(t *testing.T) {
 			}
 		}
 		c.Check(written > before, "the restarted stores took no write at all")
-		c.Heal()
+		c.Carry = nil
 		c.Must(c.Repacker.Resume(ctx))
 		c.Until("an empty backlog", 5*time.Minute, func() bool { return c.Inspector.Status(ctx).Repack.BacklogFiles == 0 })
 		c.Until("room", time.Minute, func() bool { return c.Append("default/new", content) == nil })

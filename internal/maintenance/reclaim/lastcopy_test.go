@@ -32,6 +32,8 @@ func TestTheSweepKeepsTheLastCopyOfALiveSlab(t *testing.T) {
 		}
 		before := c.Disks[away].UsedBytes()
 		c.Start(away)
+		c.Sleep(time.Minute)
+		c.NameNewPanels()
 		c.Sleep(5 * time.Minute)
 		if after := c.Disks[away].UsedBytes(); after < 2<<20 {
 			t.Errorf("%s came back with the last copy of a live file (%d KiB), and deleted it (%d KiB are left)", away, before>>10, after>>10)

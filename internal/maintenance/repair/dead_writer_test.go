@@ -51,6 +51,12 @@ func TestADeadWritersSlabIsRepairedWhileAnotherShardIsDown(t *testing.T) {
 	}
 }
 
+// replaceDisk brings a store back as a witness, and without its copies.
+func replaceDisk(c *rig.Cluster, store string) {
+	c.Wipe(store)
+	c.Start(store)
+}
+
 // The stopped shard's bytes are the slab's last, and nobody is left who knows of them.
 func TestADeadWritersSlabKeepsAStoppedShardsBytes(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 4}, func(c *rig.Cluster) {
@@ -65,6 +71,7 @@ func TestADeadWritersSlabKeepsAStoppedShardsBytes(t *testing.T) {
 		c.CutPower(holders[1])
 		c.CutPower(holders[2])
 		c.Heal()
+		replaceDisk(c, holders[2])
 		c.Check(bytes.Equal(c.Read(near), content), "the running shard's file is wrong")
 		c.Start(holders[0])
 		c.Start(holders[1])
@@ -94,6 +101,7 @@ func TestADeadWritersSlabIsRepairedBeforeItsLeaseLapses(t *testing.T) {
 		c.CutPower("store-2")
 		c.CutPower("store-3")
 		c.Heal()
+		replaceDisk(c, "store-3")
 		c.Check(bytes.Equal(c.Read(file), content), "the file is wrong")
 	})
 }

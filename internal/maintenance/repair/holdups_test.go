@@ -30,6 +30,7 @@ func TestADiskWhoseWritesHangIsStillASource(t *testing.T) {
 		}
 		c.CutPower("store-2")
 		c.CutPower("store-3")
+		c.NameNewPanels()
 		c.Until("the repair", 10*time.Minute, func() bool { return countOn(c, "store-4")+countOn(c, "store-5")+countOn(c, "store-6") == 3 })
 	})
 }

@@ -134,6 +134,7 @@ func TestCompressedFilesMoveAwayFromALostFrame(t *testing.T) {
 			c.Check(!readsAs(c, names[1], content, 0, len(content)), "nothing is lost")
 			c.Until("the move", 10*time.Minute, func() bool { return slabOf(c, names[0]) != chunk.Slab && slabOf(c, names[2]) != chunk.Slab })
 			c.CutPower(last)
+			replaceDisk(c, last)
 			c.Check(readsAs(c, names[0], content, 0, len(content)) && readsAs(c, names[2], content, 0, len(content)), "sound files were lost")
 		})
 	}

@@ -41,6 +41,13 @@ func TestAReplacedCopyOutlivesARottenSuccessor(t *testing.T) {
 				c.Must(err)
 				_, err = file.WriteAt(content, 0)
 				c.Must(err)
+				report := func() {
+					_, err = c.Inspector.Meta.Do(context.Background(), entry.ShardOf(record.Id), &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: record.Id}})
+					c.Must(err)
+				}
+				if name == "away and reported" { // Without any store, the shard takes no report.
+					report()
+				}
 				for _, other := range []string{"store-2", "store-3"} {
 					c.CutPower(other)
 					switch name[:4] {
@@ -52,9 +59,8 @@ func TestAReplacedCopyOutlivesARottenSuccessor(t *testing.T) {
 						c.Start(other)
 					}
 				}
-				if len(name) > 4 {
-					_, err = c.Inspector.Meta.Do(context.Background(), entry.ShardOf(record.Id), &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: record.Id}})
-					c.Must(err)
+				if len(name) > 4 && name[:4] != "away" {
+					report()
 				}
 				c.Sleep(time.Minute)
 				c.Start("store-1")

@@ -99,6 +99,7 @@ func TestAStoreThatWasGivenUpIsStillASource(t *testing.T) {
 				return syscall.EROFS
 			}
 		}
+		c.NameNewPanels()
 		c.Until("the copies to leave the read-only disks", 5*time.Minute, func() bool {
 			return countOn(c, "store-1")+countOn(c, "store-2")+countOn(c, "store-3") == 0
 		})

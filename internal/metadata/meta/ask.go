@@ -81,7 +81,7 @@ func (c *Client) askLong(ctx context.Context, shard uint32, query *catalog.Query
 }
 
 func (c *Client) sendQueries(ctx context.Context, request *AskRequest) Reply[*catalog.Answer] {
-	request.Call, request.Acknowledged = c.newCall(), c.groups[request.Shard].committed.Load()
+	request.Call = c.newCall()
 	response, _, err := c.call(ctx, request.Shard, askRoute, request, attemptTimeout)
 	return Reply[*catalog.Answer]{Each: response.GetAnswers(), Err: err}
 }

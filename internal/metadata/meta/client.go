@@ -15,7 +15,6 @@ import (
 	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
-	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -88,8 +87,6 @@ type groupClient struct {
 	foundAt atomic.Int64
 	// refusedAt is when a request was last turned away for overload, or zero.
 	refusedAt atomic.Int64
-	// committed is the latest change that the group has acknowledged.
-	committed atomic.Pointer[timeline.Point]
 
 	time shardTime
 
@@ -139,7 +136,7 @@ func (c *Client) EachShard(work func(shard uint32) error) error {
 func (c *Client) adopt(newer *roster.Roster) {
 	c.adopting.Lock()
 	defer c.adopting.Unlock()
-	if newer.GetVersion() > c.Roster().Version {
+	if known := c.Roster(); newer.GetVersion() > known.Version && newer.EditedAt >= known.EditedAt { // See lostroster.go.
 		c.roster.Store(newer.CloneVT())
 		c.adopted.Notify()
 	}
@@ -179,7 +176,7 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 	if first != nil {
 		began = first.sent
 	}
-	deadline := began + retryTimeout
+	deadline, lacksPanel := began+retryTimeout, false
 	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
 	for named := uint64(0); first != nil || ctx.Err() == nil && c.rt.Elapsed() < deadline; first, named = nil, response.Leader {
 		believed := leader.Load()
@@ -192,14 +189,13 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 			proposal.Late = 0 // A repeat would count the same commits again, perhaps against another node.
 		}
 		node, sent, err := first.node, first.sent, first.err
-		response = first.response
+		response, lacksPanel = first.response, lacksPanel || first.response.LacksPanel
 		if extended := c.rt.Elapsed() - sent - timeout; extended > 0 {
 			deadline = min(deadline+extended, began+longestCall) // The node was working on it for so much longer.
 		}
 		switch {
 		case err == nil && response.Status == Status_STATUS_ANSWERED:
 			c.found(group, believed, node)
-			c.groups[group].noteCommitted(response.Committed)
 			return response, repeated, nil
 		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
 			c.found(group, believed, node)
@@ -225,6 +221,9 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 			leader.CompareAndSwap(believed, cmp.Or(response.Leader, after(node, c.Roster().Groups[group].Holders())))
 		}
 		backoff.Sleep(ctx, c.rt)
+	}
+	if lacksPanel {
+		return nil, repeated, fmt.Errorf("%w, which waits for a majority of the stores in its panel", unavailable(group))
 	}
 	return nil, repeated, unavailable(group)
 }

@@ -41,7 +41,7 @@ func TestAStoreWithADamagedWitnessFileVouchesForNothing(t *testing.T) {
 				}
 			})
 		})
-		// All stores are up when the old folders start.
+		// All stores are up when the old folders start, but one has missed the change and one has gone back.
 		t.Run(fmt.Sprint("deletes/damaged=", rot), func(t *testing.T) {
 			rig.Play(t, shape, func(c *rig.Cluster) {
 				const name = "default/reprieved"
@@ -51,11 +51,13 @@ func TestAStoreWithADamagedWitnessFileVouchesForNothing(t *testing.T) {
 				c.Sleep(time.Minute)
 				backup := backUpMachines(c, allMetas)
 				c.CutPower("store-2")
-				c.CutPower("store-3")
+				third := c.Copy("store-3")
 				_, err = c.Files.Change(ctx, &files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: entry.Permanent()})
 				c.Must(err)
 				c.Sleep(10 * time.Second)
 				c.CutPower("store-1")
+				c.CutPower("store-3")
+				c.Restore("store-3", third)
 				c.Check(!rot || c.Disks["store-1"].Rot(store.WitnessFile), "there is no such file")
 				right := restartMachines(c, allMetas, backup)
 				c.Start("store-1")

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -19,7 +18,7 @@ func restartBesideDeadStores(t *testing.T, stores, dead int, apart time.Duration
 			c.Sleep(apart)
 		}
 		found, err := c.Inspector.Fsck(context.Background())
-		c.Check(err == nil && found.MissingChunks == 0 && (apart == 0 || found.UnderReplicatedChunks == 0), "before the restart: %+v, %v", found, err)
+		c.Check(err == nil && found.MissingChunks == 0 && found.UnderReplicatedChunks == 0, "before the restart: %+v, %v", found, err)
 		c.Check(string(c.Read("default/file")) == "bytes", "the file is damaged")
 
 		restart(c, allMetas, backUp(c, allMetas)) // On their own, current folders.
@@ -35,7 +34,17 @@ func TestMetaNodesRestartWithoutStoresThatHoldNothingNeeded(t *testing.T) {
 	t.Run("the control: two of six", func(t *testing.T) { restartBesideDeadStores(t, 6, 2, 10*time.Minute) })
 }
 
-func TestMetaNodesRestartThoughHalfOfTheStoresDoNotComeBack(t *testing.T) {
-	knownbug.Open(t, "restart-waits-for-dead-stores")
-	restartBesideDeadStores(t, 4, 2, 0)
+// Old machines beside two stores that have missed a change would look just the same.
+func TestMetaNodesThatRestartWithoutMostOfThePanelWaitForIt(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
+		c.Must(c.Append("default/file", []byte("bytes")))
+		dead := c.Witnesses()[:2]
+		forEachNode(dead, c.CutPower)
+		restart(c, allMetas, backUp(c, allMetas))
+		c.Sleep(10 * time.Minute)
+		wantNoStart(c, tooFewStores)
+		c.Start(dead[0])
+		c.Check(string(c.Read("default/file")) == "bytes", "the file is damaged")
+	})
 }

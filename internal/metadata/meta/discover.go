@@ -34,7 +34,7 @@ func (s *Server) knownRoster(ctx context.Context, request *RosterRequest) (*Resp
 	if current.Version <= request.Version {
 		return &Response{}, nil
 	}
-	if isWitness(rpc.CallerOf(ctx).Role) || s.awaitLoan(ctx, current.Version) {
+	if isWitness(rpc.CallerOf(ctx).Role) || s.awaitLoan(ctx, current) {
 		return &Response{Roster: current}, nil
 	}
 	// That one has waited before it was kept, and a gateway may need its keys to take the operator's word for a recovery.

@@ -3,7 +3,6 @@ package meta_test
 import (
 	"context"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -96,21 +95,5 @@ func TestOneBackupCanBeRecoveredFromTwice(t *testing.T) {
 			return err == nil && found == inspect.Fsck{Files: 2, DeadBytes: found.DeadBytes}
 		})
 		c.Check(string(c.Read("default/old"))+string(c.Read("default/new")) == "old2", "a file is damaged")
-	})
-}
-
-// The gateway could not be asked when the old machines started, and has changed nothing in that shard since.
-// Only one entry is lost, whose index the new leader's first entry has taken.
-func TestRestartingAGatewayEndsItsLateObjection(t *testing.T) {
-	t.Parallel()
-	rig.Play(t, replicated, func(c *rig.Cluster) {
-		unnoticed(c, quietBackup(c), func() { c.Must(c.Write(catalog.Verb_VERB_PUT, c.NameIn(2), 0, nil)) })
-		c.Until("health", time.Minute, c.Healthy)
-		c.GatewayForgets = false
-		restart(c, allMetas, backUp(c, allMetas))
-		c.Until("the status to say so", 20*time.Second, says(c, "gateway-1 has seen later changes"))
-		c.Check(strings.Contains(fmt.Sprint(status(c).Problems), "restart the gateway"), "the status says %q", status(c).Problems)
-		c.GatewayForgets = true
-		c.Until("health", time.Minute, c.Healthy)
 	})
 }

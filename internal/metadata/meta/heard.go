@@ -52,7 +52,7 @@ func (h *heardPoints) lacks(points []*timeline.Point) (groups []uint32) {
 // hearOfOtherGroups asks one store about the groups that have no replica here.
 func (s *Server) hearOfOtherGroups(ctx context.Context) {
 	known := s.client.Roster()
-	stores := slices.DeleteFunc(witnessesIn(known), func(n *roster.Node) bool { return !n.Serving() })
+	stores := slices.DeleteFunc(known.Witnesses(), func(n *roster.Node) bool { return !n.Serving() })
 	if len(stores) == 0 || !slices.ContainsFunc(known.Groups, func(g *roster.Group) bool { return !g.Involves(s.id) }) {
 		return
 	}

@@ -88,7 +88,7 @@ func (c *Client) proposeToRoot(ctx context.Context, command *roster.Command) (re
 // roster takes heartbeats, and answers with a roster delta.
 func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response, error) {
 	if request.MaybeLost {
-		return s.replaceLostRoster(ctx, request.Version)
+		return s.replaceLostRoster(ctx, request)
 	}
 	s.relocations.hear(request.Node, s.client.Roster())
 	s.unlisted.hear(request.Node, s.client.Roster())

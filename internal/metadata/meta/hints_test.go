@@ -27,20 +27,20 @@ func TestOnlyHintsAndNotesOfFinishedWorkNeedNoWitnesses(t *testing.T) {
 // The commands of many callers share an entry. One without commands keeps the stores' points of an idle shard fresh.
 func TestAnEntryWaitsForTheStoresUnlessAllItsCommandsAreHarmless(t *testing.T) {
 	note := &catalog.Command{Kind: &catalog.Command_ForgetSlab{ForgetSlab: 1}}
-	change := &catalog.Command{Kind: &catalog.Command_PauseRepack{PauseRepack: true}}
+	pause := &catalog.Command{Kind: &catalog.Command_PauseRepack{PauseRepack: true}}
 	for name, of := range map[string]struct {
 		commands []*catalog.Command
 		waits    bool
 	}{
 		"notes":                {[]*catalog.Command{note, note}, false},
-		"a change among notes": {[]*catalog.Command{note, change, note}, true},
+		"a change among notes": {[]*catalog.Command{note, pause, note}, true},
 		"no command":           {nil, true},
 	} {
 		store := kv.NewMemory()
 		settings := catalog.Settings{Shard: 1, Shards: 1, Granularity: time.Hour}
 		machine := &shardMachine{shard: catalog.NewShard(settings, store), changedAt: &atomic.Uint64{}}
-		response := machine.Apply(store.NewBatch(), 7, time.Unix(1_800_000_000, 0), rpc.Marshal(&catalog.Batch{Commands: of.commands})).(*Response)
-		if waits, told := response.Committed != nil, machine.changedAt.Load() == 7; waits != of.waits || told != of.waits {
+		_, waits := machine.Apply(store.NewBatch(), 7, time.Unix(1_800_000_000, 0), rpc.Marshal(&catalog.Batch{Commands: of.commands})).(*change)
+		if told := machine.changedAt.Load() == 7; waits != of.waits || told != of.waits {
 			t.Errorf("%s: the answer waits: %v; the other stores hear of it later: %v", name, waits, told)
 		}
 	}

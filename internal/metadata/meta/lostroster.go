@@ -3,20 +3,26 @@ package meta
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // After a rollback that nobody has noticed, the roster's version skips ahead by the clock. If that is wrong,
 // or was, a node's roster from the lost part of the log may still be ahead. Only then does a node take a lower version.
 // The leader could raise its own instead, but one lying node could then use up all versions.
+//
+// A root group that has resumed from old memory records nodes without its panel, so its versions can overtake
+// the lost ones. It can make no edit, though. So no node takes a roster whose last edit is older than
+// that of its own, or a revoked key would work again. Only the panel can overrule that.
 
 // giveUpIfLost looks at the answer to a heartbeat that was sent with a roster.
 func (c *Client) giveUpIfLost(ctx context.Context, known *roster.Roster, heartbeat *Response) {
-	if heartbeat.RosterVersion == 0 || heartbeat.RosterVersion >= known.Version {
+	behind := heartbeat.RosterVersion != 0 && heartbeat.RosterVersion < known.Version
+	if !behind && (heartbeat.Roster == nil || heartbeat.Roster.EditedAt >= known.EditedAt) {
 		return
 	}
-	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Version: known.Version, MaybeLost: true}, attemptTimeout)
+	ctx, cancel := c.rt.WithTimeout(ctx, attemptTimeout) // The next heartbeat must not wait for a panel.
+	defer cancel()
+	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{Version: known.Version, EditedAt: known.EditedAt, MaybeLost: true}, attemptTimeout)
 	if err == nil && response.ReplacesLostRoster && response.wholeRoster() != nil { // Otherwise the next heartbeat tries again.
 		c.adopting.Lock()
 		defer c.adopting.Unlock()
@@ -25,21 +31,21 @@ func (c *Client) giveUpIfLost(ctx context.Context, known *roster.Roster, heartbe
 	}
 }
 
-// replaceLostRoster hands out a lower version only if the followers and the stores confirm that it is the latest.
-// In a group's first timeline it does not, as the cluster may have been founded again by mistake.
-func (s *Server) replaceLostRoster(ctx context.Context, version uint64) (*Response, error) {
-	view, stores, err := s.readWithVerdict(ctx, roster.RootGroup)
+// replaceLostRoster hands out an earlier roster only if the followers and the panel confirm that it is the latest.
+// In a group's first timeline it hands out no lower version, as the cluster may have been founded again by mistake.
+func (s *Server) replaceLostRoster(ctx context.Context, sender *RosterRequest) (*Response, error) {
+	view, err := s.readWitnessed(ctx, roster.RootGroup)
 	if err != nil {
 		return nil, err
 	}
-	defer view.Close()
-	current, latest := s.applied.Load().Roster, &timeline.Points{Points: s.host.LatestPoints()}
-	if stores != agrees || current.Version >= version || latest.Of(roster.RootGroup).GetFloor() == 0 {
-		return &Response{}, nil
-	}
+	view.Close()
 	published, err := s.awaitPublished(ctx)
-	if err != nil || published.Version >= version {
-		return &Response{}, err
+	if err != nil {
+		return nil, err
+	}
+	lower := published.Version < sender.Version
+	if lower && s.host.AppliedPoint(roster.RootGroup).GetFloor() == 0 || !lower && published.EditedAt >= sender.EditedAt {
+		return &Response{}, nil
 	}
 	return &Response{Roster: published.Roster, ReplacesLostRoster: true}, nil
 }

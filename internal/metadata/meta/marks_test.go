@@ -24,22 +24,18 @@ func wantStandstillUntil(c *rig.Cluster, right folders, name, want string) {
 	c.Check(string(c.Read(name)) == want, "%s is damaged", name)
 }
 
-func TestOldFoldersStopThoughNoStoreWasToldOfTheLaterWrites(t *testing.T) {
+func TestOldFoldersStopThoughNoStoreRemembersTheLaterWrites(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		c.GatewayForgets = true
 		c.Must(c.Append("default/log", []byte("old")))
 		c.Sleep(witnessWindow)
-		for _, meta := range allMetas {
-			for _, store := range allStores {
-				c.Cut(meta, store)
-			}
-		}
+		forgetfulStores(c)
 		backup := backUp(c, allMetas)
 		c.Must(c.Append("default/log", []byte(" saved")))
 		c.Sleep(2 * witnessWindow)
 		right := restart(c, allMetas, backup)
-		c.Heal()
+		c.Carry = nil
 		wantStandstillUntil(c, right, "default/log", "old saved")
 	})
 }

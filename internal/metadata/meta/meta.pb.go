@@ -92,9 +92,11 @@ type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=quarry.meta.Status" json:"status,omitempty"`
 	// With NOT_LEADER, if known; and with the answer to a relayed heartbeat.
-	Leader  uint64            `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Results []*catalog.Result `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
-	Answers []*catalog.Answer `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"`
+	Leader uint64 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// With NOT_LEADER: the group has none, as it waits for its panel.
+	LacksPanel bool              `protobuf:"varint,130,opt,name=lacks_panel,json=lacksPanel,proto3" json:"lacks_panel,omitempty"`
+	Results    []*catalog.Result `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	Answers    []*catalog.Answer `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Left out if the sender has this version already.
 	Roster *roster.Roster `protobuf:"bytes,5,opt,name=roster,proto3" json:"roster,omitempty"`
 	Scan   uint64         `protobuf:"varint,6,opt,name=scan,proto3" json:"scan,omitempty"`
@@ -162,6 +164,13 @@ func (x *Response) GetLeader() uint64 {
 		return x.Leader
 	}
 	return 0
+}
+
+func (x *Response) GetLacksPanel() bool {
+	if x != nil {
+		return x.LacksPanel
+	}
+	return false
 }
 
 func (x *Response) GetResults() []*catalog.Result {
@@ -270,8 +279,6 @@ type ProposeRequest struct {
 	Essential bool `protobuf:"varint,11,opt,name=essential,proto3" json:"essential,omitempty"`
 	// No command of the batch is a step of a user's change, so it may be stamped at once.
 	Undated bool `protobuf:"varint,41,opt,name=undated,proto3" json:"undated,omitempty"`
-	// The last change of the group that was acknowledged to the sender.
-	Acknowledged *timeline.Point `protobuf:"bytes,110,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// See ForwardedRequest.
 	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -357,13 +364,6 @@ func (x *ProposeRequest) GetUndated() bool {
 	return false
 }
 
-func (x *ProposeRequest) GetAcknowledged() *timeline.Point {
-	if x != nil {
-		return x.Acknowledged
-	}
-	return nil
-}
-
 func (x *ProposeRequest) GetForwardTo() uint64 {
 	if x != nil {
 		return x.ForwardTo
@@ -442,8 +442,6 @@ type AskRequest struct {
 	// The queries are answered in full, once it is their turn. Otherwise they are
 	// lookups, and those that turn out to be long are deferred.
 	Long bool `protobuf:"varint,11,opt,name=long,proto3" json:"long,omitempty"`
-	// See ProposeRequest.
-	Acknowledged *timeline.Point `protobuf:"bytes,110,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// See ForwardedRequest.
 	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -506,13 +504,6 @@ func (x *AskRequest) GetLong() bool {
 		return x.Long
 	}
 	return false
-}
-
-func (x *AskRequest) GetAcknowledged() *timeline.Point {
-	if x != nil {
-		return x.Acknowledged
-	}
-	return nil
 }
 
 func (x *AskRequest) GetForwardTo() uint64 {
@@ -1078,6 +1069,8 @@ type RosterRequest struct {
 	Alive []uint64 `protobuf:"varint,3,rep,packed,name=alive,proto3" json:"alive,omitempty"`
 	// The sender has found its version ahead of the leader's, and asks whether it comes from a lost part of the log.
 	MaybeLost bool `protobuf:"varint,120,opt,name=maybe_lost,json=maybeLost,proto3" json:"maybe_lost,omitempty"`
+	// With that, the last edit of the sender's roster. It may be this that is ahead.
+	EditedAt uint64 `protobuf:"varint,121,opt,name=edited_at,json=editedAt,proto3" json:"edited_at,omitempty"`
 	// See ForwardedRequest.
 	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1142,47 +1135,18 @@ func (x *RosterRequest) GetMaybeLost() bool {
 	return false
 }
 
+func (x *RosterRequest) GetEditedAt() uint64 {
+	if x != nil {
+		return x.EditedAt
+	}
+	return 0
+}
+
 func (x *RosterRequest) GetForwardTo() uint64 {
 	if x != nil {
 		return x.ForwardTo
 	}
 	return 0
-}
-
-type AcknowledgedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcknowledgedRequest) Reset() {
-	*x = AcknowledgedRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcknowledgedRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcknowledgedRequest) ProtoMessage() {}
-
-func (x *AcknowledgedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcknowledgedRequest.ProtoReflect.Descriptor instead.
-func (*AcknowledgedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
 }
 
 // AccessRequest asks any node who its roster lets in.
@@ -1194,7 +1158,7 @@ type AccessRequest struct {
 
 func (x *AccessRequest) Reset() {
 	*x = AccessRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1170,7 @@ func (x *AccessRequest) String() string {
 func (*AccessRequest) ProtoMessage() {}
 
 func (x *AccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1183,7 @@ func (x *AccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRequest.ProtoReflect.Descriptor instead.
 func (*AccessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
 }
 
 // SyncKeys has a gateway catch up with all rotations, and is also its answer.
@@ -1231,7 +1195,7 @@ type SyncKeys struct {
 
 func (x *SyncKeys) Reset() {
 	*x = SyncKeys{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1207,7 @@ func (x *SyncKeys) String() string {
 func (*SyncKeys) ProtoMessage() {}
 
 func (x *SyncKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1220,7 @@ func (x *SyncKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncKeys.ProtoReflect.Descriptor instead.
 func (*SyncKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
 }
 
 type MetaAddressesRequest struct {
@@ -1271,7 +1235,7 @@ type MetaAddressesRequest struct {
 
 func (x *MetaAddressesRequest) Reset() {
 	*x = MetaAddressesRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1247,7 @@ func (x *MetaAddressesRequest) String() string {
 func (*MetaAddressesRequest) ProtoMessage() {}
 
 func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1260,7 @@ func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddressesRequest.ProtoReflect.Descriptor instead.
 func (*MetaAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MetaAddressesRequest) GetWithEndedKeys() bool {
@@ -1333,7 +1297,7 @@ type MetaAddresses struct {
 
 func (x *MetaAddresses) Reset() {
 	*x = MetaAddresses{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1309,7 @@ func (x *MetaAddresses) String() string {
 func (*MetaAddresses) ProtoMessage() {}
 
 func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1322,7 @@ func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddresses.ProtoReflect.Descriptor instead.
 func (*MetaAddresses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MetaAddresses) GetTargets() []string {
@@ -1415,7 +1379,7 @@ type RefreshCordonsRequest struct {
 
 func (x *RefreshCordonsRequest) Reset() {
 	*x = RefreshCordonsRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1391,7 @@ func (x *RefreshCordonsRequest) String() string {
 func (*RefreshCordonsRequest) ProtoMessage() {}
 
 func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1404,7 @@ func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshCordonsRequest.ProtoReflect.Descriptor instead.
 func (*RefreshCordonsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RefreshCordonsRequest) GetShard() uint32 {
@@ -1470,7 +1434,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1446,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1459,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcceptLossRequest) GetIncarnation() uint64 {
@@ -1522,7 +1486,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1498,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1511,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CompareRequest) GetPoints() []*timeline.Point {
@@ -1571,7 +1535,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[22]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1547,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[22]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1560,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Comparison) GetCurrent() []uint32 {
@@ -1631,10 +1595,12 @@ var File_internal_metadata_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\x84\x05\n" +
+	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xa6\x05\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\x04R\x06leader\x120\n" +
+	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12 \n" +
+	"\vlacks_panel\x18\x82\x01 \x01(\bR\n" +
+	"lacksPanel\x120\n" +
 	"\aresults\x18\x03 \x03(\v2\x16.quarry.catalog.ResultR\aresults\x120\n" +
 	"\aanswers\x18\x04 \x03(\v2\x16.quarry.catalog.AnswerR\aanswers\x12-\n" +
 	"\x06roster\x18\x05 \x01(\v2\x15.quarry.roster.RosterR\x06roster\x12\x12\n" +
@@ -1647,7 +1613,7 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
 	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x124\n" +
 	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\x12,\n" +
-	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"\x97\x02\n" +
+	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"\xdb\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -1656,23 +1622,21 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x1c\n" +
 	"\tessential\x18\v \x01(\bR\tessential\x12\x18\n" +
-	"\aundated\x18) \x01(\bR\aundated\x12:\n" +
-	"\facknowledged\x18n \x01(\v2\x16.quarry.timeline.PointR\facknowledged\x12\x1d\n" +
+	"\aundated\x18) \x01(\bR\aundated\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18( \x01(\x04R\tforwardTo\"\x81\x01\n" +
 	"\x11ProposeAllRequest\x129\n" +
 	"\tproposals\x18\x01 \x03(\v2\x1b.quarry.meta.ProposeRequestR\tproposals\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x06R\x04call\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"\xd6\x01\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\x9a\x01\n" +
 	"\n" +
 	"AskRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\aqueries\x18\x02 \x03(\v2\x15.quarry.catalog.QueryR\aqueries\x12\x12\n" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x12\n" +
-	"\x04long\x18\v \x01(\bR\x04long\x12:\n" +
-	"\facknowledged\x18n \x01(\v2\x16.quarry.timeline.PointR\facknowledged\x12\x1d\n" +
+	"\x04long\x18\v \x01(\bR\x04long\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18( \x01(\x04R\tforwardTo\"A\n" +
 	"\fProbeRequest\x12\x12\n" +
@@ -1716,16 +1680,16 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x03due\x18\x02 \x01(\bR\x03due\x12#\n" +
 	"\roverdue_nanos\x18\x03 \x01(\x03R\foverdueNanos\x12#\n" +
 	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\x12\x15\n" +
-	"\x05floor\x18\x82\x01 \x01(\x04R\x05floor\"\xa6\x01\n" +
+	"\x05floor\x18\x82\x01 \x01(\x04R\x05floor\"\xc3\x01\n" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
 	"\x05alive\x18\x03 \x03(\x04R\x05alive\x12\x1d\n" +
 	"\n" +
-	"maybe_lost\x18x \x01(\bR\tmaybeLost\x12\x1d\n" +
+	"maybe_lost\x18x \x01(\bR\tmaybeLost\x12\x1b\n" +
+	"\tedited_at\x18y \x01(\x04R\beditedAt\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"\x15\n" +
-	"\x13AcknowledgedRequest\"\x0f\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\x0f\n" +
 	"\rAccessRequest\"\n" +
 	"\n" +
 	"\bSyncKeys\"g\n" +
@@ -1777,7 +1741,7 @@ func file_internal_metadata_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(Status)(0),                   // 0: quarry.meta.Status
 	(*Response)(nil),              // 1: quarry.meta.Response
@@ -1794,53 +1758,50 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(*Backlogs)(nil),              // 12: quarry.meta.Backlogs
 	(*Backlog)(nil),               // 13: quarry.meta.Backlog
 	(*RosterRequest)(nil),         // 14: quarry.meta.RosterRequest
-	(*AcknowledgedRequest)(nil),   // 15: quarry.meta.AcknowledgedRequest
-	(*AccessRequest)(nil),         // 16: quarry.meta.AccessRequest
-	(*SyncKeys)(nil),              // 17: quarry.meta.SyncKeys
-	(*MetaAddressesRequest)(nil),  // 18: quarry.meta.MetaAddressesRequest
-	(*MetaAddresses)(nil),         // 19: quarry.meta.MetaAddresses
-	(*RefreshCordonsRequest)(nil), // 20: quarry.meta.RefreshCordonsRequest
-	(*AcceptLossRequest)(nil),     // 21: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),        // 22: quarry.meta.CompareRequest
-	(*Comparison)(nil),            // 23: quarry.meta.Comparison
-	(*catalog.Result)(nil),        // 24: quarry.catalog.Result
-	(*catalog.Answer)(nil),        // 25: quarry.catalog.Answer
-	(*roster.Roster)(nil),         // 26: quarry.roster.Roster
-	(*roster.Receipt)(nil),        // 27: quarry.roster.Receipt
-	(catalog.Outcome)(0),          // 28: quarry.catalog.Outcome
-	(*timeline.Point)(nil),        // 29: quarry.timeline.Point
-	(*catalog.Rival)(nil),         // 30: quarry.catalog.Rival
-	(*catalog.Query)(nil),         // 31: quarry.catalog.Query
-	(*roster.Node)(nil),           // 32: quarry.roster.Node
-	(*catalog.FileQuery)(nil),     // 33: quarry.catalog.FileQuery
-	(*raftgroup.LogEnd)(nil),      // 34: quarry.raftgroup.LogEnd
+	(*AccessRequest)(nil),         // 15: quarry.meta.AccessRequest
+	(*SyncKeys)(nil),              // 16: quarry.meta.SyncKeys
+	(*MetaAddressesRequest)(nil),  // 17: quarry.meta.MetaAddressesRequest
+	(*MetaAddresses)(nil),         // 18: quarry.meta.MetaAddresses
+	(*RefreshCordonsRequest)(nil), // 19: quarry.meta.RefreshCordonsRequest
+	(*AcceptLossRequest)(nil),     // 20: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),        // 21: quarry.meta.CompareRequest
+	(*Comparison)(nil),            // 22: quarry.meta.Comparison
+	(*catalog.Result)(nil),        // 23: quarry.catalog.Result
+	(*catalog.Answer)(nil),        // 24: quarry.catalog.Answer
+	(*roster.Roster)(nil),         // 25: quarry.roster.Roster
+	(*roster.Receipt)(nil),        // 26: quarry.roster.Receipt
+	(catalog.Outcome)(0),          // 27: quarry.catalog.Outcome
+	(*timeline.Point)(nil),        // 28: quarry.timeline.Point
+	(*catalog.Rival)(nil),         // 29: quarry.catalog.Rival
+	(*catalog.Query)(nil),         // 30: quarry.catalog.Query
+	(*roster.Node)(nil),           // 31: quarry.roster.Node
+	(*catalog.FileQuery)(nil),     // 32: quarry.catalog.FileQuery
+	(*raftgroup.LogEnd)(nil),      // 33: quarry.raftgroup.LogEnd
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	24, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	25, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	26, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	27, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	23, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	24, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	25, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	26, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
-	28, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
-	29, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
-	30, // 8: quarry.meta.Response.rival:type_name -> quarry.catalog.Rival
-	29, // 9: quarry.meta.ProposeRequest.acknowledged:type_name -> quarry.timeline.Point
-	2,  // 10: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	31, // 11: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	29, // 12: quarry.meta.AskRequest.acknowledged:type_name -> quarry.timeline.Point
-	32, // 13: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
-	33, // 14: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	33, // 15: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
-	13, // 16: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	32, // 17: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	29, // 18: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	34, // 19: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	27, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
+	28, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
+	29, // 8: quarry.meta.Response.rival:type_name -> quarry.catalog.Rival
+	2,  // 9: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
+	30, // 10: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	31, // 11: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
+	32, // 12: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	32, // 13: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	13, // 14: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	31, // 15: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	28, // 16: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	33, // 17: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_meta_meta_proto_init() }
@@ -1854,7 +1815,7 @@ func file_internal_metadata_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_meta_meta_proto_rawDesc), len(file_internal_metadata_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

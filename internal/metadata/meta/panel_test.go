@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -46,10 +46,17 @@ func TestAllMetaNodesOfALargeClusterTellTheSameNineStores(t *testing.T) {
 	const count = 21
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 3, Stores: count}, func(c *rig.Cluster) {
 		c.Must(c.Repacker.Pause(context.Background()))
+		told := map[string]bool{}
+		for _, name := range storeNames(count) {
+			c.Intercept(name, "store.Witness", func(request []byte) {
+				if updates := (&timeline.Updates{}); updates.UnmarshalVT(request) == nil && updates.Urgent {
+					told[name] = true
+				}
+			})
+		}
 		for i := range 30 {
 			c.Must(c.Write(catalog.Verb_VERB_PUT, fmt.Sprint("default/", i), 0, nil))
 		}
-		told := slices.DeleteFunc(storeNames(count), func(name string) bool { return !slices.Contains(c.Disks[name].Names(), store.WitnessFile+".0") })
 		c.Check(len(told) >= 5 && len(told) <= 9, "clients have waited for %v", told)
 	})
 }
@@ -66,7 +73,7 @@ func TestOldMachinesOfALargeClusterDoNotStartWithoutTheStoresThatWereTold(t *tes
 		forEachNode(told, c.CutPower)
 		restartMachines(c, allMetas, backup)
 		c.Heal()
-		c.Until("the status to say so", 20*time.Second, says(c, "five of the nine"))
+		c.Until("the status to say so", 20*time.Second, says(c, tooFewStores))
 		wantNotDenied(c, "default/saved")
 		c.Start(told[0])
 		c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
@@ -109,7 +116,7 @@ func TestStoresThatWereToldKeepTheirPlacesWhileTheRootGroupRuns(t *testing.T) {
 				c.Sleep(outage)
 				startOld()
 				wantNotDenied(c, name)
-				c.Check(says(c, "five of the nine")(), "the status says %q", status(c).Problems)
+				c.Check(says(c, tooFewStores)(), "the status says %q", status(c).Problems)
 				c.Start(told[0])
 				c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
 			})
@@ -118,7 +125,7 @@ func TestStoresThatWereToldKeepTheirPlacesWhileTheRootGroupRuns(t *testing.T) {
 }
 
 // Each time, half of the stores that count are left.
-func TestStoresThatDieInTurnAreNotExcusedWhileAShardIsDown(t *testing.T) {
+func TestStoresThatDieInTurnAreNotReplacedWhileAShardIsDown(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 7}, func(c *rig.Cluster) {
 		told := storeNames(7)[:4]
@@ -132,40 +139,28 @@ func TestStoresThatDieInTurnAreNotExcusedWhileAShardIsDown(t *testing.T) {
 	})
 }
 
-func TestALargeClusterRestartsWithoutFiveOfTheNineThatDiedLongAgo(t *testing.T) {
+func TestALargeClusterRestartsWithoutFiveOfTheNineThatDiedInTurn(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 11}, func(c *rig.Cluster) {
 		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/file", 0, nil))
-		forEachNode(storeNames(11)[:5], c.CutPower)
-		c.Sleep(5*time.Minute + 20*time.Second)
+		loseInTurn(c, c.Witnesses()[:5])
 		restart(c, allMetas, backUp(c, allMetas))
 		c.Until("a read", time.Minute, func() bool { _, err := c.Files.Stat(context.Background(), "default/file"); return err == nil })
 	})
 }
 
-// The line follows the racks' names, so store-7 is the ninth.
+// The plan moves on while the shard is down.
 func TestAStoreThatLosesItsPlaceCountsUntilAllShardsHaveRun(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 11}, func(c *rig.Cluster) {
 		told := storeNames(11)[2:7]
 		name, startOld := loseShardAndStores(c, 11, told)
 		c.AddStore("store-12", "first")
+		c.Must(c.Operator().Drain(context.Background(), told[0]))
 		c.Sleep(4 * time.Minute)
 		forEachNode(told, c.CutPower)
 		startOld()
 		wantNotDenied(c, name)
-		c.Check(says(c, "five of the nine")(), "the status says %q", status(c).Problems)
-	})
-}
-
-func TestAStoreThatLostItsPlaceCeasesToCount(t *testing.T) {
-	t.Parallel()
-	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 11}, func(c *rig.Cluster) {
-		for _, count := range []int{9, 10, 9} {
-			c.Until("the roster to follow", 4*time.Minute, func() bool { return len(c.Meta.Roster().ToldFirst) == count })
-			if c.Meta.Roster().Node("store-12") == nil {
-				c.AddStore("store-12", "first")
-			}
-		}
+		c.Check(says(c, tooFewStores)(), "the status says %q", status(c).Problems)
 	})
 }

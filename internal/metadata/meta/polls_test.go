@@ -49,7 +49,7 @@ func TestStoresThatWereOnceSilentAreWaitedForAgain(t *testing.T) {
 		c.GatewayForgets = true
 		c.Must(c.Repacker.Pause(context.Background()))
 		cutMetasFromStores(c)
-		putAndStatEmpty(c, "default/saved")
+		wantRefusal(c, "default/saved")
 		c.Heal()
 		c.Sleep(10 * time.Second)
 		revert := snapshotAllMetas(c)

@@ -3,14 +3,15 @@ package meta
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/metadata/witness"
 )
 
 // Gateways answer from their own copies of the roster. So a meta node hands one out only once the stores know of
@@ -19,15 +20,8 @@ import (
 // heartbeatPatience is how long a routine heartbeat waits for that. Then it gets the last roster that was published.
 const heartbeatPatience = 100 * time.Millisecond
 
-// isEdit is false of what the cluster notes or plans by itself, and would again.
-func isEdit(c *roster.Command) bool {
-	switch c.Kind.(type) {
-	case nil, *roster.Command_Node, *roster.Command_ExcuseWitnesses, *roster.Command_Moves, *roster.Command_Progress:
-		return false
-	default:
-		return true
-	}
-}
+// loanPatience leaves a borrower the time to get an earlier roster instead. The poll goes on, and serves its next try.
+const loanPatience = seekTimeout / 2
 
 // isWitness is true of the role that gets a roster at once. A store that has just started needs one before it can be told anything.
 func isWitness(role string) bool { return role == string(config.Store) }
@@ -36,6 +30,8 @@ func isWitness(role string) bool { return role == string(config.Store) }
 type publishedRoster struct {
 	mu     sync.Mutex
 	deltas *rosterDeltas
+	// lentEdit is the last edit that this replica has seen the panel save, without leading.
+	lentEdit atomic.Uint64
 }
 
 // load may return nil.
@@ -61,6 +57,7 @@ func (p *publishedRoster) forget() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.deltas = nil
+	p.lentEdit.Store(0)
 }
 
 // rosterFor returns what a heartbeat or a read of the roster may be told. That may be nil for a routine heartbeat.
@@ -95,13 +92,17 @@ func (s *Server) publish(ctx context.Context, applied *roster.Roster, wait time.
 	if _, leading := s.host.Leading(roster.RootGroup); !leading {
 		return
 	}
+	if s.knowsWitnessed(applied) {
+		s.published.advance(applied)
+		return
+	}
 	view, err := s.host.Peek(roster.RootGroup)
 	if err != nil {
 		return
 	}
 	polled := make(chan struct{})
-	s.pollUpTo(roster.RootGroup, view, s.editedAt.Load(), func(v verdict) {
-		if v != doubts {
+	s.pollUpTo(roster.RootGroup, view, view.Index, func(v witness.Verdict) {
+		if v == witness.Agrees {
 			s.published.advance(applied)
 		}
 		close(polled)
@@ -110,67 +111,59 @@ func (s *Server) publish(ctx context.Context, applied *roster.Roster, wait time.
 	s.rt.Wait(ctx, polled, wait)
 }
 
+// knowsWitnessed reports whether a roster has no other edits than one which has waited for the panel already.
+func (s *Server) knowsWitnessed(r *roster.Roster) bool {
+	published := s.published.load()
+	return r.EditedAt != 0 && (published != nil && r.EditedAt == published.EditedAt ||
+		r.EditedAt == s.published.lentEdit.Load() || r.EditedAt == s.client.CachedRoster().GetEditedAt())
+}
+
 // releaseProofs makes the second commit of a rotation, in case its gateway has not.
 func (s *Server) releaseProofs(ctx context.Context) {
 	published := s.published.load()
 	if _, leading := s.host.Leading(roster.RootGroup); !leading || published == nil || len(published.HeldProofs) == 0 {
 		return
 	}
-	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
-	defer cancel()
-	_, _ = s.host.Propose(ctx, roster.RootGroup, rpc.Marshal(published.ReleaseProofs())) // The next round tries again.
+	s.proposeUnwitnessed(ctx, published.ReleaseProofs())
 }
 
 // awaitLoan comes before a replica keeps its roster, or lends it to a node that finds no leader, as that may have died before it told the stores.
 // It reports false if the roster must not be lent yet.
-func (s *Server) awaitLoan(ctx context.Context, version uint64) bool {
-	editedAt := s.editedAt.Load() // Later edits are not in that roster.
+func (s *Server) awaitLoan(ctx context.Context, r *roster.Roster) bool {
+	changedAt, applied := s.changedAt[roster.RootGroup].Load(), s.applied.Load()
 	point := s.host.AppliedPoint(roster.RootGroup)
-	if point == nil || s.published.load().reaches(version) {
-		return true // Without a replica, this node has its roster from one that has waited.
+	if point == nil || !applied.reaches(r.Version) || s.published.load().reaches(r.Version) || s.knowsWitnessed(r) {
+		return true // A roster that this node has not applied itself comes from one that has waited.
 	}
-	if editedAt == 0 {
-		editedAt = point.Index // What was loaded may have an edit anywhere.
-		s.editedAt.CompareAndSwap(0, editedAt)
-	}
-	if point.Index < editedAt {
+	if point.Index < changedAt || point.Floor < s.rosterFloor.Load() {
 		return false // It is being applied at this moment.
 	}
-	polled, stores := make(chan struct{}), silent
-	done := func(v verdict) {
-		stores = v
-		close(polled)
+	saved := newOutcome()
+	done := func(v witness.Verdict) {
+		if saved.set(v); v == witness.Agrees {
+			s.published.lentEdit.Store(r.EditedAt)
+		}
 	}
-	if !s.loanPolls.join(roster.RootGroup, point.Term, editedAt, done) {
-		s.loanPolls.add(point, done)
+	if !s.loanPolls.join(roster.RootGroup, point.Term, point.Index, done) {
+		s.loanPolls.add(s.host.Quorum(roster.RootGroup), point, done)
 	}
-	return s.rt.Wait(ctx, polled, task.Forever) && stores != doubts
+	return saved.await(ctx, s.rt, loanPatience)
 }
 
 // tellBeforeLoan is tellChanges for a replica that may lag, or be on a wrong folder.
-// So it only moves a store along the timeline that the store is in, and has no doubts.
-func (s *Server) tellBeforeLoan(ctx context.Context, w *witness, points []*timeline.Point) []verdict {
-	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
-	defer cancel()
-	seen, err := s.witnesses.Seen(ctx, w.store.Target())
-	update := &timeline.Update{Latest: points[0], OnlyFromChecked: true}
+// So it only moves a store along the timeline that the store is in, and never objects.
+func (s *Server) tellBeforeLoan(ctx context.Context, w *contact, points []*timeline.Point) []witness.Verdict {
+	seen, err := s.seenBy(ctx, w.name)
+	update := &timeline.Update{Latest: points[0]}
 	if own := seen.Of(roster.RootGroup); err == nil && own.GetTimeline() == update.Latest.Timeline {
 		if s.host.Holds(own) {
 			update.Checked = own
 		}
 		// A store that is ahead is told too, since only this answer waits for its fsync.
-		seen, err = s.witnesses.Witness(ctx, w.store.Target(), &timeline.Updates{Updates: []*timeline.Update{update}, Urgent: true})
+		seen, err = s.tell(ctx, w.name, &timeline.Updates{Updates: []*timeline.Update{update}, Urgent: true})
 	}
-	switch own, latest := seen.Of(roster.RootGroup), update.Latest; {
-	case err != nil:
-		return []verdict{silent}
-	case own == nil:
-		return []verdict{abstains}
-	case precedes(latest, own) && !seen.Unsaved:
-		return []verdict{agrees}
-	case own.Timeline != latest.Timeline && own.Index < latest.Index && own.Recoveries == latest.Recoveries && s.host.Holds(own):
-		return []verdict{trails}
-	default:
-		return []verdict{abstains}
+	if own := seen.Of(roster.RootGroup); err == nil && own != nil && precedes(update.Latest, own) && !seen.Unsaved {
+		return []witness.Verdict{witness.Agrees}
 	}
+	return []witness.Verdict{witness.Abstains}
 }

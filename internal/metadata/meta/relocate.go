@@ -7,8 +7,8 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// relocations are the new addresses that meta nodes have announced and the roster
-// lacks. The root group may need such a node's vote before it can record anything.
+// relocations are the new addresses that meta nodes and stores have announced and the roster
+// lacks. The root group may need such a node as a voter or a witness before it can record anything.
 type relocations struct {
 	mu     sync.Mutex
 	byNode map[uint64]relocation
@@ -18,7 +18,7 @@ type relocations struct {
 type relocation struct{ from, to string }
 
 func (r *relocations) hear(account *roster.Node, current *roster.Roster) {
-	if account.GetRole() != string(config.Meta) {
+	if account.GetRole() != string(config.Meta) && !isWitness(account.GetRole()) {
 		return
 	}
 	known := current.Node(account.Name)
@@ -33,13 +33,18 @@ func (r *relocations) hear(account *roster.Node, current *roster.Roster) {
 	r.byNode[account.Id] = relocation{known.Target(), account.Target()}
 }
 
-// address is where this node's replicas reach a peer.
-func (s *Server) address(node uint64) string {
-	recorded := s.client.address(node)
-	s.relocations.mu.Lock()
-	defer s.relocations.mu.Unlock()
-	if moved := s.relocations.byNode[node]; moved.from == recorded {
+// find returns where a node of the roster is reached, or "" for nil.
+func (r *relocations) find(node *roster.Node) string {
+	recorded := node.Target()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if moved := r.byNode[node.GetId()]; moved.from == recorded {
 		return moved.to
 	}
 	return recorded
+}
+
+// address is where this node's replicas reach a peer.
+func (s *Server) address(node uint64) string {
+	return s.relocations.find(s.client.Roster().NodeByID(node))
 }

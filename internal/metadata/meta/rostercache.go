@@ -42,18 +42,18 @@ func (c *RosterCache) Load() error {
 	return nil
 }
 
-// Save writes the client's roster if a key has been revoked or rotated, the buckets or their rules have changed,
-// a group has moved, other witnesses count, or a node has joined, left or been revived, since the last time.
+// Save writes the client's roster if its keys, buckets or anything else have been edited,
+// a group has moved, or a node has joined, left or been revived, since the last time.
 func (c *RosterCache) Save(ctx context.Context) error {
 	current, kept := c.Client.Roster(), c.Client.kept.Load()
 	if current.Rotations == kept.Rotations && current.Revocations == kept.Revocations && len(current.Nodes) == len(kept.Nodes) &&
 		len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) &&
 		slices.Equal(current.Buckets, kept.Buckets) && current.RuleSet.GetRevision() == kept.RuleSet.GetRevision() &&
 		slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) &&
-		slices.Equal(current.ExcusedWitnesses, kept.ExcusedWitnesses) && slices.Equal(current.ToldFirst, kept.ToldFirst) {
+		current.EditedAt == kept.EditedAt {
 		return nil
 	}
-	if c.Lender != nil && !c.Lender.awaitLoan(ctx, current.Version) {
+	if c.Lender != nil && !c.Lender.awaitLoan(ctx, current) {
 		return nil // The next call tries again.
 	}
 	encoded := rpc.Marshal(current)

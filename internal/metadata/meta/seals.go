@@ -14,7 +14,6 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/timeline"
-	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // One store's objection stops the metadata, so a store must not be able to make one up. Meta nodes
@@ -76,8 +75,8 @@ func sealOf(mac hash.Hash, p *timeline.Point) []byte {
 }
 
 // withoutExcluded leaves out the stores that the operator has excluded. They count as absent, so the others
-// must still be a majority. The file is read each time, as it is needed when no group runs.
-func (s *Server) withoutExcluded(stores ...*roster.Node) []*roster.Node {
+// must still be a quorum. The file is read each time, as it is needed when no group runs.
+func (s *Server) withoutExcluded(stores ...string) []string {
 	if s.identity == nil {
 		return stores
 	}
@@ -86,5 +85,7 @@ func (s *Server) withoutExcluded(stores ...*roster.Node) []*roster.Node {
 		s.logger.Warn("the list of excluded stores cannot be read, so all are heard", "cause", err)
 	}
 	excluded := strings.Fields(string(content))
-	return slices.DeleteFunc(stores, func(n *roster.Node) bool { return slices.Contains(excluded, n.Name) })
+	return slices.DeleteFunc(stores, func(store string) bool { return slices.Contains(excluded, store) })
 }
+
+func (s *Server) isHeard(store string) bool { return len(s.withoutExcluded(store)) > 0 }

@@ -32,8 +32,8 @@ func writeIntoAForgottenSlab(c *rig.Cluster, pause time.Duration) (name string) 
 			home = entry.ShardOf(answer.Results[0].Slab.Id)
 		}
 	}
-	cutMetasFromStores(c)
-	for shard := uint32(1); shard <= 3; shard++ { // Each learns that the stores are silent, or the slab would be opened in several.
+	forgetfulStores(c)
+	for shard := uint32(1); shard <= 3; shard++ { // Or the slab might be opened in several.
 		c.Must(c.Write(catalog.Verb_VERB_PUT, c.NameIn(shard), 0, nil))
 	}
 	c.Must(c.Append("default/first", []byte("opens the slab")))
@@ -43,7 +43,7 @@ func writeIntoAForgottenSlab(c *rig.Cluster, pause time.Duration) (name string) 
 	c.Must(c.Append(name, []byte("before ")))
 	c.Sleep(pause)
 	restartMachines(c, []string{node}, backups[node])
-	c.Heal()
+	c.Carry = nil
 	c.Must(c.Append(name, []byte("during ")))
 	c.Until("the shard's start", time.Minute, func() bool { return c.Write(catalog.Verb_VERB_PUT, c.NameIn(home), 0, nil) == nil })
 	c.Must(c.Append(name, []byte("after")))

@@ -7,23 +7,41 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/rig"
 )
 
-// unnoticed runs some work while the stores hear nothing, and then puts the meta nodes' whole machines back.
-func unnoticed(c *rig.Cluster, backup machines, work func()) (newest machines) {
-	for _, meta := range allMetas {
-		for _, store := range allStores {
-			c.Cut(meta, store)
+// forgetfulStores has the stores' records go back to the present when c.Carry is cleared, while their slabs stay.
+func forgetfulStores(c *rig.Cluster) {
+	told := &timeline.Points{}
+	c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
+		switch m := message.(type) {
+		case *timeline.Updates:
+			for _, update := range m.Updates {
+				if update.Latest.Index > told.Of(update.Latest.Group).GetIndex() {
+					told.Set(update.Latest)
+				}
+			}
+			m.Updates = nil
+		case *timeline.Points:
+			for _, p := range told.Points {
+				m.Set(p.CloneVT())
+			}
 		}
+		return nil
 	}
+}
+
+// unnoticed runs some work, and then puts back both the meta nodes' whole machines and the stores' records.
+func unnoticed(c *rig.Cluster, backup machines, work func()) {
+	forgetfulStores(c)
 	work()
-	newest = restartMachines(c, allMetas, backup)
+	restartMachines(c, allMetas, backup)
+	c.Carry = nil
 	c.Sleep(time.Second)
-	c.Heal()
-	return newest
 }
 
 // quietBackup is one that lacks nothing which the stores have seen.

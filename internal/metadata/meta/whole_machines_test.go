@@ -10,26 +10,6 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-func TestAGatewayStopsWholeMachinesThatGoBackByAMoment(t *testing.T) {
-	t.Parallel()
-	rig.Play(t, replicated, func(c *rig.Cluster) {
-		c.Must(c.Append("default/old", []byte("old")))
-		c.Sleep(5 * time.Second)
-		backup := backUpMachines(c, allMetas)
-		cutMetasFromStores(c)
-		c.Must(c.Append("default/saved", []byte("saved")))
-		right := restartMachines(c, allMetas, backup)
-		c.Heal()
-		c.GatewayForgets = false
-		c.Until("the status to say so", 10*time.Second, says(c, "gateway-1 has seen later changes"))
-		c.Check(status(c).OutdatedGroups == 3, "the status says %q", status(c).Problems)
-
-		restartMachines(c, allMetas, right)
-		c.GatewayForgets = false
-		c.Check(string(c.Read("default/saved")) == "saved", "the file is damaged")
-	})
-}
-
 // The gateway has restarted too.
 func TestWholeMachinesThatGoBackByAMomentDenyNoWrite(t *testing.T) {
 	t.Parallel()
@@ -38,10 +18,14 @@ func TestWholeMachinesThatGoBackByAMomentDenyNoWrite(t *testing.T) {
 		c.Sleep(5 * time.Second)
 		backup := backUpMachines(c, allMetas)
 		c.Must(c.Append("default/saved", []byte("saved")))
-		restartMachines(c, allMetas, backup)
+		right := restartMachines(c, allMetas, backup)
 		c.Sleep(time.Minute)
 		_, err := c.Files.Stat(context.Background(), "default/saved")
 		c.Check(!errors.Is(err, files.ErrNotFound), "a file that was acknowledged is not found")
+		c.Check(status(c).OutdatedGroups == 3, "the status says %q", status(c).Problems)
+
+		restartMachines(c, allMetas, right)
+		c.Check(string(c.Read("default/saved")) == "saved", "the file is damaged")
 	})
 }
 

@@ -197,18 +197,22 @@ func TestAStoreTakesNoOrderFromAnotherTimeline(t *testing.T) {
 	})
 }
 
-func TestRestartedMetaNodesWaitForMostStoresButAFailoverDoesNot(t *testing.T) {
+func TestBothAFailoverAndARestartWaitForMostOfThePanel(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		c.Must(c.Append("default/file", []byte("bytes")))
-		c.CutPower("store-2")
 		c.CutPower("store-3")
 		for _, name := range allMetas {
+			c.CutPower("store-2")
 			c.CutPower(name)
+			wantRefusal(c, "default/file")
+			c.Check(says(c, tooFewStores)() && !slices.ContainsFunc(status(c).Nodes, func(n inspect.NodeStatus) bool { return n.Leads > 0 }), "%+v", status(c))
+			c.Start("store-2")
 			c.Check(string(c.Read("default/file")) == "bytes", "the file is damaged")
 			c.Start(name)
 			c.Sleep(5 * time.Second)
 		}
+		c.CutPower("store-2")
 		restart(c, allMetas, backUp(c, allMetas))
 		c.Until("the status to say so", 10*time.Second, says(c, "no majority of the stores answers"))
 		c.Start("store-2")
@@ -219,27 +223,20 @@ func TestRestartedMetaNodesWaitForMostStoresButAFailoverDoesNot(t *testing.T) {
 // The stores that know of the change are down when the old folders start, and the others were down when it was made.
 func TestHalfOfTheStoresCannotVouchForOldMetadata(t *testing.T) {
 	t.Parallel()
-	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 6}, func(c *rig.Cluster) {
+	rig.Play(t, sixStores, func(c *rig.Cluster) {
 		backup := backUpMachines(c, allMetas)
-		for _, name := range allStores {
-			c.CutPower(name)
-		}
+		forEachNode(laterStores, c.CutPower)
 		c.Must(c.Append("default/later", []byte("later")))
 		c.Sleep(2 * witnessWindow)
-		for _, name := range []string{"store-4", "store-5", "store-6"} {
-			c.CutPower(name)
-		}
+		forEachNode(allStores, c.CutPower)
 		newest := restartMachines(c, allMetas, backup)
-		for _, name := range allStores {
-			c.Start(name)
-		}
+		forEachNode(laterStores, c.Start)
 		c.Sleep(time.Minute)
-		c.Check(says(c, "no majority of the stores answers")(), "the status says %q", status(c).Problems)
-		c.Start("store-4")
+		c.Check(says(c, tooFewStores)(), "the status says %q", status(c).Problems)
+		c.Start("store-1")
 		c.Until("the status to say so", 10*time.Second, says(c, "an old copy"))
 
-		c.Start("store-5")
-		c.Start("store-6")
+		forEachNode(allStores[1:], c.Start)
 		restartMachines(c, allMetas, newest)
 		c.Check(string(c.Read("default/later")) == "later", "the file is damaged")
 	})

@@ -248,5 +248,5 @@ func (c *cluster) settle(nodes ...*node) (leader *node) {
 
 // noWitnessObjects leaves these tests to the quorum rule alone.
 func noWitnessObjects(context.Context) raftgroup.WitnessReport {
-	return raftgroup.WitnessReport{Enough: true}
+	return raftgroup.WitnessReport{EnoughWithoutPanel: true}
 }

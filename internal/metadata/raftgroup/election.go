@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"fernhill.example/quarry/internal/base/timeline"
 )
 
 // election holds the votes for a replica until they may be counted, and what it needs to judge them.
@@ -20,6 +22,9 @@ type election struct {
 	witnessed bool
 	// objection is the witnesses' reason, if they last refused and there has been no leader since.
 	objection Objection
+	consent   consent
+	// firstPanel is the one that the witnesses who last allowed this replica to lead would make.
+	firstPanel *timeline.Panel
 }
 
 // grant is a vote or pre-vote for this replica that the library has not seen yet.
@@ -137,8 +142,8 @@ func (g *group) gateVote(vote *raftpb.Message, recoveryState RecoveryState, forg
 }
 
 // countVotes holds granted votes back until they are a quorum, and this replica's own,
-// which says that its term is durable, is among them. If the quorum rests on disks that
-// may be old, the voters' marks and the witnesses must agree too.
+// which says that its term is durable, is among them. The panel must agree too. If the quorum rests
+// on disks that may be old, so must the voters' marks, and every other store that answers.
 func (g *group) countVotes() {
 	voters, e := g.known.members.voters, &g.election
 	_, own := e.granted(g.self)
@@ -149,6 +154,9 @@ func (g *group) countVotes() {
 		return
 	}
 	if e.witnessed = g.disputed || !isConfirmedMajority(voters, e.granted); e.witnessed && !g.witnessesAllow() {
+		return
+	}
+	if !e.witnessed && !g.panelConsents() {
 		return
 	}
 	for _, held := range e.grants {

@@ -10,6 +10,8 @@ import (
 type NotLeaderError struct {
 	// Leader is the best guess at who does, or zero.
 	Leader uint64
+	// LacksPanel is set if the group has no leader because too few of its panel answer.
+	LacksPanel bool
 }
 
 func (e *NotLeaderError) Error() string {

@@ -22,7 +22,10 @@ var (
 	stateSchema = sync.OnceValue(func() *protocol.Schema { return protocol.SchemaOf(&State{}) })
 )
 
-var historySchema = protocol.SchemaOf(&timeline.History{})
+var (
+	historySchema = protocol.SchemaOf(&timeline.History{})
+	panelSchema   = protocol.SchemaOf(&timeline.Panel{})
+)
 
 // HaltError ends a host that has met something which a newer program has written.
 type HaltError struct {
@@ -69,8 +72,12 @@ func (h *Host) checkEntry(group uint32, entry *raftpb.Entry) error {
 		return nil
 	case kind == commandKind:
 		return h.config.CheckCommand(group, command)
-	case len(entry.Data) == 0, kind == confirmationKind && len(command) == 0, kind == timelineKind && len(command) == timelineCommandBytes:
+	case len(entry.Data) == 0, kind == confirmationKind && len(command) == 0:
 		return nil
+	case kind == timelineKind && len(command) >= timelineCommandBytes:
+		return panelSchema.Check(command[timelineCommandBytes:])
+	case kind == panelKind:
+		return panelSchema.Check(command)
 	default:
 		return fmt.Errorf("%w: the entry is of an unknown kind %d", protocol.ErrNotUnderstood, entry.Data[0])
 	}

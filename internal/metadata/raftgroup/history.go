@@ -36,6 +36,9 @@ func (g *group) proposeTimeline() {
 	command := binary.LittleEndian.AppendUint32(nil, recoveries)
 	command = binary.LittleEndian.AppendUint64(command, uint64(cmp.Or(now, g.host.rt.Now().UnixNano())))
 	command = binary.LittleEndian.AppendUint64(command, g.accepted.floor)
+	if panel := g.panelForTimeline(); panel != nil { // In one entry, so that neither can be committed alone.
+		command = append(command, rpc.Marshal(panel)...)
+	}
 	// A new leader has room for it. One that is overloaded leaves the operator to ask again.
 	_ = g.node.Propose(encodePayload(timelineKind, g.host.rt.Random()|1, command))
 }
@@ -134,12 +137,15 @@ func (g *group) point(index, term uint64) *timeline.Point {
 // contradicts reports whether the log has another entry in a point's place. Replicas that
 // resume from snapshots of their memory stay in their timeline, and perhaps in their term.
 func (g *group) contradicts(p *timeline.Point) bool {
-	term, logged := g.log.termAt(p.Index)
 	if p.Recoveries < g.history.GetRecoveries() {
 		return false
 	}
-	stamp := g.stampAt(p.Index)
-	differs := logged && !g.logIsReplaced() && (term != p.Term || stamp != 0 && p.Stamp != 0 && stamp != p.Stamp)
+	term, stamp, found := g.entryAt(p.Index)
+	if !found && !g.logIsReplaced() { // The log still has the term of its base.
+		term, found = g.log.termAt(p.Index)
+		stamp = p.Stamp
+	}
+	differs := found && (term != p.Term || p.Stamp != 0 && stamp != p.Stamp)
 	if differs && p.Index <= g.applied.Index && g.history.Contains(p, g.applied.Index) {
 		g.host.refuted.add(p)
 	}
@@ -153,10 +159,8 @@ func (g *group) logIsReplaced() bool {
 	return g.applied.Index >= g.log.baseIndex && term != g.applied.Term
 }
 
-// stampAt returns the number in an entry's payload, or zero if the log does not have it.
-func (g *group) stampAt(index uint64) (stamp uint64) {
-	if l := g.log; index > l.baseIndex && index <= l.lastIndex() && !g.logIsReplaced() {
-		_, stamp, _ = decodePayload(l.entries[index-l.baseIndex-1].data)
-	}
+// stampAt returns the number in an entry's payload, or zero if that is no longer known.
+func (g *group) stampAt(index uint64) uint64 {
+	_, stamp, _ := g.entryAt(index)
 	return stamp
 }

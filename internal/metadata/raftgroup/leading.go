@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
 )
 
 func (g *group) beginLeadership() {
@@ -43,6 +44,9 @@ func (g *group) established() bool { return g.leadsIn(g.applied.Term) }
 
 // notLeader names no leader that has gone quiet: whoever went there might wait in vain.
 func (g *group) notLeader() error {
+	if g.objection().Kind == timeline.Objection_OBJECTION_TOO_FEW_STORES {
+		return &NotLeaderError{LacksPanel: true}
+	}
 	if g.known.leader == g.self || g.ticks-g.contacts[g.known.leader].tick > quietTicks || g.suspectsLeader(0) {
 		return &NotLeaderError{}
 	}

@@ -901,9 +901,12 @@ type State struct {
 	// The replica was dropped, and has had no snapshot since.
 	Dropped bool `protobuf:"varint,7,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// The protocol.Version of the program that last changed the replica.
-	Protocol      uint32 `protobuf:"varint,20,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Protocol uint32 `protobuf:"varint,20,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// The terms and stamps of the entries that the panel is not known to have witnessed. The last is that at index.
+	UnwitnessedTerms  []uint64 `protobuf:"varint,21,rep,packed,name=unwitnessed_terms,json=unwitnessedTerms,proto3" json:"unwitnessed_terms,omitempty"`
+	UnwitnessedStamps []uint64 `protobuf:"fixed64,22,rep,packed,name=unwitnessed_stamps,json=unwitnessedStamps,proto3" json:"unwitnessed_stamps,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -990,6 +993,20 @@ func (x *State) GetProtocol() uint32 {
 		return x.Protocol
 	}
 	return 0
+}
+
+func (x *State) GetUnwitnessedTerms() []uint64 {
+	if x != nil {
+		return x.UnwitnessedTerms
+	}
+	return nil
+}
+
+func (x *State) GetUnwitnessedStamps() []uint64 {
+	if x != nil {
+		return x.UnwitnessedStamps
+	}
+	return nil
 }
 
 // Page is one part of a snapshot.
@@ -1263,7 +1280,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x06LogEnd\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12,\n" +
 	"\x03end\x18\x02 \x01(\v2\x1a.quarry.raftgroup.PositionR\x03end\x128\n" +
-	"\tforgotten\x18\x03 \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\"\xd5\x01\n" +
+	"\tforgotten\x18\x03 \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\"\xb1\x02\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1272,7 +1289,9 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x0enow_unix_nanos\x18\x05 \x01(\x10R\fnowUnixNanos\x12\x12\n" +
 	"\x04slot\x18\x06 \x01(\rR\x04slot\x12\x18\n" +
 	"\adropped\x18\a \x01(\bR\adropped\x12\x1a\n" +
-	"\bprotocol\x18\x14 \x01(\rR\bprotocol\"\x8d\x02\n" +
+	"\bprotocol\x18\x14 \x01(\rR\bprotocol\x12+\n" +
+	"\x11unwitnessed_terms\x18\x15 \x03(\x04R\x10unwitnessedTerms\x12-\n" +
+	"\x12unwitnessed_stamps\x18\x16 \x03(\x06R\x11unwitnessedStamps\"\x8d\x02\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +

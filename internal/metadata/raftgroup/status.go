@@ -3,6 +3,8 @@ package raftgroup
 import (
 	"slices"
 	"time"
+
+	"fernhill.example/quarry/internal/base/timeline"
 )
 
 // GroupStatus is one replica's account of its group.
@@ -30,6 +32,8 @@ type GroupStatus struct {
 	Backlog time.Duration
 	// Objection is set on a replica that has the votes to lead, but not the witnesses' consent.
 	Objection Objection
+	// Panel is the one that the replica has applied, or nil.
+	Panel *timeline.Panel
 	// Founded is set once the replica has applied the beginning of its group's first timeline.
 	Founded bool
 	// Estranged is set on a replica without a leader that hears a peer which has not been through the same recovery.
@@ -60,7 +64,7 @@ func (g *group) status() GroupStatus {
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners),
 		CaughtUp: g.lead.caughtUp(), TimeUnknown: g.established() && g.lead.timeUnknown, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
 		HeldByClocks: g.heldByClocks(), FitToLead: g.lead.fitToLead(), Outrun: g.outrun(), Stalled: g.waitsForDisk(stalledTicks, hungTicks),
-		Estranged: g.isEstranged(), Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
+		Panel: g.history.GetPanel(), Estranged: g.isEstranged(), Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
 }
 

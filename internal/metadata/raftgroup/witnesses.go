@@ -33,16 +33,23 @@ const (
 // WitnessReport is what the witnesses have seen of all groups.
 type WitnessReport struct {
 	Witnesses []Witness
-	// Gateways know what has been acknowledged to them. They have no data, so another founding is nothing to them.
-	Gateways []Witness
-	// Enough is set if enough of the witnesses have answered.
-	Enough bool
+	// EnoughWithoutPanel is set if enough of the witnesses have answered for a group that has no panel yet.
+	EnoughWithoutPanel bool
+	// NewPanel, if set, returns a panel of those who have answered, or nil: a group's first, or with a number that of a recovery.
+	NewPanel func(group, recoveries uint32) *timeline.Panel
 	// Outdated are the groups in which the replicas that answer are all behind the witnesses or their own marks.
 	// The other groups then wait too. They may come from the same backup, and only
 	// have had no change since; if they started, the right disks would be the outdated ones.
 	Outdated []uint32
 	// Unheard are the hosts that were asked about their replicas, and did not answer.
 	Unheard []uint64
+}
+
+func (t WitnessReport) newPanel(group, recoveries uint32) *timeline.Panel {
+	if t.NewPanel == nil {
+		return nil
+	}
+	return t.NewPanel(group, recoveries)
 }
 
 // Witness is one witness's answer.
@@ -72,6 +79,8 @@ type acceptance struct {
 	command []byte
 	// floor is the highest that a witness has seen.
 	floor uint64
+	// panel is nil if no witness has answered. The group then keeps the one that it has.
+	panel *timeline.Panel
 }
 
 // runWitnessReports asks the witnesses whenever an election waits for them.
@@ -117,7 +126,9 @@ func (g *group) witnessesAllow() bool {
 	if objection.Witness != "" && objection.Kind != g.election.objection.Kind {
 		g.logger.Error("this replica may not lead: " + objection.String())
 	}
-	g.election.objection = objection
+	if g.election.objection = objection; g.history.GetPanel() == nil {
+		g.election.firstPanel = t.newPanel(g.id, 0)
+	}
 	return objection.Kind == timeline.Objection_OBJECTION_NONE
 }
 
@@ -164,16 +175,11 @@ func (g *group) objection() Objection {
 
 // objectionIn returns the gravest objection.
 func (g *group) objectionIn(t WitnessReport) (objection Objection) {
-	if !t.Enough {
+	if !g.hasEnoughIn(t) {
 		objection.Kind = timeline.Objection_OBJECTION_TOO_FEW_STORES
 	}
 	if len(t.Outdated) > 0 {
 		objection.Kind = timeline.Objection_OBJECTION_OTHER_GROUP
-	}
-	for _, gateway := range t.Gateways {
-		if seen := gateway.Seen.Of(g.id); seen != nil && seen.Founding == g.history.GetFounding() && !g.holds(seen) {
-			objection = Objection{timeline.Objection_OBJECTION_OUTDATED, gateway.Name}
-		}
 	}
 	for _, witness := range t.Witnesses {
 		switch seen := witness.Seen.Of(g.id); {
@@ -185,6 +191,15 @@ func (g *group) objectionIn(t WitnessReport) (objection Objection) {
 		}
 	}
 	return objection
+}
+
+// hasEnoughIn reports whether a quorum of the replica's panel has answered. A store that has lost its record, and not its slabs, counts as absent.
+func (g *group) hasEnoughIn(t WitnessReport) bool {
+	quorum := g.quorum()
+	vouches := func(store string) bool {
+		return slices.ContainsFunc(t.Witnesses, func(w Witness) bool { return w.Name == store && (!w.Seen.Partial || w.Seen.Of(g.id) != nil) })
+	}
+	return (g.history.GetPanel() != nil || t.EnoughWithoutPanel) && (len(quorum) == 0 || quorum.MetBy(vouches))
 }
 
 // holds reports whether the replica has an entry, which it may not have applied yet.
@@ -224,7 +239,7 @@ func (o Objection) String() string {
 	case timeline.Objection_OBJECTION_OTHER_GROUP:
 		return "in another group, all replicas that answer are behind the stores"
 	default:
-		return "too few of the stores that would know answer, so it cannot tell whether the meta nodes' folders are current"
+		return "too few of its panel of stores answer, so it cannot tell whether the meta nodes' folders are current"
 	}
 }
 
@@ -249,14 +264,14 @@ func (h *Host) AcceptLoss(ctx context.Context, commands map[uint32][]byte) {
 	for _, g := range h.allGroups() {
 		g.do(func() {
 			recoveries, floor := g.history.GetRecoveries(), uint64(0)
-			for _, witness := range slices.Concat(t.Witnesses, t.Gateways) {
+			for _, witness := range t.Witnesses {
 				seen := witness.Seen.Of(g.id)
 				recoveries, floor = max(recoveries, seen.GetRecoveries()), max(floor, seen.GetFloor())
 			}
 			if g.history == nil || recoveries >= timeline.MaxRecoveries || g.objectionIn(t).Kind == timeline.Objection_OBJECTION_OTHER_FOUNDING {
 				return
 			}
-			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + AcceptanceLife, commands[g.id], floor}); g.lead != nil {
+			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + AcceptanceLife, commands[g.id], floor, t.newPanel(g.id, recoveries+1)}); g.lead != nil {
 				g.proposeTimeline()
 			}
 		})

@@ -15,6 +15,9 @@ func (r *Roster) Apply(command *Command) *Roster {
 		return r
 	}
 	next.SealSalt = cmp.Or(command.SealSalt, r.SealSalt)
+	if isEdit(command) {
+		next.noteEdit()
+	}
 	return next
 }
 
@@ -40,6 +43,7 @@ func (r *Roster) Recover(floor uint64) *Roster {
 	next.DrainsChangedAt = next.Version
 	next.RuleSet = cmp.Or(next.RuleSet, &entry.RuleSet{})
 	next.RuleSet.Revision = max(next.RuleSet.Revision, floor) + 1
+	next.noteEdit()
 	return next
 }
 
@@ -93,6 +97,8 @@ func (r *Roster) change(command *Command) bool {
 	case *Command_ExcuseWitnesses:
 		r.ExcusedWitnesses, r.ToldFirst = c.ExcuseWitnesses.GetStores(), c.ExcuseWitnesses.GetToldFirst()
 		return c.ExcuseWitnesses.GetVersion()+1 == r.Version
+	case *Command_PlanPanel:
+		return r.planPanel(c.PlanPanel)
 	case *Command_KeepOut:
 		return r.keepOut(c.KeepOut)
 	default:

@@ -217,10 +217,14 @@ type Roster struct {
 	// The keys of cluster.json that have been rotated, and how often any of them has changed.
 	ClusterKeys []*ClusterKey `protobuf:"bytes,20,rep,name=cluster_keys,json=clusterKeys,proto3" json:"cluster_keys,omitempty"`
 	Rotations   uint64        `protobuf:"varint,21,opt,name=rotations,proto3" json:"rotations,omitempty"`
-	// Sorted. Stores that have been down for so long that a group may start without them.
+	// These two date from format 10, and matter only until a group has its first panel. They are the stores that had
+	// been down for so long that they no longer counted, and in a large cluster those that were told of changes first.
 	ExcusedWitnesses []string `protobuf:"bytes,40,rep,name=excused_witnesses,json=excusedWitnesses,proto3" json:"excused_witnesses,omitempty"`
-	// Sorted. In a large cluster, the stores that are told of changes first, or were when some shard last ran.
-	ToldFirst []string `protobuf:"bytes,110,rep,name=told_first,json=toldFirst,proto3" json:"told_first,omitempty"`
+	ToldFirst        []string `protobuf:"bytes,110,rep,name=told_first,json=toldFirst,proto3" json:"told_first,omitempty"`
+	// Indexed by cell. Each group moves its own panel to its cell's.
+	Panels []*PanelPlan `protobuf:"bytes,130,rep,name=panels,proto3" json:"panels,omitempty"`
+	// The version of the last edit, which is any change but what the cluster notes or plans by itself. Zero until there is a plan.
+	EditedAt uint64 `protobuf:"varint,131,opt,name=edited_at,json=editedAt,proto3" json:"edited_at,omitempty"`
 	// Buckets that are gone, but may have left unfinished uploads. Their names are not used again until those have ended.
 	Leftovers []*DeleteIntent `protobuf:"bytes,50,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// Proofs that the latest versions to be ended of those keys have ended. Only a gateway can make or check one.
@@ -377,6 +381,20 @@ func (x *Roster) GetToldFirst() []string {
 		return x.ToldFirst
 	}
 	return nil
+}
+
+func (x *Roster) GetPanels() []*PanelPlan {
+	if x != nil {
+		return x.Panels
+	}
+	return nil
+}
+
+func (x *Roster) GetEditedAt() uint64 {
+	if x != nil {
+		return x.EditedAt
+	}
+	return 0
 }
 
 func (x *Roster) GetLeftovers() []*DeleteIntent {
@@ -1171,6 +1189,7 @@ type Command struct {
 	//	*Command_SetClusterKey
 	//	*Command_KeepOut
 	//	*Command_ExcuseWitnesses
+	//	*Command_PlanPanel
 	//	*Command_RevokeIdentity
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If it is set, the command takes effect only if none with this key has lately.
@@ -1407,6 +1426,15 @@ func (x *Command) GetExcuseWitnesses() *ExcuseWitnesses {
 	return nil
 }
 
+func (x *Command) GetPlanPanel() *PanelPlan {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PlanPanel); ok {
+			return x.PlanPanel
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRevokeIdentity() *Node {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_RevokeIdentity); ok {
@@ -1599,7 +1627,12 @@ type Command_KeepOut struct {
 }
 
 type Command_ExcuseWitnesses struct {
+	// Only logs of format 10 have it.
 	ExcuseWitnesses *ExcuseWitnesses `protobuf:"bytes,41,opt,name=excuse_witnesses,json=excuseWitnesses,proto3,oneof"`
+}
+
+type Command_PlanPanel struct {
+	PlanPanel *PanelPlan `protobuf:"bytes,130,opt,name=plan_panel,json=planPanel,proto3,oneof"`
 }
 
 type Command_RevokeIdentity struct {
@@ -1645,7 +1678,63 @@ func (*Command_KeepOut) isCommand_Kind() {}
 
 func (*Command_ExcuseWitnesses) isCommand_Kind() {}
 
+func (*Command_PlanPanel) isCommand_Kind() {}
+
 func (*Command_RevokeIdentity) isCommand_Kind() {}
+
+// PanelPlan names the stores that are to witness the groups of a cell.
+type PanelPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Sorted.
+	Members       []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PanelPlan) Reset() {
+	*x = PanelPlan{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PanelPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PanelPlan) ProtoMessage() {}
+
+func (x *PanelPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PanelPlan.ProtoReflect.Descriptor instead.
+func (*PanelPlan) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PanelPlan) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *PanelPlan) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
 
 // ExcuseWitnesses replaces the list of excused witnesses, if the roster still has the version that it was planned from.
 type ExcuseWitnesses struct {
@@ -1659,7 +1748,7 @@ type ExcuseWitnesses struct {
 
 func (x *ExcuseWitnesses) Reset() {
 	*x = ExcuseWitnesses{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1760,7 @@ func (x *ExcuseWitnesses) String() string {
 func (*ExcuseWitnesses) ProtoMessage() {}
 
 func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1773,7 @@ func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcuseWitnesses.ProtoReflect.Descriptor instead.
 func (*ExcuseWitnesses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExcuseWitnesses) GetStores() []string {
@@ -1721,7 +1810,7 @@ type LostRosters struct {
 
 func (x *LostRosters) Reset() {
 	*x = LostRosters{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1822,7 @@ func (x *LostRosters) String() string {
 func (*LostRosters) ProtoMessage() {}
 
 func (x *LostRosters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1835,7 @@ func (x *LostRosters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRosters.ProtoReflect.Descriptor instead.
 func (*LostRosters) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LostRosters) GetRosters() []*Roster {
@@ -1777,7 +1866,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1878,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1891,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipt) GetKey() []byte {
@@ -1845,7 +1934,7 @@ type PutBucket struct {
 
 func (x *PutBucket) Reset() {
 	*x = PutBucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1946,7 @@ func (x *PutBucket) String() string {
 func (*PutBucket) ProtoMessage() {}
 
 func (x *PutBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1959,7 @@ func (x *PutBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucket.ProtoReflect.Descriptor instead.
 func (*PutBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PutBucket) GetBucket() string {
@@ -1926,7 +2015,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2027,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2040,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Remove) GetName() string {
@@ -1977,7 +2066,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2078,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2091,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Moves) GetMoves() []*Move {
@@ -2025,7 +2114,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2126,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2139,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Move) GetGroup() uint32 {
@@ -2086,7 +2175,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2187,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2200,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Progress) GetGroup() uint32 {
@@ -2139,7 +2228,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\x8f\a\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xe0\a\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -2158,7 +2247,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\trotations\x18\x15 \x01(\x04R\trotations\x12+\n" +
 	"\x11excused_witnesses\x18( \x03(\tR\x10excusedWitnesses\x12\x1d\n" +
 	"\n" +
-	"told_first\x18n \x03(\tR\ttoldFirst\x129\n" +
+	"told_first\x18n \x03(\tR\ttoldFirst\x121\n" +
+	"\x06panels\x18\x82\x01 \x03(\v2\x18.quarry.roster.PanelPlanR\x06panels\x12\x1c\n" +
+	"\tedited_at\x18\x83\x01 \x01(\x04R\beditedAt\x129\n" +
 	"\tleftovers\x182 \x03(\v2\x1b.quarry.roster.DeleteIntentR\tleftovers\x12\x1d\n" +
 	"\n" +
 	"ended_keys\x18P \x03(\fR\tendedKeys\x12\x1f\n" +
@@ -2233,7 +2324,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xb8\v\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xf4\v\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -2256,7 +2347,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"revoke_key\x18\x0e \x01(\tH\x00R\trevokeKey\x12F\n" +
 	"\x0fset_cluster_key\x18\x14 \x01(\v2\x1c.quarry.roster.SetClusterKeyH\x00R\rsetClusterKey\x127\n" +
 	"\bkeep_out\x18( \x01(\v2\x1a.quarry.roster.LostRostersH\x00R\akeepOut\x12K\n" +
-	"\x10excuse_witnesses\x18) \x01(\v2\x1e.quarry.roster.ExcuseWitnessesH\x00R\x0fexcuseWitnesses\x12>\n" +
+	"\x10excuse_witnesses\x18) \x01(\v2\x1e.quarry.roster.ExcuseWitnessesH\x00R\x0fexcuseWitnesses\x12:\n" +
+	"\n" +
+	"plan_panel\x18\x82\x01 \x01(\v2\x18.quarry.roster.PanelPlanH\x00R\tplanPanel\x12>\n" +
 	"\x0frevoke_identity\x18P \x01(\v2\x13.quarry.roster.NodeH\x00R\x0erevokeIdentity\x120\n" +
 	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12!\n" +
 	"\ffiles_follow\x184 \x01(\bR\vfilesFollow\x12\x18\n" +
@@ -2276,7 +2369,10 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aprocess\x18| \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18} \x01(\x03R\x05began\x12\x18\n" +
 	"\aawaited\x18~ \x01(\x03R\aawaitedB\x06\n" +
-	"\x04kind\"b\n" +
+	"\x04kind\"9\n" +
+	"\tPanelPlan\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\"b\n" +
 	"\x0fExcuseWitnesses\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\tR\x06stores\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2348,7 +2444,7 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(Disk)(0),               // 0: quarry.roster.Disk
 	(Right)(0),              // 1: quarry.roster.Right
@@ -2364,15 +2460,16 @@ var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(*ClusterKey)(nil),      // 11: quarry.roster.ClusterKey
 	(*SetClusterKey)(nil),   // 12: quarry.roster.SetClusterKey
 	(*Command)(nil),         // 13: quarry.roster.Command
-	(*ExcuseWitnesses)(nil), // 14: quarry.roster.ExcuseWitnesses
-	(*LostRosters)(nil),     // 15: quarry.roster.LostRosters
-	(*Receipt)(nil),         // 16: quarry.roster.Receipt
-	(*PutBucket)(nil),       // 17: quarry.roster.PutBucket
-	(*Remove)(nil),          // 18: quarry.roster.Remove
-	(*Moves)(nil),           // 19: quarry.roster.Moves
-	(*Move)(nil),            // 20: quarry.roster.Move
-	(*Progress)(nil),        // 21: quarry.roster.Progress
-	(*entry.RuleSet)(nil),   // 22: quarry.entry.RuleSet
+	(*PanelPlan)(nil),       // 14: quarry.roster.PanelPlan
+	(*ExcuseWitnesses)(nil), // 15: quarry.roster.ExcuseWitnesses
+	(*LostRosters)(nil),     // 16: quarry.roster.LostRosters
+	(*Receipt)(nil),         // 17: quarry.roster.Receipt
+	(*PutBucket)(nil),       // 18: quarry.roster.PutBucket
+	(*Remove)(nil),          // 19: quarry.roster.Remove
+	(*Moves)(nil),           // 20: quarry.roster.Moves
+	(*Move)(nil),            // 21: quarry.roster.Move
+	(*Progress)(nil),        // 22: quarry.roster.Progress
+	(*entry.RuleSet)(nil),   // 23: quarry.entry.RuleSet
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	8,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
@@ -2381,38 +2478,40 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	6,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
 	9,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
 	4,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
-	22, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
+	23, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
 	11, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
-	4,  // 8: quarry.roster.Roster.leftovers:type_name -> quarry.roster.DeleteIntent
-	7,  // 9: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
-	0,  // 10: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
-	1,  // 11: quarry.roster.Key.right:type_name -> quarry.roster.Right
-	9,  // 12: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
-	11, // 13: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
-	8,  // 14: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	17, // 15: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
-	4,  // 16: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
-	4,  // 17: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
-	18, // 18: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	19, // 19: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
-	6,  // 20: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	21, // 21: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
-	10, // 22: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	12, // 23: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
-	15, // 24: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
-	14, // 25: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
-	8,  // 26: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
-	16, // 27: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	3,  // 28: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
-	3,  // 29: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
-	2,  // 30: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	22, // 31: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	20, // 32: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	14, // 8: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
+	4,  // 9: quarry.roster.Roster.leftovers:type_name -> quarry.roster.DeleteIntent
+	7,  // 10: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
+	0,  // 11: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
+	1,  // 12: quarry.roster.Key.right:type_name -> quarry.roster.Right
+	9,  // 13: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	11, // 14: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
+	8,  // 15: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	18, // 16: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
+	4,  // 17: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
+	4,  // 18: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
+	19, // 19: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	20, // 20: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	6,  // 21: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
+	22, // 22: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	10, // 23: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	12, // 24: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
+	16, // 25: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
+	15, // 26: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
+	14, // 27: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
+	8,  // 28: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
+	17, // 29: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	3,  // 30: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 31: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 32: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	23, // 33: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	21, // 34: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -2440,6 +2539,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_SetClusterKey)(nil),
 		(*Command_KeepOut)(nil),
 		(*Command_ExcuseWitnesses)(nil),
+		(*Command_PlanPanel)(nil),
 		(*Command_RevokeIdentity)(nil),
 	}
 	type x struct{}
@@ -2448,7 +2548,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_roster_roster_proto_rawDesc), len(file_internal_metadata_roster_roster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,20 +95,6 @@ func ifPresent(name string, inner condition) condition {
 	}
 }
 
-// absentIfStore keeps a field from the stores.
-func absentIfStore(name string) condition {
-	return func(message protoreflect.MessageDescriptor) check {
-		field := fieldOf(message, name)
-		number := field.Number()
-		return func(c *call, encoded protocol.Field) error {
-			if c.role == stores && protocol.Find(encoded.Bytes, number).Number != 0 {
-				return fmt.Errorf("%s is not for a store to say", field.FullName())
-			}
-			return nil
-		}
-	}
-}
-
 // each applies the rules of their kinds to a list of commands or queries.
 func each(name string, k kinds) condition {
 	return func(message protoreflect.MessageDescriptor) check {

@@ -2,17 +2,12 @@ package policy_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/rpc"
-	"fernhill.example/quarry/internal/base/timeline"
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/rig"
@@ -93,27 +88,5 @@ func TestOneStoreSilencesNoObjectionAgainstRemovedMetaNodes(t *testing.T) {
 		}
 		c.Sleep(20 * time.Second)
 		c.Check(c.Assembled("gateway-2").Meta.Vetted(context.Background()) != nil, "the gateway believes the removed nodes")
-	})
-}
-
-// A replica saves each point that its log refutes, and has room for only so many.
-func TestAStoreCannotNameAChangeAsAcknowledged(t *testing.T) {
-	rig.Play(t, rig.Shape{Metas: 1, Replicas: 1}, func(c *rig.Cluster) {
-		var madeUp *timeline.Point
-		c.Overhear = func(_ string, _, response rpc.Message) {
-			if answer, ok := response.(*meta.Response); ok && answer.GetCommitted().GetGroup() == 1 {
-				madeUp = answer.Committed.CloneVT()
-			}
-		}
-		c.Must(c.Append("default/file", []byte("bytes")))
-		c.Overhear = nil
-		madeUp.Term++
-		slabs := &catalog.Query{Kind: &catalog.Query_InventoryDigest{InventoryDigest: "store-1"}}
-		thief := stealing(c, "store-1")
-		c.Must(thief.ask(slabs))
-		_ = thief.call("meta-1", "meta.ask", &meta.AskRequest{Shard: 1, Queries: []*catalog.Query{slabs}, Acknowledged: madeUp})
-		c.Sleep(time.Second)
-		_, err := disk.ReadFile(c.Disks["meta-1"].Mount(c.Processes["gateway-1"]), "REFUTED")
-		c.Check(errors.Is(err, fs.ErrNotExist), "the store's point was saved: %v", err)
 	})
 }

@@ -18,7 +18,7 @@ func whole(written chunks.Written) chunks.Part {
 
 // The lost slab takes more requests than are made at once, and they come first.
 func TestALostSlabKeepsNoOtherFromBeingRead(t *testing.T) {
-	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
+	rig.Play(t, rig.Shape{Stores: 7}, func(c *rig.Cluster) {
 		w := newWriter(c)
 		var parts []chunks.Part
 		var lost chunks.Written

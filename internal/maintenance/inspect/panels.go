@@ -1,0 +1,58 @@
+package inspect
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/metadata/witness"
+)
+
+// Witnesses reports whether a store is in the panel of a group, which may be nil.
+func (g *GroupReport) Witnesses(store string) bool {
+	return slices.Contains(witness.QuorumOf(g.GetPanel()).Stores(), store)
+}
+
+func (o observation) panelProblems(objections map[uint32]*GroupReport) []Problem {
+	var needed witness.Quorum
+	waiting := 0
+	for _, report := range objections {
+		if report.Objection == timeline.Objection_OBJECTION_TOO_FEW_STORES {
+			waiting, needed = waiting+1, needed.And(report.Panel)
+		}
+	}
+	if waiting == 0 {
+		return o.unsoundPanels()
+	}
+	which := ""
+	if len(needed) > 0 {
+		which = " in their panel (" + strings.Join(needed.Stores(), ", ") + ")"
+	}
+	return []Problem{{
+		fmt.Sprintf("Metadata groups wait (%d of %d): no majority of the stores answers%s, so they cannot tell whether the metadata is current.", waiting, len(o.roster.Groups), which),
+		"They answer no read or write, and nothing is deleted or overwritten. They go on as soon as enough of those stores are back.",
+		`Start those stores; empty folders will do if their disks are lost. If they run, check their disks, and that the meta nodes can reach them. Only if they are gone for good, see "quarry recover".`,
+	}}
+}
+
+// unsoundPanels keeps a cluster from looking healthy in the seconds before stores that have come back are part of the panels again.
+func (o observation) unsoundPanels() []Problem {
+	if slices.ContainsFunc(o.roster.Witnesses(), func(store *roster.Node) bool { return !store.Serving() }) {
+		return nil // That is the problem, then.
+	}
+	candidates, unsound := o.roster.PanelCandidates(func(*roster.Node) witness.Fitness { return witness.Fit }), 0
+	for _, leader := range Leaders(o.reports) {
+		if leader.Panel != nil && (witness.IsJoint(leader.Panel) || !witness.IsSound(leader.Panel.Members, candidates)) {
+			unsound++
+		}
+	}
+	if unsound == 0 {
+		return nil
+	}
+	return []Problem{{
+		fmt.Sprintf("Metadata groups are changing their panels of stores (%d of %d), and may not outlive a rack until then.", unsound, len(o.roster.Groups)),
+		"It takes a few seconds after a store has come or gone.", justWait,
+	}}
+}

@@ -1,0 +1,69 @@
+package roster
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/witness"
+)
+
+// Cells is how many sets of groups have a panel of their own.
+func (r *Roster) Cells() uint32 { return 1 }
+
+// CellOf returns the cell of a group.
+func (r *Roster) CellOf(group uint32) uint32 { return group % r.Cells() }
+
+// PlannedPanel returns the stores that are to witness a cell's groups, or nil before the first plan.
+func (r *Roster) PlannedPanel(cell uint32) []string {
+	if int(cell) >= len(r.Panels) {
+		return nil
+	}
+	return r.Panels[cell].Members
+}
+
+// Witnesses returns the stores, without those that a recovery has brought back only to be removed again.
+func (r *Roster) Witnesses() []*Node {
+	return slices.DeleteFunc(r.WithRole(config.Store), func(n *Node) bool { return n.Down && r.WasRemoved(n.Name) })
+}
+
+// PanelCandidates returns those stores, each as fit as it is judged to be, unless it is being drained.
+func (r *Roster) PanelCandidates(judge func(*Node) witness.Fitness) (candidates []witness.Candidate) {
+	for _, store := range r.Witnesses() {
+		fitness := judge(store)
+		if store.Draining() {
+			fitness = max(fitness, witness.Leaving)
+		}
+		candidates = append(candidates, witness.Candidate{Name: store.Name, Rack: store.Rack, Fitness: fitness})
+	}
+	return candidates
+}
+
+func (r *Roster) planPanel(plan *PanelPlan) bool {
+	if plan.GetCell() >= r.Cells() || len(plan.GetMembers()) == 0 || slices.Equal(plan.Members, r.PlannedPanel(plan.Cell)) {
+		return false
+	}
+	for r.Panels = slices.Clone(r.Panels); len(r.Panels) <= int(plan.Cell); {
+		r.Panels = append(r.Panels, &PanelPlan{Cell: uint32(len(r.Panels))})
+	}
+	if r.Panels[plan.Cell] = plan; r.EditedAt == 0 {
+		r.noteEdit()
+	}
+	return true
+}
+
+// isEdit is false of what the cluster notes or plans by itself, and would again. Only edits wait for the root group's panel.
+func isEdit(c *Command) bool {
+	switch c.Kind.(type) {
+	case *Command_Node, *Command_PlanPanel, *Command_Moves, *Command_Progress:
+		return false
+	default:
+		return true
+	}
+}
+
+// noteEdit does nothing before the first plan, so that entries of format 10 have the same result on every replica.
+func (r *Roster) noteEdit() {
+	if len(r.Panels) > 0 {
+		r.EditedAt = r.Version
+	}
+}

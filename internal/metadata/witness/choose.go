@@ -1,0 +1,105 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	smallestPanel = 3
+	// LargestPanel keeps the cost of a change or a read the same in a cluster of any size.
+	LargestPanel = 9
+)
+
+// Fitness says how welcome a store is in a panel, the most welcome first.
+type Fitness int
+
+const (
+	// Fit is up and in service, or is a member that has not been away for long.
+	Fit Fitness = iota
+	// Slow gives way to a fit store, but no panel shrinks or loses a rack for its sake.
+	Slow
+	// Leaving is being drained. Like Gone, it only makes up the number where fewer than three others are left.
+	Leaving
+	// Gone does not answer.
+	Gone
+)
+
+// Candidate is a store.
+type Candidate struct {
+	Name, Rack string
+	Fitness    Fitness
+}
+
+// Choose returns the sorted members of the best panel. It is odd, as large as can be, and spread evenly over the racks.
+// With three racks or more it has a majority without any one of them, even if that leaves stores out.
+// Where all else is equal it keeps the current members.
+func Choose(current []string, candidates []Candidate) (members []string) {
+	size, mostInRack := dimensions(candidates)
+	left, inRack := slices.Clone(candidates), map[string]int{}
+	newcomer := func(c Candidate) int {
+		if slices.Contains(current, c.Name) {
+			return 0
+		}
+		return 1
+	}
+	for len(members) < size && len(left) > 0 {
+		best := slices.MinFunc(left, func(a, b Candidate) int {
+			return cmp.Or(cmp.Compare(a.Fitness, b.Fitness), inRack[a.Rack]-inRack[b.Rack], newcomer(a)-newcomer(b), cmp.Compare(a.Name, b.Name))
+		})
+		members = append(members, best.Name)
+		inRack[best.Rack]++
+		left = slices.DeleteFunc(left, func(c Candidate) bool { return c == best || inRack[c.Rack] == mostInRack })
+	}
+	slices.Sort(members)
+	return members
+}
+
+// ChooseAnswering is Choose for a panel that must work at once. If only one store is not gone, that is the panel. If all are, there is none.
+func ChooseAnswering(current []string, candidates []Candidate) []string {
+	switch answering := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.Fitness == Gone }); len(answering) {
+	case 0:
+		return nil
+	case 1:
+		return []string{answering[0].Name}
+	default:
+		return Choose(current, candidates)
+	}
+}
+
+// IsSound reports whether a panel outlives as many stores, and a rack, as one from Choose would.
+func IsSound(members []string, candidates []Candidate) bool {
+	size, mostInRack := dimensions(candidates)
+	own := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return !slices.Contains(members, c.Name) })
+	return len(members) == size && seats(usableByRack(own), mostInRack) >= min(size, seats(usableByRack(candidates), mostInRack))
+}
+
+// dimensions returns how many members a panel is to have, and how many of them may stand in one rack.
+func dimensions(candidates []Candidate) (size, mostInRack int) {
+	racks := usableByRack(candidates)
+	for size = LargestPanel; ; size -= 2 {
+		if mostInRack = size; len(racks) >= 3 {
+			mostInRack = size / 2
+		}
+		if size == smallestPanel || seats(racks, mostInRack) >= size {
+			return size, mostInRack
+		}
+	}
+}
+
+func usableByRack(candidates []Candidate) map[string]int {
+	racks := map[string]int{}
+	for _, c := range candidates {
+		if c.Fitness <= Slow {
+			racks[c.Rack]++
+		}
+	}
+	return racks
+}
+
+func seats(racks map[string]int, mostInRack int) (count int) {
+	for _, stores := range racks {
+		count += min(stores, mostInRack)
+	}
+	return count
+}
