@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"net/url"
 )
 
 // Status is the state of a cluster.
@@ -104,6 +105,33 @@ type FsckReport struct {
 	// DeadBytes lie unused between live chunks; PinnedBytes are kept only for readers.
 	DeadBytes   int64 `json:"dead_bytes"`
 	PinnedBytes int64 `json:"pinned_bytes"`
+	// Unreadable is nil if no file was found so.
+	Unreadable *Unreadable `json:"unreadable,omitempty"`
+}
+
+// Unreadable is a page of the files of which some bytes cannot be read.
+type Unreadable struct {
+	Files []UnreadableFile `json:"files"`
+	// Next is empty on the last page, and otherwise for [Client.FsckAfter].
+	Next string `json:"next,omitempty"`
+	// DoubtfulStores are down or may have other folders, and so may yet have those bytes. While there are any, no file counts as lost.
+	DoubtfulStores []string `json:"doubtful_stores"`
+}
+
+// UnreadableFile is one of them.
+type UnreadableFile struct {
+	FileID string   `json:"file_id"`
+	Names  []string `json:"names"`
+	// Lost says that some of its bytes are on no store for certain, and not merely out of reach.
+	Lost bool `json:"lost"`
+	// Ranges cover all of its bytes that were found unreadable.
+	Ranges []ByteRange `json:"ranges"`
+}
+
+// ByteRange is a part of a file.
+type ByteRange struct {
+	Offset int64 `json:"offset"`
+	Length int64 `json:"length"`
 }
 
 // Status needs the admin token, as do all requests about the cluster itself.
@@ -112,8 +140,14 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 }
 
 // Fsck checks every file, and changes nothing.
-func (c *Client) Fsck(ctx context.Context) (FsckReport, error) {
+func (c *Client) Fsck(ctx context.Context) (FsckReport, error) { return c.FsckAfter(ctx, "") }
+
+// FsckAfter is another [Client.Fsck], with the page of unreadable files that an earlier one's [Unreadable.Next] leads to.
+func (c *Client) FsckAfter(ctx context.Context, next string) (FsckReport, error) {
 	r := c.adminRequest(http.MethodPost, "/v1/fsck")
+	if next != "" {
+		r.query = "after=" + url.QueryEscape(next)
+	}
 	r.slowAnswer = true
 	return decode[FsckReport](ctx, c, r)
 }

@@ -37,6 +37,8 @@ const (
 	ErrNotImplemented      Code = "not_implemented"
 	ErrUnavailable         Code = "unavailable"
 	ErrNoSpace             Code = "no_space"
+	// ErrDataLost means that some of the bytes asked for are on no store. The file's other ranges can still be read.
+	ErrDataLost Code = "data_lost"
 )
 
 var (

@@ -15,6 +15,9 @@ import (
 // overlapBytes is how much a follower reads again when it resumes.
 const overlapBytes = 4 << 10
 
+// suspiciousResumptions is how often a stream may break at one place before the follower asks why.
+const suspiciousResumptions = 3
+
 var errGoneUnread = fmt.Errorf("%w: the file was deleted, renamed or expired, perhaps before its last bytes were read", io.ErrUnexpectedEOF)
 
 // Follower reads a file's bytes and then each append as it commits.
@@ -34,6 +37,8 @@ type Follower struct {
 	recent   []byte
 	response *http.Response
 	ended    error
+	// resumptions counts the attempts to connect since the last new byte.
+	resumptions int
 }
 
 // Follow reads from offset on. Ending ctx is the way to interrupt a Read.
@@ -58,12 +63,13 @@ func (f *Follower) Read(buffer []byte) (int, error) {
 			f.disconnect()
 		}
 		if n > 0 || err == nil {
+			f.resumptions = 0
 			return n, nil
 		}
 		if f.ended == nil {
 			// A quiet file may outlast many gateways: a stream that lasted was progress.
 			if time.Since(began) > maxPause {
-				backoff = f.file.client.newBackoff()
+				backoff, f.resumptions = f.file.client.newBackoff(), 0
 			}
 			f.ended = f.resume(&backoff, err)
 		}
@@ -100,6 +106,11 @@ func (f *Follower) resume(backoff *backoff, failure error) error {
 		if err := backoff.wait(f.ctx, failure); err != nil {
 			return err
 		}
+		if f.resumptions++; f.resumptions%suspiciousResumptions == 0 {
+			if err := f.checkNotLost(); err != nil {
+				return err
+			}
+		}
 		if err := f.connect(); errors.Is(err, ErrRangeNotSatisfiable) {
 			return ErrChanged
 		} else if errors.Is(err, ErrNotFound) {
@@ -117,6 +128,17 @@ func (f *Follower) resume(backoff *backoff, failure error) error {
 		}
 		return nil
 	}
+}
+
+// checkNotLost asks for the next bytes alone. A stream begins before them, and so may be able only to break at a loss.
+func (f *Follower) checkNotLost() error {
+	next, err := f.file.OpenAt(f.ctx, f.position)
+	if err == nil {
+		return next.Close()
+	} else if errors.Is(err, ErrDataLost) {
+		return err
+	}
+	return nil
 }
 
 func (f *Follower) connect() error {

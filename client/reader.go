@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"net/http"
 )
 
@@ -21,7 +22,9 @@ type Reader struct {
 	file     File
 	info     Info
 	position int64
-	closed   bool
+	// end is where Read stops, unless the file does sooner.
+	end    int64
+	closed bool
 	// stream, if not nil, yields the bytes from streamPosition on.
 	stream         io.ReadCloser
 	streamPosition int64
@@ -32,11 +35,18 @@ func (f File) Open(ctx context.Context) (*Reader, error) { return f.OpenAt(ctx, 
 
 // OpenAt is Open with the stream beginning at offset.
 func (f File) OpenAt(ctx context.Context, offset int64) (*Reader, error) {
-	if offset < 0 {
+	return f.OpenRange(ctx, offset, math.MaxInt64)
+}
+
+// OpenRange is OpenAt for a reader whose Read ends after length bytes. It asks for no others, so it is not stopped by [ErrDataLost] in those.
+func (f File) OpenRange(ctx context.Context, offset, length int64) (*Reader, error) {
+	if offset < 0 || length < 0 {
 		return nil, fs.ErrInvalid
 	}
-	request := f.request(http.MethodGet, "")
-	if offset > 0 {
+	request, end := f.request(http.MethodGet, ""), offset+min(length, math.MaxInt64-offset)
+	if end < math.MaxInt64 {
+		request.header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, max(end-1, offset))) // HTTP has no empty range.
+	} else if offset > 0 {
 		request.header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
 	info, stream, err := f.get(ctx, request)
@@ -46,7 +56,7 @@ func (f File) OpenAt(ctx context.Context, offset int64) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{ctx: ctx, file: f, info: info, position: offset, stream: stream, streamPosition: offset}, nil
+	return &Reader{ctx: ctx, file: f, info: info, position: offset, end: end, stream: stream, streamPosition: offset}, nil
 }
 
 func (f File) get(ctx context.Context, r *request) (Info, io.ReadCloser, error) {
@@ -72,7 +82,7 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 	if r.closed {
 		return 0, fs.ErrClosed
 	}
-	return r.readBefore(r.info.Size, buffer)
+	return r.readBefore(min(r.end, r.info.Size), buffer)
 }
 
 func (r *Reader) readBefore(end int64, buffer []byte) (int, error) {

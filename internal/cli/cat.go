@@ -32,11 +32,11 @@ func (a *app) catCommand() *cobra.Command {
 }
 
 func copyRange(cmd *cobra.Command, file client.File, offset, length int64) error {
-	reader, err := file.OpenAt(cmd.Context(), offset)
+	reader, err := file.OpenRange(cmd.Context(), offset, length)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	_, err = io.Copy(cmd.OutOrStdout(), io.LimitReader(reader, length))
+	_, err = io.Copy(cmd.OutOrStdout(), reader)
 	return err
 }

@@ -21,13 +21,15 @@ const (
 	exitUnknownOutcome
 	exitUnhealthy
 	exitIncomplete
+	exitDataLost
 )
 
 const exitCodeHelp = `Exit codes:
   0  done                  3  no such file or bucket    6  cluster unavailable
   1  any other failure     4  conflict or condition     7  a write's outcome is unknown
   2  wrong command line    5  token refused             8  status or fsck found trouble
-                                                        9  append left some input unstored`
+                                                        9  append left some input unstored
+                                                       10  a file's bytes are lost`
 
 // errUnhealthy ends a verb that did its work and found trouble.
 var errUnhealthy = errors.New("the cluster needs attention")
@@ -51,6 +53,8 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return exitUnknownOutcome, `Delete files or add stores. Then look at what is there, as with "quarry stat", before you repeat it.`
 	case is(client.ErrUnknownOutcome):
 		return exitUnknownOutcome, `Look at what is there, as with "quarry stat", before you repeat it.`
+	case is(client.ErrDataLost):
+		return exitDataLost, `Save the rest with "quarry cat --offset --length", and replace or delete the file.`
 	case is(client.ErrNoSuchBucket):
 		return exitNotFound, `A name's first part is its bucket: begin it with "default/", or run "quarry bucket create".`
 	case is(client.ErrNotFound):

@@ -55,7 +55,7 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	keys.Gateway = w.Config.Name
 	meta.ServeKeySync(n.Mux, keys.Sync)
 	n.always(func(ctx context.Context) { n.Meta.SeekEndedKeys(ctx, keys.HearOfEnded) })
-	inspector := inspect.Inspector{Checker: n.checker(), NoteGone: data.NoteGone, Unused: &inspect.UnusedSlabs{}}
+	inspector := inspect.Inspector{Checker: n.checker(), Chunks: data, Unused: &inspect.UnusedSlabs{}}
 	repacker := repack.New(w.Runtime, n.Meta, session, data, w.Logger)
 	n.always(func(ctx context.Context) { repacker.RunRescues(ctx, w.Config.Name) })
 	return &Gateway{n, keys, service, buckets.NewService(w.Runtime, n.Meta, service), repacker, inspector}, err

@@ -61,7 +61,7 @@ func (c *Cluster) ResumeRepack(t testing.TB) {
 // RotateKeys changes the three keys of cluster.json, and takes up the new ones.
 func (c *Cluster) RotateKeys(t testing.TB) {
 	t.Helper()
-	if _, stderr, code := c.run(t, "key", "rotate", "token", "admin_token", "s3"); code != 0 {
+	if _, stderr, code := c.Run(t, "key", "rotate", "token", "admin_token", "s3"); code != 0 {
 		t.Fatalf("quarry key rotate: exit code %d\n%s", code, stderr)
 	}
 	described := c.describe(t)

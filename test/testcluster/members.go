@@ -35,7 +35,7 @@ func (c *Cluster) ChangeNodes(t testing.TB, arguments ...string) []byte {
 // TryChangeNodes runs "quarry node", and then brings Nodes up to date.
 func (c *Cluster) TryChangeNodes(t testing.TB, arguments ...string) (stdout, stderr []byte, code int) {
 	t.Helper()
-	stdout, stderr, code = c.run(t, append([]string{"node"}, arguments...)...)
+	stdout, stderr, code = c.Run(t, append([]string{"node"}, arguments...)...)
 	described := c.describe(t)
 	for i, node := range described.Nodes {
 		if at := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.Name == node.Name && n.FirstPID == node.FirstPID }); at >= 0 {
@@ -49,7 +49,8 @@ func (c *Cluster) TryChangeNodes(t testing.TB, arguments ...string) (stdout, std
 }
 
 // run runs a command of the cluster's own program.
-func (c *Cluster) run(t testing.TB, arguments ...string) (stdout, stderr []byte, code int) {
+// Run runs a command of the program on this cluster, whatever its exit code.
+func (c *Cluster) Run(t testing.TB, arguments ...string) (stdout, stderr []byte, code int) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), ReclaimDeadline)
 	defer cancel()

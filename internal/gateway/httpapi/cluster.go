@@ -1,6 +1,10 @@
 package httpapi
 
-import "fernhill.example/quarry/internal/base/config"
+import (
+	"strconv"
+
+	"fernhill.example/quarry/internal/base/config"
+)
 
 // maxIdentityBytes keeps a removal from swelling the roster.
 const maxIdentityBytes = 1024
@@ -53,12 +57,16 @@ func (x *exchange) status() error {
 }
 
 func (x *exchange) fsck() error {
+	after, err := strconv.ParseUint(x.query.Get("after"), 10, 64)
+	if err != nil && x.query.Has("after") {
+		return invalid(`after must be the "next" of an earlier answer, not %.80q`, x.query.Get("after"))
+	}
 	turn, err := x.fscks.Acquire(x.ctx, x.caller.FlowKey(), 1)
 	if err != nil {
 		return err
 	}
 	defer turn.Release()
-	result, err := x.Inspector.Fsck(x.ctx)
+	result, err := x.Inspector.FsckAfter(x.ctx, after)
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ var knownErrors = []problem.Known{
 	problem.Is(repack.ErrInputsChanged, http.StatusConflict, "inputs_changed"),
 	problem.Is(members.ErrNoSuchNode, http.StatusNotFound, "not_found"),
 	problem.Is(members.ErrRefused, http.StatusConflict, "refused"),
+	problem.Is(chunks.ErrLost, http.StatusGone, "data_lost"),
 	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "precondition_failed"),
 	problem.Is(files.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"),
 	problem.Is(files.ErrUnsupportedEncoding, http.StatusUnsupportedMediaType, "unsupported_encoding"),
@@ -68,6 +69,8 @@ func (x *exchange) fail(err error) int {
 		if x.r.Method == http.MethodPost {
 			x.w.Header().Set("Accept-Encoding", files.Encodings)
 		}
+	case http.StatusGone: // Caches keep this status by default, but the file can be replaced.
+		x.w.Header().Set("Cache-Control", "no-store")
 	case http.StatusUnauthorized:
 		x.w.Header().Set("WWW-Authenticate", "Bearer")
 	}

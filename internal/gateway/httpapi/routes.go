@@ -47,7 +47,7 @@ var routes = map[string][]route{
 		{"head_bucket", "HEAD", "", nil, usesTheBucket, (*exchange).headBucket},
 	},
 	"/v1/status":        {{"status", "GET", "", nil, runsTheCluster, (*exchange).status}},
-	"/v1/fsck":          {{"fsck", "POST", "", nil, runsTheCluster, whileAwaited((*exchange).fsck)}},
+	"/v1/fsck":          {{"fsck", "POST", "", []string{"after"}, runsTheCluster, whileAwaited((*exchange).fsck)}},
 	"/v1/repack/pause":  {{"pause", "POST", "", nil, runsTheCluster, once((*exchange).pauseRepacking)}},
 	"/v1/repack/resume": {{"resume", "POST", "", nil, runsTheCluster, once((*exchange).resumeRepacking)}},
 	"/v1/recover": {

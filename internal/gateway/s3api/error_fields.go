@@ -84,6 +84,9 @@ func (x *exchange) fail(err error) {
 	if p.Status == http.StatusServiceUnavailable {
 		header.Set("Retry-After", "1")
 	}
+	if p.Status == http.StatusGone { // Caches keep this status by default, but the object can be replaced.
+		header.Set("Cache-Control", "no-store")
+	}
 	header.Set("X-Amz-Error-Code", p.Code) // The answer to HEAD has no body.
 	header.Set("Content-Type", "application/xml")
 	x.answer(p.Status)

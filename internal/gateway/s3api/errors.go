@@ -51,6 +51,7 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"),
 	problem.Is(buckets.ErrExists, http.StatusConflict, "BucketAlreadyOwnedByYou"),
 	problem.Is(buckets.ErrNotEmpty, http.StatusConflict, "BucketNotEmpty"),
+	problem.Is(chunks.ErrLost, http.StatusGone, "DataLost"),
 	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"),
 	problem.Is(files.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"),
 	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"),

@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -25,6 +26,8 @@ type Fsck struct {
 	OldestOrphanSeconds   int64 `json:"oldest_orphan_seconds"`
 	DeadBytes             int64 `json:"dead_bytes"`
 	PinnedBytes           int64 `json:"pinned_bytes"`
+	// Unreadable is nil if no file was found so.
+	Unreadable *Unreadable `json:"unreadable,omitempty"`
 }
 
 // check is one run of fsck. It keeps a number for each slab in use, and nothing
@@ -39,11 +42,20 @@ type check struct {
 	damaged map[uint64]damage
 	// readable counts, in the slabs that have lost a frame, the extents that do not need it.
 	readable map[uint64]int64
+	// troubled holds the slabs whose files may be unreadable.
+	troubled map[uint64]trouble
+	coder    *slab.ErasureCoder
 }
 
 // Fsck walks all extents, all slab records and all stores, while the cluster runs.
-func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
-	c := &check{Inspector: in, extents: map[uint64]int64{}, damaged: map[uint64]damage{}, readable: map[uint64]int64{}}
+func (in Inspector) Fsck(ctx context.Context) (Fsck, error) { return in.FsckAfter(ctx, 0) }
+
+// FsckAfter is Fsck with the page of unreadable files that follows a file.
+func (in Inspector) FsckAfter(ctx context.Context, file uint64) (Fsck, error) {
+	c := &check{
+		Inspector: in, extents: map[uint64]int64{}, damaged: map[uint64]damage{}, readable: map[uint64]int64{},
+		troubled: map[uint64]trouble{}, coder: slab.NewErasureCoder(),
+	}
 	if _, err := in.Meta.RefreshRoster(ctx); err != nil {
 		return Fsck{}, err
 	}
@@ -69,6 +81,9 @@ func (in Inspector) Fsck(ctx context.Context) (Fsck, error) {
 		}
 	})
 	err := errors.Join(append(errs, c.findUnrecorded(ctx))...)
+	if err == nil {
+		c.result.Unreadable, err = c.nameUnreadable(ctx, file)
+	}
 	return c.result, err
 }
 
@@ -115,6 +130,7 @@ func (c *check) compare(ctx context.Context, slabs []*catalog.Slab) error {
 	return c.countComplete(ctx, again, func(slab *catalog.Slab, copies int) {
 		id := slab.Id
 		if copies < slab.Code.Needed() {
+			c.troubled[id] = tooFewCopies
 			readable := c.readable[id]
 			if !slices.EqualFunc(c.damaged[id].copies, slab.Copies, (*catalog.Copy).EqualVT) {
 				readable = 0

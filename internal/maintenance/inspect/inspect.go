@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 const (
@@ -21,9 +22,8 @@ const (
 // Inspector looks at a cluster.
 type Inspector struct {
 	inventory.Checker
-	// NoteGone has this node report a slab that fsck found lost, so that the status knows of it too.
-	NoteGone func(slab uint64)
-	Unused   *UnusedSlabs
+	Chunks *chunks.Client
+	Unused *UnusedSlabs
 }
 
 // observation is what could be learned in time. Whoever did not answer is nil.

@@ -94,7 +94,8 @@ func (c *check) findUnrecorded(ctx context.Context) error {
 		}
 		for _, id := range lost {
 			c.result.MissingChunks += c.extents[id]
-			c.NoteGone(id)
+			c.troubled[id] = unrecorded
+			c.Chunks.NoteGone(id) // So the status knows of it too.
 		}
 	}
 	return nil

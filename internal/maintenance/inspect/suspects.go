@@ -7,7 +7,6 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -24,6 +23,9 @@ type damage struct {
 func (c *check) survey(ctx context.Context, slabs []*catalog.Slab) error {
 	for _, slab := range slabs {
 		if !slab.Final() {
+			c.mu.Lock()
+			c.troubled[slab.Id] = reported
+			c.mu.Unlock()
 			continue
 		}
 		shape := inventory.Shape(slab, slab.Copies[0])
@@ -62,15 +64,16 @@ func (c *check) tornSlabs() (ids []uint64) {
 
 // countReadable reads extents of such slabs.
 func (c *check) countReadable(ctx context.Context, extents []*entry.Extent) {
-	if len(extents) == 0 {
-		return
-	}
-	coder := slab.NewErasureCoder()
 	for _, x := range extents {
-		if found, torn := c.damaged[x.GetChunk().GetSlab()]; torn && c.Stores.Readable(ctx, c.Runtime, coder, found.request, x) {
+		if c.isReadable(ctx, x) {
 			c.mu.Lock()
 			c.readable[x.Chunk.Slab]++
 			c.mu.Unlock()
 		}
 	}
+}
+
+func (c *check) isReadable(ctx context.Context, x *entry.Extent) bool {
+	found, torn := c.damaged[x.GetChunk().GetSlab()]
+	return torn && len(found.request.Sources) >= found.request.Code.Needed() && c.Stores.Readable(ctx, c.Runtime, c.coder, found.request, x)
 }

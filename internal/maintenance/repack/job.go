@@ -49,6 +49,8 @@ type swap struct {
 	uncertain bool
 	// starved is set if even the emergency space had no room for it.
 	starved bool
+	// lost is set if it failed only for extents that are lost, which the next plan leaves out.
+	lost bool
 }
 
 func (s *swap) failed() bool {
@@ -116,8 +118,11 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort, hotAfter int64)
 	for _, hold := range answer.Holds {
 		window.Sparse[hold.Slab] = hold.Sparse
 	}
+	if effort != Thorough && r.lostAt.Len() > 0 {
+		window.Lost = r.latelyLost
+	}
 	j.plan = NewPlan(window, effort)
-	if window.AllEmptiedAt != 0 && len(j.plan.Ranges) == 0 && j.plan.Cursor == 0 && e.Progress.StagedExtents > 0 {
+	if mayStay := window.AllEmptiedAt != 0 || window.Lost != nil; mayStay && len(j.plan.Ranges) == 0 && j.plan.Cursor == 0 && e.Progress.StagedExtents > 0 {
 		j.restsUntil = answer.Now + int64(catalog.RepackDelay)
 	}
 	narrow := func(extents Range, from, to int64) *swap {
@@ -170,12 +175,12 @@ func (j *job) report() *catalog.RepackReport {
 		report.PostponeUntil = e.ExpiresAt()
 	}
 	for _, s := range j.swaps {
-		report.Failed = report.Failed || s.failed()
+		report.Failed, report.Incomplete = report.Failed || s.failed() && !s.lost, report.Incomplete || s.lost
 		if !s.proposed && s.refused() {
 			report.Refusals = append(report.Refusals, s.result.ChangedInput)
 		}
 	}
-	if report.Failed && report.Cursor != 0 {
+	if slices.ContainsFunc(j.swaps, (*swap).failed) && report.Cursor != 0 {
 		report.Cursor = max(report.Cursor, j.swaps[len(j.swaps)-1].request.To)
 	}
 	return report

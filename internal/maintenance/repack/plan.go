@@ -43,6 +43,8 @@ type Window struct {
 	Now int64
 	// AllEmptiedAt tells which extents must stay where they are: see placement.MustStay.
 	AllEmptiedAt uint64
+	// Lost, if it is set, tells which extents stay because they cannot be read.
+	Lost func(*entry.Extent) bool
 	// HotAfter, if not zero, makes hot spots of all staged extents that were written later.
 	HotAfter int64
 }
@@ -68,7 +70,7 @@ type Plan struct {
 	Tail int64
 	// Incomplete is set if something was left for another pass.
 	Incomplete bool
-	// Waits is set if that includes extents which must stay until a store is trusted.
+	// Waits is set if that includes extents which are lost, or must stay until a store is trusted.
 	Waits bool
 }
 
@@ -94,7 +96,9 @@ func (e Effort) frees() bool { return e == Freeing || e == FreeingAsCopies }
 // at the end, and there are at most tailExtents of those.
 func NewPlan(w Window, effort Effort) Plan {
 	plan := w.planAround(func(*entry.Extent) bool { return false }, effort)
-	stays := func(x *entry.Extent) bool { return placement.MustStay(x.Chunk, w.AllEmptiedAt) }
+	stays := func(x *entry.Extent) bool {
+		return placement.MustStay(x.Chunk, w.AllEmptiedAt) || w.Lost != nil && w.Lost(x)
+	}
 	if slices.ContainsFunc(plan.Ranges, func(r Range) bool { return slices.ContainsFunc(r, stays) }) {
 		plan = w.planAround(stays, effort)
 		plan.Incomplete, plan.Waits = true, true

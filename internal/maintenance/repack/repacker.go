@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
@@ -43,12 +45,16 @@ type Repacker struct {
 	throttle    *throttle
 	slabWriters slabWriters
 	buffers     rpc.BufferPool
+	// lostAt holds when extents were last found lost.
+	lostAt *lru.Cache[extentPlace, time.Duration]
 }
 
 // New returns a Repacker that writes under the session's leases.
 func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, logger *slog.Logger) *Repacker {
+	lostAt, _ := lru.New[extentPlace, time.Duration](rememberedLost) // It fails only for a size of zero.
 	return &Repacker{
-		rt: rt, meta: metadata, session: session, chunks: data, logger: logger,
+		lostAt: lostAt,
+		rt:     rt, meta: metadata, session: session, chunks: data, logger: logger,
 		rounds: flow.NewSemaphore(rt, roundsAtOnce), reserves: flow.NewSemaphore(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
 		requested: flow.NewSemaphore(rt, requestedAtOnce),
 	}

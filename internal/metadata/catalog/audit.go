@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
 )
@@ -21,6 +22,9 @@ func (t *holdTable) byIDs(ids []uint64) *Answer {
 
 // audit counts from the extents themselves, trusting no hold's sums.
 func (v *View) audit(q *Audit) *Answer {
+	if q.GetWithOwners() {
+		return v.owners(q)
+	}
 	a, uses := &Answer{Summary: v.summary}, map[uint64]*Use{}
 	v.walkExtents(q, a, func(e *entry.Entry, x *entry.Extent) {
 		use := uses[x.Chunk.Slab]
@@ -37,6 +41,33 @@ func (v *View) audit(q *Audit) *Answer {
 		if v.heldFor(e, v.holds.get(use.Slab)) < e.ExpiresAt() {
 			use.ShortLived++
 		}
+	})
+	return a
+}
+
+// mostOwnersNameBytes bounds an answer, as each file may have hundreds of long names.
+const mostOwnersNameBytes = 1 << 20
+
+// owners returns the files in a page that have extents in some slabs.
+func (v *View) owners(q *Audit) *Answer {
+	a, nameBytes := &Answer{}, 0
+	var last *Owner
+	v.walkExtents(q, a, func(e *entry.Entry, x *entry.Extent) {
+		if _, wanted := slices.BinarySearch(q.Slabs, x.Chunk.Slab); !wanted {
+			return
+		}
+		if last.GetFile() != e.Id {
+			if nameBytes >= mostOwnersNameBytes {
+				a.More, a.NextAudit = true, &Audit{File: e.Id}
+				return
+			}
+			last = &Owner{File: e.Id}
+			for _, link := range e.Links {
+				last.Names, nameBytes = append(last.Names, strings.Clone(link.Name)), nameBytes+len(link.Name)
+			}
+			a.Owners = append(a.Owners, last)
+		}
+		last.Extents = append(last.Extents, x.CloneVT())
 	})
 	return a
 }

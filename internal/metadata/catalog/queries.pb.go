@@ -891,7 +891,9 @@ type Audit struct {
 	File   uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The answer also has the extents that lie in these slabs. The list is sorted.
-	Slabs         []uint64 `protobuf:"varint,70,rep,packed,name=slabs,proto3" json:"slabs,omitempty"`
+	Slabs []uint64 `protobuf:"varint,70,rep,packed,name=slabs,proto3" json:"slabs,omitempty"`
+	// It has them as owners instead.
+	WithOwners    bool `protobuf:"varint,71,opt,name=with_owners,json=withOwners,proto3" json:"with_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +949,74 @@ func (x *Audit) GetSlabs() []uint64 {
 	return nil
 }
 
+func (x *Audit) GetWithOwners() bool {
+	if x != nil {
+		return x.WithOwners
+	}
+	return false
+}
+
+// Owner is a file with some of its extents.
+type Owner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	Extents       []*entry.Extent        `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owner) Reset() {
+	*x = Owner{}
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owner) ProtoMessage() {}
+
+func (x *Owner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owner.ProtoReflect.Descriptor instead.
+func (*Owner) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Owner) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Owner) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Owner) GetExtents() []*entry.Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
 type Answer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -980,6 +1050,7 @@ type Answer struct {
 	Groups     []string   `protobuf:"bytes,22,rep,name=groups,proto3" json:"groups,omitempty"`
 	PendingGc  *PendingGC `protobuf:"bytes,16,opt,name=pending_gc,json=pendingGc,proto3" json:"pending_gc,omitempty"`
 	Uses       []*Use     `protobuf:"bytes,17,rep,name=uses,proto3" json:"uses,omitempty"`
+	Owners     []*Owner   `protobuf:"bytes,71,rep,name=owners,proto3" json:"owners,omitempty"`
 	Summary    *Summary   `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
 	// How long the oldest file in the repack queue has been due.
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
@@ -997,7 +1068,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1080,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1093,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Answer) GetResult() *Result {
@@ -1186,6 +1257,13 @@ func (x *Answer) GetUses() []*Use {
 	return nil
 }
 
+func (x *Answer) GetOwners() []*Owner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
 func (x *Answer) GetSummary() *Summary {
 	if x != nil {
 		return x.Summary
@@ -1246,7 +1324,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1336,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1349,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Listed) GetName() string {
@@ -1310,7 +1388,7 @@ type PendingGC struct {
 
 func (x *PendingGC) Reset() {
 	*x = PendingGC{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1400,7 @@ func (x *PendingGC) String() string {
 func (*PendingGC) ProtoMessage() {}
 
 func (x *PendingGC) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1413,7 @@ func (x *PendingGC) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingGC.ProtoReflect.Descriptor instead.
 func (*PendingGC) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PendingGC) GetSweep() bool {
@@ -1415,7 +1493,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1505,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1518,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Use) GetSlab() uint64 {
@@ -1537,11 +1615,17 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x11after_transaction\x18P \x01(\x04R\x10afterTransaction\"5\n" +
 	"\tResidents\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"I\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"j\n" +
 	"\x05Audit\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05slabs\x18F \x03(\x04R\x05slabs\"\xf2\b\n" +
+	"\x05slabs\x18F \x03(\x04R\x05slabs\x12\x1f\n" +
+	"\vwith_owners\x18G \x01(\bR\n" +
+	"withOwners\"a\n" +
+	"\x05Owner\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
+	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\xa1\t\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1569,7 +1653,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x06groups\x18\x16 \x03(\tR\x06groups\x128\n" +
 	"\n" +
 	"pending_gc\x18\x10 \x01(\v2\x19.quarry.catalog.PendingGCR\tpendingGc\x12'\n" +
-	"\x04uses\x18\x11 \x03(\v2\x13.quarry.catalog.UseR\x04uses\x121\n" +
+	"\x04uses\x18\x11 \x03(\v2\x13.quarry.catalog.UseR\x04uses\x12-\n" +
+	"\x06owners\x18G \x03(\v2\x15.quarry.catalog.OwnerR\x06owners\x121\n" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +
 	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12\x10\n" +
 	"\x03now\x18\x14 \x01(\x03R\x03now\x12*\n" +
@@ -1610,7 +1695,7 @@ func file_internal_metadata_catalog_queries_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_catalog_queries_proto_rawDescData
 }
 
-var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_metadata_catalog_queries_proto_goTypes = []any{
 	(*Query)(nil),           // 0: quarry.catalog.Query
 	(*FileQuery)(nil),       // 1: quarry.catalog.FileQuery
@@ -1621,31 +1706,32 @@ var file_internal_metadata_catalog_queries_proto_goTypes = []any{
 	(*Page)(nil),            // 6: quarry.catalog.Page
 	(*Residents)(nil),       // 7: quarry.catalog.Residents
 	(*Audit)(nil),           // 8: quarry.catalog.Audit
-	(*Answer)(nil),          // 9: quarry.catalog.Answer
-	(*Listed)(nil),          // 10: quarry.catalog.Listed
-	(*PendingGC)(nil),       // 11: quarry.catalog.PendingGC
-	(*Use)(nil),             // 12: quarry.catalog.Use
-	(*Swap)(nil),            // 13: quarry.catalog.Swap
-	(*Target)(nil),          // 14: quarry.catalog.Target
-	(*Result)(nil),          // 15: quarry.catalog.Result
+	(*Owner)(nil),           // 9: quarry.catalog.Owner
+	(*Answer)(nil),          // 10: quarry.catalog.Answer
+	(*Listed)(nil),          // 11: quarry.catalog.Listed
+	(*PendingGC)(nil),       // 12: quarry.catalog.PendingGC
+	(*Use)(nil),             // 13: quarry.catalog.Use
+	(*Swap)(nil),            // 14: quarry.catalog.Swap
+	(*Target)(nil),          // 15: quarry.catalog.Target
 	(*entry.Extent)(nil),    // 16: quarry.entry.Extent
-	(*entry.Entry)(nil),     // 17: quarry.entry.Entry
-	(*Ending)(nil),          // 18: quarry.catalog.Ending
-	(*Hold)(nil),            // 19: quarry.catalog.Hold
-	(*Slab)(nil),            // 20: quarry.catalog.Slab
-	(*BackRef)(nil),         // 21: quarry.catalog.BackRef
-	(*Summary)(nil),         // 22: quarry.catalog.Summary
-	(*Part)(nil),            // 23: quarry.catalog.Part
-	(*InventoryDigest)(nil), // 24: quarry.catalog.InventoryDigest
-	(*Info)(nil),            // 25: quarry.catalog.Info
-	(*Lease)(nil),           // 26: quarry.catalog.Lease
-	(*OutboxMessage)(nil),   // 27: quarry.catalog.OutboxMessage
-	(entry.Code)(0),         // 28: quarry.entry.Code
+	(*Result)(nil),          // 17: quarry.catalog.Result
+	(*entry.Entry)(nil),     // 18: quarry.entry.Entry
+	(*Ending)(nil),          // 19: quarry.catalog.Ending
+	(*Hold)(nil),            // 20: quarry.catalog.Hold
+	(*Slab)(nil),            // 21: quarry.catalog.Slab
+	(*BackRef)(nil),         // 22: quarry.catalog.BackRef
+	(*Summary)(nil),         // 23: quarry.catalog.Summary
+	(*Part)(nil),            // 24: quarry.catalog.Part
+	(*InventoryDigest)(nil), // 25: quarry.catalog.InventoryDigest
+	(*Info)(nil),            // 26: quarry.catalog.Info
+	(*Lease)(nil),           // 27: quarry.catalog.Lease
+	(*OutboxMessage)(nil),   // 28: quarry.catalog.OutboxMessage
+	(entry.Code)(0),         // 29: quarry.entry.Code
 }
 var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	1,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
 	2,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
-	13, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
+	14, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
 	4,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
 	4,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
 	6,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
@@ -1662,31 +1748,33 @@ var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	6,  // 16: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
 	8,  // 17: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
 	6,  // 18: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
-	14, // 19: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	15, // 20: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	16, // 21: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	17, // 22: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	18, // 23: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	19, // 24: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	20, // 25: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	21, // 26: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	8,  // 27: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	10, // 28: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	11, // 29: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	12, // 30: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	22, // 31: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	23, // 32: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	14, // 33: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
-	24, // 34: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	25, // 35: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	26, // 36: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	27, // 37: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	28, // 38: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	15, // 19: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	16, // 20: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
+	17, // 21: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	16, // 22: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	18, // 23: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	19, // 24: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	20, // 25: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	21, // 26: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	22, // 27: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	8,  // 28: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	11, // 29: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	12, // 30: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	13, // 31: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	9,  // 32: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
+	23, // 33: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	24, // 34: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	15, // 35: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
+	25, // 36: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	26, // 37: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	27, // 38: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	28, // 39: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	29, // 40: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -1724,7 +1812,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_queries_proto_rawDesc), len(file_internal_metadata_catalog_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,7 @@ package chunks
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -39,7 +40,14 @@ var (
 	ErrUnavailable = errors.New("too few stores answered")
 	// ErrGone means that a slab has been deleted: the read had lost its lease.
 	ErrGone = errors.New("the data of this version has been reclaimed")
+	// ErrLost means that no store has some bytes, so that no later read will find them.
+	ErrLost = errors.New("some of the file's bytes are lost")
 )
+
+// LostIn returns the ErrLost for bytes in a slab.
+func LostIn(slab uint64) error {
+	return fmt.Errorf(`%w: every store has answered, and what is left of slab %x cannot restore them. "quarry fsck" names all such files`, ErrLost, slab)
+}
 
 // Client is one process's access to the slabs.
 type Client struct {

@@ -48,6 +48,8 @@ type ReadError struct {
 	// failed for another reason than damage, which would keep a further read waiting in vain.
 	chunks   map[chunkPlace][]slab.Span
 	hopeless map[uint64]bool
+	// mayReturn holds the slabs that failed for another reason than a certain loss.
+	mayReturn map[uint64]bool
 }
 
 type chunkPlace struct {
@@ -61,6 +63,11 @@ func (e *ReadError) Unwrap() error { return e.Cause }
 // Missed reports whether some part of a chunk was not filled.
 func (e *ReadError) Missed(chunk *entry.Chunk) bool {
 	return e.missedStored(chunk, 0, chunk.Length)
+}
+
+// MayReturn reports whether some part of a chunk was missed that a later read may get.
+func (e *ReadError) MayReturn(chunk *entry.Chunk) bool {
+	return e.Missed(chunk) && e.mayReturn[chunk.Slab]
 }
 
 func (e *ReadError) missedStored(chunk *entry.Chunk, from, to int64) bool {
@@ -107,14 +114,15 @@ func pieceAt(chunk *entry.Chunk, position int64) entry.Block {
 
 func (e *ReadError) add(chunk *entry.Chunk, from, length int64, cause error) {
 	if e.Cause == nil {
-		e.Cause, e.chunks, e.hopeless = cause, map[chunkPlace][]slab.Span{}, map[uint64]bool{}
+		e.Cause, e.chunks, e.hopeless, e.mayReturn = cause, map[chunkPlace][]slab.Span{}, map[uint64]bool{}, map[uint64]bool{}
 	}
 	if !slices.Contains(e.Slabs, chunk.Slab) {
 		e.Slabs = append(e.Slabs, chunk.Slab)
 	}
 	place := chunkPlace{chunk.Slab, chunk.Offset}
 	e.chunks[place] = append(e.chunks[place], slab.Span{Offset: from, Length: length})
-	e.hopeless[chunk.Slab] = e.hopeless[chunk.Slab] || !errors.Is(cause, store.ErrDamaged)
+	e.hopeless[chunk.Slab] = e.hopeless[chunk.Slab] || !errors.Is(cause, store.ErrDamaged) && !errors.Is(cause, ErrLost)
+	e.mayReturn[chunk.Slab] = e.mayReturn[chunk.Slab] || !errors.Is(cause, ErrLost)
 }
 
 func (e *ReadError) addAll(parts []Part, cause error) {
@@ -205,7 +213,7 @@ func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadErro
 		for _, request := range singly {
 			isFrame[request[0].Extent] = true
 		}
-		requests = slices.Concat(repeated, singly, requestsForFailed(failedFrames))
+		requests = slices.Concat(repeated, singly, requestsForFailed(c.dropLost(ctx, failedFrames, failure)))
 	}
 	for _, part := range cut {
 		if !failure.Missed(part.Chunk) && !part.matchesCommit() {

@@ -43,14 +43,11 @@ func (c *Client) readStripe(ctx context.Context, copies []*catalog.Copy, parts [
 	}
 	stripe, reads := c.coder.Stripe(code, id), make([]*fragmentRead, code.Needed())
 	for _, part := range parts {
-		for _, cut := range stripe.Cuts(part.Chunk.Offset, part.Chunk.Length, part.Skip, part.Length) {
+		for _, cut := range part.cuts(stripe) {
 			if reads[cut.Fragment] == nil {
 				reads[cut.Fragment] = &fragmentRead{stripe: stripe, slabID: id, copies: copies, needed: code.Needed(), frames: make([][]byte, len(copies))}
 			}
 			r := reads[cut.Fragment]
-			cut.Authentic = func(frame int64, payload []byte) bool {
-				return isAuthentic(part.Chunk, part.Skip+cut.From-cut.Skip+frame*slab.FramePayloadBytes, payload)
-			}
 			r.cuts, r.into = append(r.cuts, cut), append(r.into, part.Into[cut.From:cut.To])
 		}
 	}
@@ -64,6 +61,18 @@ func (c *Client) readStripe(ctx context.Context, copies []*catalog.Copy, parts [
 		return store.ErrDamaged
 	}
 	return nil
+}
+
+// cuts returns what each data fragment holds of a part.
+func (p Part) cuts(stripe slab.Stripe) []slab.Cut {
+	cuts := stripe.Cuts(p.Chunk.Offset, p.Chunk.Length, p.Skip, p.Length)
+	for i, cut := range cuts {
+		first := p.Skip + cut.From - cut.Skip
+		cuts[i].Authentic = func(frame int64, payload []byte) bool {
+			return isAuthentic(p.Chunk, first+frame*slab.FramePayloadBytes, payload)
+		}
+	}
+	return cuts
 }
 
 // readFragment asks the fragment's own store. If that fails or is slow, it asks as

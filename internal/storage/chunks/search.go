@@ -42,7 +42,9 @@ func (c *Client) locate(ctx context.Context, chunk *entry.Chunk) ([]*catalog.Cop
 	}
 	copies, err := c.lookUp(ctx, chunk.Slab)
 	if errors.Is(err, errForgotten) {
-		c.NoteGone(chunk.Slab)
+		if c.NoteGone(chunk.Slab); c.Inquire(ctx, chunk.Slab).Vanished() {
+			return nil, ErrGone
+		}
 	}
 	return copies, err
 }

@@ -50,6 +50,12 @@ func (e *Engine) Probe(ctx context.Context, rt task.Runtime) {
 	}
 }
 
+// InPlace reports whether the folder is where it was opened, without waiting for a probe. After an unmount, all copies seem to be missing.
+func (e *Engine) InPlace() bool {
+	_, err := e.dir.Space()
+	return err == nil
+}
+
 // awaitVerification waits for a block that is being verified. A disk may hang in some
 // places only, and one such read would end the scrub of all the store's copies.
 func (e *Engine) awaitVerification(ctx context.Context, rt task.Runtime) {

@@ -137,8 +137,17 @@ func (c Client) Stat(ctx context.Context, address string, ids []*CopyID) ([]*Cop
 
 // Find describes all the copies that a store has of up to MaxCopies slabs.
 func (c Client) Find(ctx context.Context, address string, slabs []uint64) ([]*CopyInfo, error) {
+	return c.find(ctx, address, &FindRequest{Slabs: slabs})
+}
+
+// FindConclusively is Find for one slab, but fails if the store's real disk may have other copies than its folder.
+func (c Client) FindConclusively(ctx context.Context, address string, slab uint64) ([]*CopyInfo, error) {
+	return c.find(ctx, address, &FindRequest{Slabs: []uint64{slab}, Conclusive: true})
+}
+
+func (c Client) find(ctx context.Context, address string, request *FindRequest) ([]*CopyInfo, error) {
 	var response CopyInfoList
-	if err := c.call(ctx, address, findRoute, &FindRequest{Slabs: slabs}, &response); err != nil {
+	if err := c.call(ctx, address, findRoute, request, &response); err != nil {
 		return nil, err
 	}
 	return response.Copies, nil

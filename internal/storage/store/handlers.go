@@ -43,6 +43,9 @@ func (s *Server) read(ctx context.Context, request *ReadRequest) (rpc.Message, e
 		response.Frames = *response.buffer
 		return s.engine.Read(ctx, id, spans, response.Frames)
 	})
+	if request.Conclusive && !s.speaksForItsDisk() {
+		err = ErrFailed
+	}
 	if err != nil {
 		refusal, err := asRefusal(err)
 		return &ReadResponse{Refusal: refusal}, err
@@ -112,7 +115,15 @@ func (s *Server) find(request *FindRequest) ([]slab.Info, error) {
 	if len(request.Slabs) > MaxCopies {
 		return nil, fmt.Errorf("%d slabs are more than the %d allowed", len(request.Slabs), MaxCopies)
 	}
+	if request.Conclusive && !s.speaksForItsDisk() {
+		return nil, ErrFailed
+	}
 	return s.engine.Find(request.Slabs)
+}
+
+// speaksForItsDisk reports whether what the folder lacks is really gone. The roster would learn only later that it may not be.
+func (s *Server) speaksForItsDisk() bool {
+	return !s.Emptied.Load() && (s.Strayed == nil || !s.Strayed()) && s.engine.InPlace()
 }
 
 func (s *Server) list(request *ListRequest) ([]slab.Info, error) {

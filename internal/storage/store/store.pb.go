@@ -518,7 +518,9 @@ type ReadRequest struct {
 	Offsets []int64                `protobuf:"varint,2,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
 	Lengths []int64                `protobuf:"varint,3,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	// Answer with the SHA-256 of the bytes in their place.
-	Hashed        bool `protobuf:"varint,4,opt,name=hashed,proto3" json:"hashed,omitempty"`
+	Hashed bool `protobuf:"varint,4,opt,name=hashed,proto3" json:"hashed,omitempty"`
+	// The answer may be taken for proof of a loss. A store whose folder is marked or away refuses it as failed.
+	Conclusive    bool `protobuf:"varint,5,opt,name=conclusive,proto3" json:"conclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +579,13 @@ func (x *ReadRequest) GetLengths() []int64 {
 func (x *ReadRequest) GetHashed() bool {
 	if x != nil {
 		return x.Hashed
+	}
+	return false
+}
+
+func (x *ReadRequest) GetConclusive() bool {
+	if x != nil {
+		return x.Conclusive
 	}
 	return false
 }
@@ -1370,8 +1379,10 @@ func (x *ProgressResponse) GetSteps() uint64 {
 
 // FindRequest asks which copies a store has of some slabs, whatever their ids.
 type FindRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slabs         []uint64               `protobuf:"varint,1,rep,packed,name=slabs,proto3" json:"slabs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slabs []uint64               `protobuf:"varint,1,rep,packed,name=slabs,proto3" json:"slabs,omitempty"`
+	// As in ReadRequest.
+	Conclusive    bool `protobuf:"varint,2,opt,name=conclusive,proto3" json:"conclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1411,6 +1422,13 @@ func (x *FindRequest) GetSlabs() []uint64 {
 		return x.Slabs
 	}
 	return nil
+}
+
+func (x *FindRequest) GetConclusive() bool {
+	if x != nil {
+		return x.Conclusive
+	}
+	return false
 }
 
 // ReachRequest asks a store whether another one answers it.
@@ -1569,12 +1587,15 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x0eexpected_bytes\x18\x06 \x01(\x03R\rexpectedBytes\x12%\n" +
 	"\x0eunless_emptied\x18= \x01(\bR\runlessEmptied\x12 \n" +
 	"\fmay_get_gaps\x18F \x01(\bR\n" +
-	"mayGetGaps\"\x7f\n" +
+	"mayGetGaps\"\x9f\x01\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\x03R\aoffsets\x12\x18\n" +
 	"\alengths\x18\x03 \x03(\x03R\alengths\x12\x16\n" +
-	"\x06hashed\x18\x04 \x01(\bR\x06hashed\"W\n" +
+	"\x06hashed\x18\x04 \x01(\bR\x06hashed\x12\x1e\n" +
+	"\n" +
+	"conclusive\x18\x05 \x01(\bR\n" +
+	"conclusive\"W\n" +
 	"\fReadResponse\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12\x16\n" +
 	"\x06frames\x18\x02 \x01(\fR\x06frames\"{\n" +
@@ -1629,9 +1650,12 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x0fProgressRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\"(\n" +
 	"\x10ProgressResponse\x12\x14\n" +
-	"\x05steps\x18\x01 \x01(\x04R\x05steps\"#\n" +
+	"\x05steps\x18\x01 \x01(\x04R\x05steps\"C\n" +
 	"\vFindRequest\x12\x14\n" +
-	"\x05slabs\x18\x01 \x03(\x04R\x05slabs\"(\n" +
+	"\x05slabs\x18\x01 \x03(\x04R\x05slabs\x12\x1e\n" +
+	"\n" +
+	"conclusive\x18\x02 \x01(\bR\n" +
+	"conclusive\"(\n" +
 	"\fReachRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"+\n" +
 	"\rReachResponse\x12\x1a\n" +
