@@ -83,12 +83,13 @@ func TestRevivingIsAdvisedOnlyForAMissingNodeThatAQuorumNeeds(t *testing.T) {
 		change       func(observation)
 		what, advice string
 	}{
-		"a backlog":       {func(o observation) { o.reports[0].Groups[1].BacklogSeconds = 2.5 }, "are overloaded", "of meta-1"},
-		"refusals":        {func(o observation) { o.reports[2].OverloadedShards = []uint32{1} }, "are overloaded", "of meta-1"},
-		"a late answer":   {func(o observation) { o.summaries[0] = nil }, "did not answer in time", "of meta-1"},
-		"a silent leader": {func(o observation) { o.reports[0], o.summaries[0] = nil, nil }, "take no requests", "an election"},
-		"a partition":     {loseQuorum, "take no requests", "the network"},
-		"a missing node":  {func(o observation) { loseQuorum(o); o.reports[1] = nil }, "take no requests", "revive"},
+		"a backlog":        {func(o observation) { o.reports[0].Groups[1].BacklogSeconds = 2.5 }, "are overloaded", "of meta-1"},
+		"refusals":         {func(o observation) { o.reports[2].OverloadedShards = []uint32{1} }, "are overloaded", "of meta-1"},
+		"a late answer":    {func(o observation) { o.summaries[0] = nil }, "did not answer in time", "of meta-1"},
+		"a silent leader":  {func(o observation) { o.reports[0], o.summaries[0] = nil, nil }, "take no requests", "an election"},
+		"a partition":      {loseQuorum, "take no requests", "the network"},
+		"given-up folders": {func(o observation) { loseQuorum(o); o.reports[0].Groups[1].Estranged = true }, "take no requests", "quarry recover"},
+		"a missing node":   {func(o observation) { loseQuorum(o); o.reports[1] = nil }, "take no requests", "revive"},
 	} {
 		o := sound()
 		c.change(o)
@@ -107,6 +108,25 @@ func TestGroupsThatWouldStopWithOneOfThreeRacksAreNamed(t *testing.T) {
 		}
 		if problems := fmt.Sprint(o.problems()); strings.Contains(problems, "would stop with one rack") != named {
 			t.Errorf("in the racks %s, the status says %s", racks, problems)
+		}
+	}
+}
+
+func TestAMovingGroupIsJudgedByItsVoters(t *testing.T) {
+	for voters, named := range map[string]bool{"134": false, "1345": false, "1234": true, "123": true, "13": true, "1": false} {
+		leader := &GroupReport{Leads: true}
+		for _, digit := range voters {
+			leader.Voters = append(leader.Voters, uint64(digit-'0'))
+		}
+		o := observation{
+			roster:  &roster.Roster{Groups: []*roster.Group{{Replicas: []uint64{1, 3, 4}, Moving: true}}},
+			reports: []*Report{{Groups: []*GroupReport{leader}}},
+		}
+		for i, rack := range "aabcd" {
+			o.roster.Nodes = append(o.roster.Nodes, &roster.Node{Id: uint64(i + 1), Role: "meta", Rack: string(rack)})
+		}
+		if problems := o.rackProblems(); (problems != nil) != named {
+			t.Errorf("with the voters %s, the status says %q", voters, problems)
 		}
 	}
 }

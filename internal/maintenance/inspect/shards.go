@@ -66,12 +66,12 @@ func (o observation) leftOut(group uint32) bool {
 // for want of a node that does not answer the status either.
 func (o observation) stoppedGroups(stopped []uint32) Problem {
 	var why string
-	var lacksQuorum, lacksNode bool
+	var lacksQuorum, lacksNode, estranged bool
 	for _, report := range o.reports {
 		for _, group := range report.GetGroups() {
 			if slices.Contains(stopped, group.Group) {
 				why = cmp.Or(why, group.Waiting)
-				lacksQuorum = lacksQuorum || group.NoQuorum
+				lacksQuorum, estranged = lacksQuorum || group.NoQuorum, estranged || group.Estranged
 				lacksNode = lacksNode || group.NoQuorum && slices.ContainsFunc(group.Voters, o.silent)
 			}
 		}
@@ -80,6 +80,8 @@ func (o observation) stoppedGroups(stopped []uint32) Problem {
 	switch {
 	case lacksNode:
 		advice = `Bring back the meta nodes that are down, with their disks if at all possible. Only for one that is gone for good, see "quarry node revive", which may lose writes.`
+	case estranged:
+		advice = `Their meta nodes' folders have not all been through the same recovery. If this lasts for a minute, put the newest folders back, or if those are gone, run "quarry recover" again.`
 	case lacksQuorum:
 		advice = "Their meta nodes are all running, but do not hear each other. Check the network between them, and that they have CPU and memory to spare."
 	}
@@ -127,15 +129,10 @@ func (o observation) rackProblems() []Problem {
 	if roster.Racks(o.roster.WithRole(config.Meta)) < config.MinStores {
 		return nil
 	}
-	bound := 0
-	for _, group := range o.roster.Groups {
-		inRack, most := map[string]int{}, 0
-		for _, id := range group.Replicas {
-			rack := o.roster.NodeByID(id).GetRack()
-			inRack[rack]++
-			most = max(most, inRack[rack])
-		}
-		if most > 1 && 2*most > len(group.Replicas) {
+	bound, accounts := 0, o.withFollowers(Leaders(o.reports))
+	for i, group := range o.roster.Groups {
+		// During a move, the voters are not yet the planned ones.
+		if o.stopsWithARack(group.Replicas) || o.stopsWithARack(accounts[uint32(i)].GetVoters()) {
 			bound++
 		}
 	}
@@ -143,7 +140,18 @@ func (o observation) rackProblems() []Problem {
 		return nil
 	}
 	return []Problem{{
-		fmt.Sprintf("Metadata groups would stop with one rack, which has most of their replicas (%d of %d).", bound, len(o.roster.Groups)),
+		fmt.Sprintf("Metadata groups would stop with one rack, which has half of their replicas or more (%d of %d).", bound, len(o.roster.Groups)),
 		"They move apart as far as the meta nodes allow.", "If this lasts, add a meta node in a smaller rack or a new one. Five replicas must fit two to a rack.",
 	}}
+}
+
+// stopsWithARack leaves out a single replica, which only the operator's choice brings about.
+func (o observation) stopsWithARack(voters []uint64) bool {
+	inRack, most := map[string]int{}, 0
+	for _, id := range voters {
+		rack := o.roster.NodeByID(id).GetRack()
+		inRack[rack]++
+		most = max(most, inRack[rack])
+	}
+	return len(voters) > 1 && 2*most >= len(voters)
 }

@@ -22,9 +22,10 @@ func rackBound(current *roster.Roster, slabs []*catalog.Slab) (bound []*catalog.
 		clear(inRack)
 		most := 0
 		for _, held := range slab.Copies {
-			rack := current.Node(held.Store).GetRack()
-			inRack[rack]++
-			most = max(most, inRack[rack])
+			if node := current.Node(held.Store); node != nil { // Removed stores are in no rack.
+				inRack[node.Rack]++
+				most = max(most, inRack[node.Rack])
+			}
 		}
 		if slab.Final() && most > slab.Code.FailuresTolerated() {
 			bound = append(bound, slab)
