@@ -178,7 +178,7 @@ func (o observation) slabProblems() (problems []Problem) {
 	if o.lostSlabs > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("At least %d slabs are gone, though files need them: the metadata has forgotten writes.", o.lostSlabs),
 			"Reads that need them fail. It cannot be mended.",
-			`Was more than one meta disk rolled back? "quarry fsck" counts the loss. Replace or delete the files that cannot be read.`})
+			`Was more than one meta disk rolled back? "quarry fsck" names the files. Replace or delete those that it calls lost.`})
 	}
 	if unreadable > 0 {
 		advice := "Bring back the stores that are down, with their disks."
@@ -186,7 +186,7 @@ func (o observation) slabProblems() (problems []Problem) {
 			advice += " These started on empty folders or old copies, so check that their disks are mounted: " + strings.Join(emptied, ", ") +
 				". Keep those folders until the cluster is healthy, as they hold what was written meanwhile."
 		}
-		advice += ` If none is, the copies are damaged: "quarry fsck" counts the loss. Replace or delete the files that cannot be read.`
+		advice += ` If none is, the copies are damaged: "quarry fsck" names the files. Replace or delete those that it calls lost.`
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs have no copy within reach, or too few fragments.", unreadable),
 			"Reads that need them fail. What can still be read of a damaged slab is moved out of it, unless repacking is paused.", advice})
 	}
