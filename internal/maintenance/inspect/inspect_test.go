@@ -68,7 +68,8 @@ func TestStatusAndFsckFollowACopyCount(t *testing.T) {
 		c.AddStore("store-4", "store-4")
 		c.NameNewPanels()
 		c.Until("a missed slab", time.Minute, func() bool { return says(status(c), "1 slabs have no copy within reach") })
-		c.Check(fsck(c) == inspect.Fsck{Files: 1, MissingChunks: 1}, "%+v", fsck(c))
+		found := fsck(c)
+		c.Check(found == inspect.Fsck{Files: 1, MissingChunks: 1, Unreadable: found.Unreadable} && len(found.Unreadable.Files) == 1, "%+v", found)
 
 		for i := range 3 {
 			c.Start(fmt.Sprint("store-", i+1))

@@ -114,7 +114,7 @@ func TestGroupsThatWouldStopWithOneOfThreeRacksAreNamed(t *testing.T) {
 
 func TestAMovingGroupIsJudgedByItsVoters(t *testing.T) {
 	for voters, named := range map[string]bool{"134": false, "1345": false, "1234": true, "123": true, "13": true, "1": false} {
-		leader := &GroupReport{Leads: true}
+		leader := &GroupReport{Term: 1, Leads: true}
 		for _, digit := range voters {
 			leader.Voters = append(leader.Voters, uint64(digit-'0'))
 		}
