@@ -922,3 +922,7 @@ Elsewhere:
 | `TestALostSlabKeepsNoOtherFromBeingRead` | Seven stores, not six, of which three die |
 | `TestAWriteThatLacksRacksDoesNotBlameTheMetadata` | Its four stores die in turn |
 | The simulation's "copies of the running nodes" | The stores' records go back, where the stores were cut off. As before, only the marks can tell |
+
+## `TestStatusAndFsckFollowACopyCount`
+
+It compared fsck's whole report with one of counts alone. The report now [names the unreadable file](calling-bytes-lost.md) too, so the test demands the same counts and that one file. Nobody else has checked this yet.

@@ -122,6 +122,8 @@ and [frozen-witness-keeps-a-frozen-gateway](bugs/frozen-witness-keeps-a-frozen-g
 - Suspect slabs that await their examination do not count against `healthy`. Real, and [fixed](bugs/healthy-with-a-backlog-of-suspects.md).
 - Stores whose disks are missing at their very first start are trusted. Real, and open under [wrong-folders-hours-apart](bugs/wrong-folders-hours-apart.md#new-stores).
 - A disk that is mounted over a running store's folder, or unmounted from over an old one, goes unnoticed. Real, and [fixed](bugs/disk-mounted-over-a-running-store.md).
+- Two of four replicas in one rack, in the middle of a move, do not count against `healthy`. Real: the status looked only at the planned replicas, and only for a majority. Fixed, with `TestAMovingGroupIsJudgedByItsVoters`.
+- A store with an unusable disk counts as down when it is removed. It no longer matters, as [a removal treats both alike](who-vouches-for-a-folder.md).
 
 ## Testers' leads about requests
 
@@ -141,7 +143,6 @@ and [frozen-witness-keeps-a-frozen-gateway](bugs/frozen-witness-keeps-a-frozen-g
 
 None was refuted. Unless one says that it was seen, it was not reproduced either.
 
-- Two of four replicas in one rack, in the middle of a move, do not count against `healthy`.
 - Under `--insecure-http`, a removed gateway's answer to `quarry init` cannot be told from a member's.
 - With 100 publishers on one name, 1 to 2 % of the renames get 503. Seen.
 - ffmpeg's deletions of old segments overtake their queued uploads, so those segments stay. Seen; no promise covers it.
@@ -151,6 +152,5 @@ None was refuted. Unless one says that it was seen, it was not reproduced either
 - In a rotation, `QUARRY_TOKEN` overrides `authority.json`.
 - A plain copy of running nodes may give a torn backup.
 - The Go client's patient wait takes a dial's timeout for a sign of life.
-- A store with an unusable disk counts as down in `mayAnchorOldFiles`.
-- Three meta nodes of five on folders that a recovery gave up stop the groups, and the status gives the wrong advice. A second `quarry recover` ends it without loss. This was seen, and is beyond the one stale disk that is promised.
+- Three meta nodes of five on folders that a recovery gave up stop the groups, and the status gives the wrong advice. A second `quarry recover` ends it without loss. This was seen, and is beyond the one stale disk that is promised. The status now names the recoveries as the cause, but only a unit test shows that: in two simulated histories the groups healed by themselves.
 - `quarry append` does not repeat a slow transfer that fails 20 s after a signal, as it counts the transfer as failing time. This was seen, on ccc43f8 too. The lines are named.
