@@ -138,6 +138,7 @@ func (a *archive) checkFiles() {
 		layout := a.layout(key)
 		if want.headers == nil {
 			want.headers, want.tier, want.links = got.Header, string(layout.Tier), layout.Links
+			a.dateByName(got, key)
 		}
 		a.wantHeaders(got, want.headers)
 		if string(layout.Tier) != want.tier || layout.Links != want.links {
@@ -148,6 +149,13 @@ func (a *archive) checkFiles() {
 	if listed := a.list(bucket, ""); !maps.Equal(listed, sizes) {
 		a.t.Fatalf("the listing has\n%v\nand not\n%v", listed, sizes)
 	}
+}
+
+// dateByName gives an answer the Last-Modified that counts a link or a rename, as all answers do now.
+// 01c5657 sent that only to a read with If-Modified-Since.
+func (a *archive) dateByName(answer testcluster.Answer, key string) {
+	named := a.ask(a.Gateway(0), "HEAD", target(key), nil, "If-Modified-Since: Sat, 01 Jan 2000 00:00:00 GMT")
+	answer.Header.Set("Last-Modified", a.succeeded(named).Header.Get("Last-Modified"))
 }
 
 // wantHeaders lets a later release add headers, but none that gives a file an expiry or a rewrite.

@@ -92,12 +92,12 @@ func (a *archive) fillLayouts(p string) {
 }
 
 func (a *archive) link(from, to string) {
-	a.write("POST", from, "?link="+argument(to), nil)
+	a.dateByName(a.write("POST", from, "?link="+argument(to), nil), to)
 	a.expect(a.content(from), from, to)
 }
 
 func (a *archive) rename(from, to string) {
-	a.write("POST", from, "?rename="+argument(to), nil)
+	a.dateByName(a.write("POST", from, "?rename="+argument(to), nil), to)
 	a.expect(a.content(from), to)
 	a.files[from] = nil
 }
@@ -115,6 +115,9 @@ func (a *archive) fillNames(prefix string) {
 		p := fmt.Sprint(prefix, set, "/")
 		for _, name := range []string{"linked", "unlinked", "moved", "replacing", "replaced", "deleted"} {
 			a.put(p+name, []byte(p+name))
+		}
+		if set == 0 {
+			time.Sleep(time.Second) // So that a name's time differs from its file's.
 		}
 		a.link(p+"linked", p+"link")
 		a.link(p+"unlinked", p+"last name")
