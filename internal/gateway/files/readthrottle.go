@@ -68,8 +68,13 @@ func (r *readThrottle) reserveFirst(now time.Duration, bytes int) time.Duration 
 
 // gap is how long so many bytes keep the next window waiting.
 func (r *readThrottle) gap(now time.Duration, bytes int) time.Duration {
+	return min(time.Duration(r.writes(now))*windowGapPerWrite, longestWindowGap) * time.Duration(bytes) / windowBytes
+}
+
+// writes is how many small writes a second there are.
+func (r *readThrottle) writes(now time.Duration) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.advance(now)
-	return min(time.Duration(max(r.before, r.current))*windowGapPerWrite, longestWindowGap) * time.Duration(bytes) / windowBytes
+	return max(r.before, r.current)
 }

@@ -1,6 +1,9 @@
 package files
 
 import (
+	"context"
+	"time"
+
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -53,18 +56,23 @@ func (r *Reader) fetchAhead() error {
 		}
 		wait := reserve(f.rt.Elapsed(), len(data))
 		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(f.rt, func() ([]byte, error) {
-			if wait > 0 && !task.Sleep(r.ctx, f.rt, wait) {
-				return nil, r.ctx.Err()
-			}
-			permit, err := f.fetches.Acquire(r.ctx, flowKeyOf(r.ctx), fetchWeight(len(parts), len(data)))
-			if err != nil {
-				return nil, err
-			}
-			defer permit.Release()
-			return data, f.chunks.Read(r.ctx, parts)
+			return data, f.fetch(r.ctx, parts, len(data), wait)
 		})})
 	}
 	return nil
+}
+
+// fetch fills the parts of a window of so many bytes, after a wait.
+func (f *fetcher) fetch(ctx context.Context, parts []chunks.Part, bytes int, wait time.Duration) error {
+	if wait > 0 && !task.Sleep(ctx, f.rt, wait) {
+		return ctx.Err()
+	}
+	permit, err := f.fetches.Acquire(ctx, flowKeyOf(ctx), fetchWeight(len(parts), bytes))
+	if err != nil {
+		return err
+	}
+	defer permit.Release()
+	return f.chunks.Read(ctx, parts)
 }
 
 // nextWindow returns the start of a buffer with its holes cleared, and the parts that fill the rest.

@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/gateway/search"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/maintenance/repack"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -32,6 +33,8 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrKeyReused, http.StatusConflict, "idempotency_conflict"),
 	problem.Is(files.ErrEncodedFile, http.StatusConflict, "encoding_conflict"),
 	problem.Is(repack.ErrInputsChanged, http.StatusConflict, "inputs_changed"),
+	problem.Is(search.ErrChanged, http.StatusConflict, "file_changed"),
+	problem.Is(search.ErrUndecodable, http.StatusUnsupportedMediaType, "unsupported_encoding"),
 	problem.Is(members.ErrNoSuchNode, http.StatusNotFound, "not_found"),
 	problem.Is(members.ErrRefused, http.StatusConflict, "refused"),
 	problem.Is(chunks.ErrLost, http.StatusGone, "data_lost"),

@@ -30,9 +30,7 @@ func (x *exchange) follow() error {
 		}
 		header.Set("Content-Type", contentType)
 		httpheader.ForbidScript(header)
-		// A proxy that stores, compresses or buffers the stream would hold its last bytes back.
-		header.Set("Cache-Control", "no-store, no-transform")
-		header.Set("X-Accel-Buffering", "no")
+		forbidBuffering(header)
 		header.Set("Trailer", "Quarry-Follow-End")
 		x.answering = true
 		_, err := out.Write(nil)
@@ -47,6 +45,12 @@ func (x *exchange) follow() error {
 		header.Set("Quarry-Follow-End", reason)
 	}
 	return err
+}
+
+// forbidBuffering is for a stream. A proxy that stores, compresses or buffers it would hold its last bytes back.
+func forbidBuffering(header http.Header) {
+	header.Set("Cache-Control", "no-store, no-transform")
+	header.Set("X-Accel-Buffering", "no")
 }
 
 // flushing sends each write at once.

@@ -19,6 +19,7 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/gateway/search"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/maintenance/repack"
@@ -43,11 +44,15 @@ const statusesAtOnce, fscksAtOnce = 64, 4
 type handler struct {
 	Config
 	statuses, fscks *flow.Limit
+	searches        *search.Service
 }
 
 // New returns the handler of everything under /v1/.
 func New(c Config) http.Handler {
-	return &handler{Config: c, statuses: flow.NewSemaphore(task.System(), statusesAtOnce), fscks: flow.NewSemaphore(task.System(), fscksAtOnce)}
+	return &handler{
+		Config: c, searches: search.NewService(task.System(), c.Files),
+		statuses: flow.NewSemaphore(task.System(), statusesAtOnce), fscks: flow.NewSemaphore(task.System(), fscksAtOnce),
+	}
 }
 
 // exchange is one request and its answer.

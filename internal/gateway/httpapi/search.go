@@ -1,0 +1,84 @@
+package httpapi
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/base/input"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/gateway/search"
+)
+
+// searchEndJSON is the last record of a search. It has Done, Next or Error.
+type searchEndJSON struct {
+	Done  bool             `json:"done,omitempty"`
+	Next  string           `json:"next,omitempty"`
+	Error *searchErrorJSON `json:"error,omitempty"`
+}
+
+type searchErrorJSON struct {
+	*problem.Problem
+	Status int    `json:"status"`
+	Retry  string `json:"retry"`
+	Key    string `json:"key,omitempty"`
+	Skip   string `json:"skip,omitempty"`
+}
+
+func (x *exchange) search() error {
+	query, err := x.searchQuery()
+	if err != nil {
+		return err
+	}
+	out := &matchStream{x: x, cursor: query.After, checkpoints: x.query.Has("checkpoints")}
+	defer out.stop()
+	done, err := x.searches.Search(x.ctx, query, out)
+	switch {
+	case !x.answering:
+		return err
+	case done:
+		return out.end(searchEndJSON{Done: true})
+	case err == nil || httpserver.Stopping(x.ctx):
+		return out.end(searchEndJSON{Next: out.cursor.String()})
+	}
+	p := problemOf(err)
+	failure := &searchErrorJSON{Problem: p, Status: p.Status, Retry: out.cursor.String()}
+	if file, ok := errors.AsType[*search.FileError](err); ok {
+		failure.Key, failure.Skip = file.Key, file.Skip().String()
+	}
+	return errors.Join(err, out.end(searchEndJSON{Error: failure}))
+}
+
+func (x *exchange) searchQuery() (q search.Query, err error) {
+	bucket, key, _ := strings.Cut(x.name, "/")
+	if key != "" {
+		return q, invalid("?grep takes a bucket; give the start of the keys as prefix")
+	}
+	q = search.Query{Bucket: bucket, Prefix: x.query.Get("prefix"), Pattern: x.query.Get("grep")}
+	if q.Limit, err = x.number("limit", math.MaxInt64); err != nil {
+		return q, err
+	}
+	if q.Period.Since, err = x.moment("since", files.Always.Since); err != nil {
+		return q, err
+	}
+	if q.Period.Until, err = x.moment("until", files.Always.Until); err != nil {
+		return q, err
+	}
+	q.After, err = search.ParseCursor(x.query.Get("after"))
+	return q, err
+}
+
+// moment returns a parameter that is a time, in nanoseconds since 1970, or otherwise if it is absent or empty.
+func (x *exchange) moment(parameter string, otherwise int64) (int64, error) {
+	if x.query.Get(parameter) == "" {
+		return otherwise, nil
+	}
+	moment, err := input.Time(x.query.Get(parameter))
+	if err != nil {
+		return 0, invalid("%s: %v", parameter, err)
+	}
+	return int64(max(moment.Sub(time.Unix(0, 0)), 0)), nil // Unlike UnixNano, Sub does not wrap around.
+}

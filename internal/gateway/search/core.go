@@ -1,0 +1,42 @@
+package search
+
+import (
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+const (
+	// Beside halvingWrites small writes a second, a core that searches rests for as long as it has worked.
+	halvingWrites = 2500
+	// Shorter rests than leastRest are saved up, since no timer is that exact.
+	leastRest, longestRest = time.Millisecond, 5 * time.Second
+)
+
+func (s *Service) restPerWork() float64 { return float64(s.files.WritesPerSecond()) / halvingWrites }
+
+// core is the right to compute. A segment gives it up whenever it waits for bytes, so keys take turns window by window.
+type core struct {
+	claim       flow.Claim
+	since, owed time.Duration
+}
+
+func (c *core) take(r *search) (err error) {
+	c.claim, err = r.cores.Acquire(r.ctx, keyring.From(r.ctx).FlowKey(), 1)
+	c.since = r.rt.Elapsed()
+	return err
+}
+
+// leave rests first, so that no other search takes the time which is meant for writes.
+func (c *core) leave(r *search) {
+	if c.claim.Held() == 0 {
+		return
+	}
+	if c.owed += time.Duration(float64(r.rt.Elapsed()-c.since) * r.restPerWork()); c.owed >= leastRest {
+		task.Sleep(r.ctx, r.rt, min(c.owed, longestRest))
+		c.owed = 0
+	}
+	c.claim.Release()
+}

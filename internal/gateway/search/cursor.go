@@ -1,0 +1,47 @@
+package search
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"fernhill.example/quarry/internal/gateway/files"
+)
+
+// Cursor is a place between two lines, at which any gateway can go on. The zero Cursor is the start.
+type Cursor struct {
+	key string
+	// within is zero if all of the key's file has been passed.
+	within place
+}
+
+// place is the start of a line in one version. While a file keeps its id and its
+// rewrite version it has only grown, so its first Size bytes still are that version.
+type place struct {
+	File, RewriteVersion uint64
+	Size, Offset         int64
+}
+
+var errCursor = fmt.Errorf("%w: after takes a cursor that a search of the same prefix has answered with", files.ErrInvalid)
+
+// String is safe in a URL. It has a checksum, since a cursor that was cut short would name another key.
+func (c Cursor) String() string {
+	data, _ := binary.Append(nil, binary.BigEndian, c.within) // Its size is fixed.
+	data = append(data, c.key...)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+}
+
+// ParseCursor is the reverse of String. An empty text is the start.
+func ParseCursor(text string) (c Cursor, _ error) {
+	if text == "" {
+		return c, nil
+	}
+	data, _ := base64.RawURLEncoding.DecodeString(text) // The comparison below finds any fault.
+	data = data[:max(len(data)-crc32.Size, 0)]
+	length, _ := binary.Decode(data, binary.BigEndian, &c.within)
+	if c.key = string(data[length:]); c.String() != text || min(c.within.Size, c.within.Offset) < 0 {
+		return Cursor{}, errCursor
+	}
+	return c, nil
+}

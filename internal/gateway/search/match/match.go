@@ -1,0 +1,94 @@
+// Package match finds the lines of a text that a regular expression matches. It answers as package regexp
+// would for each line, but asks that only about lines which have a literal that every match needs.
+package match
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"regexp"
+	"regexp/syntax"
+)
+
+// These bound the work for each byte of text.
+const maxPatternBytes, maxInstructions = 4 << 10, 5000
+
+// Pattern may be used by many goroutines at once.
+type Pattern struct {
+	expression *regexp.Regexp
+	required
+}
+
+// Compile takes the syntax of RE2.
+func Compile(pattern string) (*Pattern, error) {
+	if len(pattern) > maxPatternBytes {
+		return nil, fmt.Errorf("a pattern has at most %d bytes", maxPatternBytes)
+	}
+	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	if instructions(parsed) > maxInstructions {
+		return nil, fmt.Errorf("a pattern has at most %d parts once its repetitions are written out", maxInstructions)
+	}
+	p := &Pattern{}
+	if r := requiredBy(parsed.Simplify()); r.filters() {
+		p.required = r
+	}
+	p.expression, err = regexp.Compile(pattern)
+	return p, err
+}
+
+// instructions estimates the size of a program without making it.
+func instructions(re *syntax.Regexp) (count int) {
+	if re.Op == syntax.OpLiteral {
+		return len(re.Rune)
+	}
+	for _, sub := range re.Sub {
+		count += instructions(sub)
+	}
+	return 1 + count*max(1, re.Min, re.Max)
+}
+
+// Line is a line of a text.
+type Line struct {
+	// Text lacks the LF or CRLF that ends the line.
+	Text []byte
+	// From is where the line begins, and To where the next one does.
+	From, To int
+}
+
+// Lines returns the matching ones of some whole lines. The last needs no newline. It stops early if the context ends.
+func (p *Pattern) Lines(ctx context.Context, text []byte) iter.Seq[Line] {
+	return func(yield func(Line) bool) {
+		probes := appendProbes(make([]probe, 0, 8), p.literals, text)
+		for from := 0; from < len(text) && ctx.Err() == nil; {
+			hit := firstHit(probes, text, from)
+			if hit == len(text) {
+				return
+			}
+			line := Line{From: from + bytes.LastIndexByte(text[from:hit], '\n') + 1, To: len(text)}
+			line.Text = text[line.From:]
+			if rest := bytes.IndexByte(text[hit:], '\n'); rest >= 0 {
+				line.Text, line.To = bytes.TrimSuffix(text[line.From:hit+rest], []byte("\r")), hit+rest+1
+			}
+			if (p.exact || p.expression.Match(line.Text)) && !yield(line) {
+				return
+			}
+			from = line.To
+		}
+	}
+}
+
+// firstHit returns a place in the first line that may match, or the text's length.
+func firstHit(probes []probe, text []byte, from int) int {
+	if len(probes) == 0 {
+		return from
+	}
+	hit := len(text)
+	for i := range probes {
+		hit = min(hit, probes[i].next(text, from))
+	}
+	return hit
+}

@@ -1,0 +1,73 @@
+package match
+
+import "bytes"
+
+// samples runs of sampleBytes each tell which bytes are rare in a text.
+const samples, sampleBytes = 16, 256
+
+// probe finds a literal by its rarest byte, which the processor looks for in 32 bytes at a time.
+// A letter of either case takes two probes.
+type probe struct {
+	literal
+	rare  byte
+	index int
+	// found is where the literal was last found, or the text's length if it comes no more.
+	found int
+}
+
+// appendProbes chooses by the text itself, since no table knows that a log is full of some "q" or "7".
+func appendProbes(probes []probe, literals []literal, text []byte) []probe {
+	var counts [256]int
+	for from, step := 0, max(len(text)/samples, 4*sampleBytes); from < len(text); from += step {
+		for _, b := range text[from:min(from+sampleBytes, len(text))] {
+			counts[b]++
+		}
+	}
+	for _, l := range literals {
+		count := func(i int) int {
+			if l.mask[i] != 0 {
+				return counts[l.text[i]] + counts[l.text[i]^caseBit] + 1
+			}
+			return counts[l.text[i]]
+		}
+		rarest := 0
+		for i := range len(l.text) {
+			if count(i) < count(rarest) {
+				rarest = i
+			}
+		}
+		probes = append(probes, probe{l, l.text[rarest], rarest, -1})
+		if l.mask[rarest] != 0 {
+			probes = append(probes, probe{l, l.text[rarest] ^ caseBit, rarest, -1})
+		}
+	}
+	return probes
+}
+
+// next returns the first place of the literal at or after from, which must never fall.
+func (p *probe) next(text []byte, from int) int {
+	if p.found >= from {
+		return p.found
+	}
+	p.found = len(text)
+	for last := len(text) - len(p.text); from <= last; from++ {
+		skipped := bytes.IndexByte(text[from+p.index:last+p.index+1], p.rare)
+		if skipped < 0 {
+			break
+		}
+		if from += skipped; p.begins(text[from:]) {
+			p.found = from
+			break
+		}
+	}
+	return p.found
+}
+
+func (l *literal) begins(text []byte) bool {
+	for i := range len(l.text) {
+		if text[i]|l.mask[i] != l.text[i] {
+			return false
+		}
+	}
+	return true
+}

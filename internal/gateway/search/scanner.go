@@ -1,0 +1,176 @@
+package search
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"fernhill.example/quarry/internal/gateway/search/match"
+)
+
+const (
+	// MaxLineBytes is how much of a line is reported. All of it is searched.
+	MaxLineBytes = 1 << 20
+	// windowBytes are read at once, but at first only edgeBytes for the line that crosses an edge.
+	windowBytes, edgeBytes = 1 << 20, 16 << 10
+	// scanBytes hold an unfinished line and a window.
+	scanBytes = MaxLineBytes + windowBytes
+	// A scan pauses when it has found so many lines, or bytes.
+	mostFound, foundBytes = 8 << 10, 1 << 20
+	bytesPerFound         = 32
+
+	byteOrderMark = "\ufeff"
+)
+
+// found is a matching line, whose first bytes are lines[from:to] of its scanner.
+type found struct {
+	offset, length int64
+	from, to       int
+}
+
+// scanner collects the matching lines of a text, in bounded memory.
+type scanner struct {
+	pattern *match.Pattern
+	text    io.Reader
+	// lastStart is the greatest offset at which a line may begin. amidLine is set until the first one has begun.
+	lastStart int64
+	amidLine  bool
+	most      int
+
+	// unread lies in room, and begins at offset. err is what comes behind it.
+	room, unread []byte
+	offset       int64
+	err          error
+
+	found []found
+	lines []byte
+	// passed is the start of the first line that has not been searched, or zero if that is unknown.
+	passed int64
+}
+
+// scan replaces what was found with the next matches, and reports whether they are the last. They are valid even with an error.
+func (s *scanner) scan(ctx context.Context) (ended bool, err error) {
+	s.found, s.lines = s.found[:0], s.lines[:0]
+	for searched := 0; ; { // So many of the unread bytes have no newline.
+		atEnd := s.err == io.EOF //nolint:errorlint // Only a bare EOF is the end.
+		if s.offset > s.lastStart || atEnd && len(s.unread) == 0 {
+			return true, nil
+		} else if s.full() || ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+		switch newline := bytes.IndexByte(s.unread[searched:], '\n'); {
+		case s.amidLine && newline >= 0:
+			s.skip(newline + 1)
+			s.amidLine = false
+		case s.amidLine && len(s.unread) > 0:
+			s.skip(len(s.unread))
+		case s.offset == 0 && bytes.HasPrefix(s.unread, []byte(byteOrderMark)):
+			s.skip(len(byteOrderMark))
+			s.lastStart = max(s.lastStart, s.offset)
+		case newline >= 0:
+			s.scanLines(ctx, s.unread[:bytes.LastIndexByte(s.unread, '\n')+1])
+		case atEnd:
+			s.scanLines(ctx, s.unread)
+		case s.err != nil:
+			return false, s.err
+		case len(s.unread) > MaxLineBytes:
+			if err := s.scanLongLine(ctx); err != nil {
+				return false, err
+			}
+		default:
+			searched = len(s.unread)
+			s.read()
+			continue
+		}
+		searched = 0
+	}
+}
+
+func (s *scanner) full() bool { return len(s.found) >= s.most || len(s.lines) >= foundBytes }
+
+func (s *scanner) skip(count int) { s.unread, s.offset = s.unread[count:], s.offset+int64(count) }
+
+// read adds to the unread bytes. Behind the last start it reads the more, the longer that line has proved.
+func (s *scanner) read() {
+	kept := copy(s.room, s.unread)
+	toEdge := s.lastStart - s.offset - int64(kept)
+	wanted := min(max(toEdge, -toEdge), windowBytes-edgeBytes) + edgeBytes
+	count, err := s.text.Read(s.room[kept:min(len(s.room), kept+int(wanted))])
+	s.unread, s.err = s.room[:kept+count], err
+}
+
+// scanLines takes whole lines from the start of the unread bytes.
+func (s *scanner) scanLines(ctx context.Context, text []byte) {
+	if last := s.lastStart - s.offset; last < int64(len(text)) {
+		if rest := bytes.IndexByte(text[last:], '\n'); rest >= 0 {
+			text = text[:int(last)+rest+1]
+		}
+	}
+	searched := 0
+	for line := range s.pattern.Lines(ctx, text) {
+		from := len(s.lines)
+		s.lines = append(s.lines, line.Text[:min(len(line.Text), MaxLineBytes)]...)
+		s.found = append(s.found, found{s.offset + int64(line.From), int64(len(line.Text)), from, len(s.lines)})
+		if searched = line.To; s.full() {
+			break
+		}
+	}
+	if !s.full() && ctx.Err() == nil {
+		searched = len(text)
+	}
+	s.skip(searched)
+	s.passed = s.offset
+}
+
+// scanLongLine takes the line that the unread bytes begin, and keeps only its start.
+func (s *scanner) scanLongLine(ctx context.Context) error {
+	f := found{offset: s.offset, from: len(s.lines), to: len(s.lines) + MaxLineBytes}
+	s.lines = append(s.lines, s.unread[:MaxLineBytes]...)
+	line := &longLine{ctx: ctx, scanner: s}
+	matches := s.pattern.MatchesStream(line)
+	if _, err := io.Copy(io.Discard, line); err != nil {
+		return err
+	}
+	if f.length, s.passed = line.length, s.offset; matches {
+		s.found = append(s.found, f)
+	} else {
+		s.lines = s.lines[:f.from]
+	}
+	return nil
+}
+
+// longLine reads a scanner's next line, without its end.
+type longLine struct {
+	ctx     context.Context
+	scanner *scanner
+	length  int64
+	ended   bool
+}
+
+func (l *longLine) Read(buffer []byte) (int, error) {
+	s := l.scanner
+	for !l.ended && len(s.unread) < len("\r\n") && s.err == nil {
+		s.read()
+	}
+	for _, end := range []string{"\n", "\r\n"} {
+		if !l.ended && bytes.HasPrefix(s.unread, []byte(end)) {
+			s.skip(len(end))
+			l.ended = true
+		}
+	}
+	switch {
+	case l.ended:
+		return 0, io.EOF
+	case l.ctx.Err() != nil:
+		return 0, l.ctx.Err()
+	case len(s.unread) == 0:
+		return 0, s.err
+	}
+	text, _, _ := bytes.Cut(s.unread[:min(len(s.unread), len(buffer))], []byte("\n"))
+	if len(text) > 1 { // A CR waits until the byte behind it is known.
+		text = bytes.TrimSuffix(text, []byte("\r"))
+	}
+	s.skip(copy(buffer, text))
+	l.length += int64(len(text))
+	return len(text), nil
+}

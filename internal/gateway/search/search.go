@@ -1,0 +1,220 @@
+// Package search finds the lines that match a pattern in the files under a prefix. It has no index.
+//
+//	source.go   lists the files, and opens a few ahead, each in one version
+//	search.go   cuts them into segments, has many scanned at once, and reports their matches in order
+//	scanner.go  scans one segment, window by window
+//	text.go     reads and decodes its bytes
+//	core.go     shares the cores between keys, and leaves them to writes
+package search
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/search/match"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+const (
+	// mostSearches run at once. Each owns the memory for a page of names and for one segment, so it never waits for more.
+	mostSearches = 32
+	// aheadBytes are shared by the segments that are scanned ahead of those.
+	aheadBytes = 384 << 20
+	// A search begins with few segments at once, as its limit may be near. Each that ends makes room for two.
+	firstSegments, mostSegments = 4, 128
+)
+
+// ErrChanged means that a cursor stands in a version that is gone.
+var ErrChanged = errors.New("the file was replaced or rewritten after a part of it had been searched")
+
+// FileError is a failure to search one file to its end.
+type FileError struct {
+	Key   string
+	Cause error
+}
+
+func (e *FileError) Error() string { return e.Cause.Error() }
+func (e *FileError) Unwrap() error { return e.Cause }
+
+// Skip is the place behind the file.
+func (e *FileError) Skip() Cursor { return Cursor{key: e.Key} }
+
+// Service runs a gateway's searches.
+type Service struct {
+	rt                           task.Runtime
+	files                        *files.Service
+	buffers                      rpc.BufferPool
+	searches, aheadMemory, cores *flow.Limit
+}
+
+// NewService returns a Service that reads through a files.Service.
+func NewService(rt task.Runtime, f *files.Service) *Service {
+	return &Service{
+		rt: rt, files: f,
+		searches:    flow.NewLimit(rt, flow.Config{Capacity: mostSearches, Queue: 256, Wait: 5 * time.Second}),
+		aheadMemory: flow.NewLimit(rt, flow.Config{Capacity: min(aheadBytes, int64(runtime.GOMAXPROCS(0))*32<<20)}),
+		cores:       flow.NewSemaphore(rt, int64(runtime.GOMAXPROCS(0))),
+	}
+}
+
+// Query says what to look for, and where.
+type Query struct {
+	Bucket, Prefix, Pattern string
+	Period                  files.Period
+	After                   Cursor
+	// Limit is the most matches to report.
+	Limit int64
+}
+
+// Match is a matching line.
+type Match struct {
+	Key    string
+	Offset int64
+	// Line has the first MaxLineBytes of the line's Length.
+	Line   []byte
+	Length int64
+}
+
+// Sink takes what a search finds, by key and then by offset.
+type Sink interface {
+	// Begin is called first, once the query has proved valid.
+	Begin() error
+	// Match must not keep the line.
+	Match(Match) error
+	// Passed says that the matches so far are exactly those before a cursor.
+	Passed(Cursor) error
+}
+
+// search is one run of a Query. Only one goroutine changes it.
+type search struct {
+	*Service
+	Query
+	ctx     context.Context
+	pattern *match.Pattern
+	sources sources
+	// cutting is the file from which the next segment comes, and queue has the segments that have been started.
+	cutting  *source
+	queue    []*segment
+	width    int
+	borrowed flow.Claim
+}
+
+// Search reports whether it came to the end. If not, with or without an error, it can go on from the last cursor that it passed.
+func (s *Service) Search(ctx context.Context, q Query, sink Sink) (done bool, err error) {
+	pattern, err := match.Compile(q.Pattern)
+	switch {
+	case err != nil:
+		return false, fmt.Errorf("%w: %w", files.ErrInvalid, err)
+	case q.Limit < 1:
+		return false, fmt.Errorf("%w: limit is at least 1", files.ErrInvalid)
+	case q.Period.Since > q.Period.Until:
+		return false, fmt.Errorf("%w: since is later than until", files.ErrInvalid)
+	case q.After != Cursor{} && !strings.HasPrefix(q.After.key, q.Prefix):
+		return false, errCursor
+	}
+	key := keyring.From(ctx).FlowKey()
+	permit, err := s.searches.Acquire(ctx, key, 1)
+	if err != nil {
+		return false, err
+	}
+	defer permit.Release()
+	ctx, cancel := context.WithCancel(ctx)
+	r := &search{Service: s, Query: q, ctx: ctx, pattern: pattern, width: firstSegments, borrowed: s.aheadMemory.Claim(key)}
+	defer r.close()
+	defer cancel()
+	if err := r.sources.begin(r); err != nil {
+		return false, err
+	}
+	if err := sink.Begin(); err != nil {
+		return false, err
+	}
+	return r.report(sink)
+}
+
+func (r *search) report(sink Sink) (done bool, err error) {
+	for left := r.Limit; left > 0; {
+		if r.startSegments(); len(r.queue) == 0 {
+			return r.sources.err == nil, r.sources.err
+		}
+		s := r.queue[0]
+		ended, failure := s.scanning.Result()
+		if err := keyring.From(r.ctx).Check(r.ctx); err != nil {
+			return false, err
+		}
+		found, passed := s.found, s.passed
+		if int64(len(found)) > left {
+			found, passed, ended, failure = found[:left], found[left].offset, false, nil
+		}
+		left -= int64(len(found))
+		for _, f := range found {
+			if err := sink.Match(Match{s.source.key, f.offset, s.lines[f.from:f.to], f.length}); err != nil {
+				return false, err
+			}
+		}
+		if ended && s.last {
+			err = sink.Passed(Cursor{key: s.source.key})
+		} else if passed > 0 {
+			err = sink.Passed(s.source.cursor(passed))
+		}
+		switch {
+		case err != nil:
+			return false, err
+		case failure != nil:
+			return false, &FileError{s.source.key, failure}
+		case ended:
+			r.dropSegment()
+			r.width = min(r.width+1, mostSegments)
+		case left > 0:
+			s.start()
+		}
+	}
+	return len(r.queue) == 0 && r.cutting == nil && r.sources.exhausted(), nil
+}
+
+// startSegments fills the queue as far as there is memory. Beside many writes it stays short, or other reads would wait behind it.
+func (r *search) startSegments() {
+	for width := max(firstSegments, min(r.width, int(mostSegments/(1+r.restPerWork())))); len(r.queue) < width; {
+		if r.cutting == nil {
+			if r.cutting = r.sources.next(width); r.cutting == nil {
+				return
+			}
+		}
+		s := r.cutting.nextSegment(r)
+		if len(r.queue) > 0 && !r.borrowed.TryGrow(s.memoryBytes()) {
+			return
+		}
+		if r.cutting.cutTo = s.to; s.last {
+			r.cutting = nil
+		}
+		r.queue = append(r.queue, s)
+		s.start()
+	}
+}
+
+// dropSegment ends the first segment. The next one moves into the memory that the search owns.
+func (r *search) dropSegment() {
+	r.queue[0].close()
+	r.queue[0] = nil
+	if r.queue = r.queue[1:]; len(r.queue) > 0 {
+		r.borrowed.Shrink(r.queue[0].memoryBytes())
+	}
+}
+
+// close needs the context to have ended.
+func (r *search) close() {
+	for len(r.queue) > 0 {
+		r.dropSegment()
+	}
+	if r.cutting != nil {
+		r.cutting.Close()
+	}
+	r.sources.close()
+}

@@ -1,0 +1,69 @@
+package search
+
+import (
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// segment is the lines of a file that begin in [from, to). It is scanned in the background, as far as it has room for matches.
+type segment struct {
+	search   *search
+	source   *source
+	from, to int64
+	// last is set on the segment that closes its source.
+	last bool
+
+	// scanning tells whether the segment has ended. Until it does tell, the fields below are its own.
+	scanning *task.Future[bool]
+	scanner
+	core   core
+	buffer *[]byte
+}
+
+// bufferBytes leaves room to find the end of a short file.
+func (s *segment) bufferBytes() int64 {
+	if s.source.format != nil {
+		return scanBytes
+	}
+	return min(scanBytes, s.source.size-s.from+2)
+}
+
+func (s *segment) memoryBytes() int64 {
+	text := s.bufferBytes()
+	bytes := 16<<10 + text + min(text, foundBytes+MaxLineBytes) + min(text, mostFound)*bytesPerFound
+	if s.source.format != nil {
+		bytes += s.source.format.memoryBytes + min(s.source.size, windowBytes)
+	}
+	return bytes
+}
+
+// start drops the matches that the segment has, and looks for the next.
+func (s *segment) start() {
+	s.scanning = task.Start(s.search.rt, func() (ended bool, err error) {
+		if s.from == s.to {
+			return true, nil
+		}
+		defer s.core.leave(s.search)
+		if s.buffer == nil {
+			s.buffer = s.search.buffers.Get(int(s.bufferBytes()))
+			s.scanner = scanner{pattern: s.search.pattern, room: *s.buffer, offset: s.from, lastStart: s.to, most: int(min(s.search.Limit, mostFound))}
+			// Only the segment before can tell whether a line begins right at the edge, so that line is its own.
+			if s.amidLine = s.from > s.source.from; s.last {
+				s.lastStart--
+			}
+			if s.text, err = s.openText(s.from); err != nil {
+				return false, err
+			}
+		}
+		return s.scan(s.search.ctx)
+	})
+}
+
+func (s *segment) close() {
+	_, _ = s.scanning.Result() // It has been reported, or is not wanted.
+	if s.buffer != nil {
+		s.search.buffers.Put(s.buffer)
+	}
+	if s.last {
+		s.source.Close()
+	}
+}
