@@ -35,5 +35,7 @@ To refuse such a recovery would be worse than the bug: the shard would stay stop
 - Each lost name gets a stand-in, even if the file has another name, or its 256 already. A user may delete the other name in the belief that the lost one keeps the file.
 - A name whose bucket is gone too is only reported. In another bucket, other keys could read the file.
 
+**Cost.** For 50,000 renamed files, with a whole `quarry up` on three cores, the walk took 3.0 to 5.6 s with 128 single lookups at a time. In calls of 64 names for one shard it takes 0.43 to 0.59 s.
+
 **Tests.** `TestARecoveryOfOneShardLeavesNoFileWithoutAName` has the four cases above. See also `TestAFileThatGoesBackToAFormerNameIsFound`, `TestAFileWithTheMostAndLongestNamesGetsAStandInForEach`,
 `TestTheSearchForLostNamesIsNotMisledByRenames`, and on real processes `TestRecoverLinksTheFilesThatHaveLostTheirNames`.

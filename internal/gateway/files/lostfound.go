@@ -5,15 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 const (
-	// namesAtOnce is how many names the search for lost ones looks up at a time.
-	namesAtOnce = 128
+	// The search for lost names looks up so many in one call, and has so many calls under way.
+	namesInALookup, lookupsAtOnce = 64, 16
 	// maxListedNames bounds its report.
 	maxListedNames = 1000
 )
@@ -64,13 +66,15 @@ func (s *Service) LinkLostNames(ctx context.Context) (*LostAndFound, error) {
 }
 
 func (s *Service) linkLostAmong(ctx context.Context, links []*catalog.Target, report *LostAndFound) error {
-	bound, errs := make([]bool, len(links)), make([]error, len(links))
-	task.Each(s.rt, len(links), namesAtOnce, func(i int) { bound[i], errs[i] = s.isBound(ctx, links[i]) })
-	for i, link := range links {
-		if err := cmp.Or(errs[i], ctx.Err()); err != nil {
-			return err
+	bound, err := s.findBound(ctx, links)
+	if err != nil {
+		return err
+	}
+	for _, link := range links {
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
-		if bound[i] {
+		if bound[link] {
 			continue
 		}
 		// The search may take hours, and the link must not count as being that old.
@@ -86,18 +90,44 @@ func (s *Service) linkLostAmong(ctx context.Context, links []*catalog.Target, re
 	return nil
 }
 
-// isBound reports whether a link's name leads to it. A name is locked from before its link is made until it is bound.
+// findBound says for each link whether its name leads to it. A name is locked from before its link is made until it is bound.
 // So a link that is not bound, and that its file lists both before and after this call, is certainly lost.
-func (s *Service) isBound(ctx context.Context, link *catalog.Target) (bool, error) {
-	for r := s.newRoute(&catalog.Target{Name: link.Name}); ; {
-		answer, err := s.meta.Ask(ctx, s.shardOf(r.target), (&catalog.FileQuery{Target: r.target}).Query())
-		if err != nil || answer.Outcome() != catalog.Outcome_OUTCOME_BLOCKED {
-			return link.Pointer.EqualVT(answer.GetResult().GetPointer()), err
-		}
-		if err := s.redirect(ctx, &r, answer.Result); err != nil {
-			return false, err
+func (s *Service) findBound(ctx context.Context, links []*catalog.Target) (map[*catalog.Target]bool, error) {
+	byShard := make([][]*catalog.Target, s.meta.Shards()+1)
+	for _, link := range links {
+		shard := entry.ShardOfName(link.Name, s.meta.Shards())
+		byShard[shard] = append(byShard[shard], link)
+	}
+	var calls [][]*catalog.Target
+	for _, ofShard := range byShard {
+		calls = slices.AppendSeq(calls, slices.Chunk(ofShard, namesInALookup))
+	}
+	answers, errs := make([][]*catalog.Answer, len(calls)), make([]error, len(calls))
+	task.Each(s.rt, len(calls), lookupsAtOnce, func(i int) { answers[i], errs[i] = s.askBindings(ctx, calls[i]) })
+	bound := map[*catalog.Target]bool{}
+	for i, call := range calls {
+		for j, answer := range answers[i] {
+			bound[call[j]] = call[j].Pointer.EqualVT(answer.GetResult().GetPointer())
 		}
 	}
+	return bound, cmp.Or(errs...)
+}
+
+// askBindings looks up the names of some links in their one shard, and waits for those that are locked.
+func (s *Service) askBindings(ctx context.Context, links []*catalog.Target) ([]*catalog.Answer, error) {
+	shard, queries := entry.ShardOfName(links[0].Name, s.meta.Shards()), make([]*catalog.Query, len(links))
+	for i, link := range links {
+		queries[i] = (&catalog.FileQuery{Target: &catalog.Target{Name: link.Name}}).Query()
+	}
+	answers, err := s.meta.AskAll(ctx, shard, queries)
+	for i, link := range links {
+		for r := s.newRoute(&catalog.Target{Name: link.Name}); err == nil && answers[i].Outcome() == catalog.Outcome_OUTCOME_BLOCKED; {
+			if err = s.redirect(ctx, &r, answers[i].Result); err == nil {
+				answers[i], err = s.meta.Ask(ctx, shard, queries[i])
+			}
+		}
+	}
+	return answers, err
 }
 
 // linkStandIn returns ErrNotFound unless the file still lists the link.
