@@ -42,7 +42,7 @@ type Rule struct {
 	Disabled bool `json:"disabled,omitempty"`
 }
 
-type bucketSettings struct {
+type bucketRules struct {
 	Rules []Rule `json:"rules"`
 }
 
@@ -53,7 +53,11 @@ func (c *Client) SetBucketRules(ctx context.Context, bucket string, rules []Rule
 }
 
 func (c *Client) putRules(ctx context.Context, r *request, rules []Rule) error {
-	body, err := json.Marshal(bucketSettings{append([]Rule{}, rules...)})
+	return c.putBucket(ctx, r, bucketRules{append([]Rule{}, rules...)})
+}
+
+func (c *Client) putBucket(ctx context.Context, r *request, content any) error {
+	body, err := json.Marshal(content)
 	if err != nil {
 		return err
 	}
@@ -89,18 +93,23 @@ func (c *Client) BucketRules(ctx context.Context, bucket string) ([]Rule, error)
 }
 
 func (c *Client) taggedRules(ctx context.Context, bucket string) (rules []Rule, etag string, err error) {
+	var content bucketRules
+	etag, err = c.getBucket(ctx, bucket, &content)
+	return content.Rules, etag, err
+}
+
+func (c *Client) getBucket(ctx context.Context, bucket string, content any) (etag string, _ error) {
 	r := c.adminRequest(http.MethodGet, "/v1/buckets/"+bucket)
 	r.wholeAnswer = true
 	response, err := c.do(ctx, r)
 	if err != nil {
-		return nil, "", err
+		return "", err
 	}
 	defer response.Body.Close()
-	var settings bucketSettings
-	if err := json.NewDecoder(response.Body).Decode(&settings); err != nil {
-		return nil, "", fmt.Errorf("read the answer to %s: %w", r.path, err)
+	if err := json.NewDecoder(response.Body).Decode(content); err != nil {
+		return "", fmt.Errorf("read the answer to %s: %w", r.path, err)
 	}
-	return settings.Rules, strings.TrimPrefix(response.Header.Get("Etag"), "W/"), nil // A proxy that compresses weakens it.
+	return strings.TrimPrefix(response.Header.Get("Etag"), "W/"), nil // A proxy that compresses weakens it.
 }
 
 // CreateBucket makes a bucket.

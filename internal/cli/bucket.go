@@ -13,7 +13,7 @@ import (
 func (a *app) bucketCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bucket",
-		Short: "Create and list buckets, and set their rules",
+		Short: "Create and list buckets, and change their rules and settings",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
@@ -25,7 +25,7 @@ func (a *app) bucketCommand() *cobra.Command {
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			return c.CreateBucket(cmd.Context(), args[0])
 		}),
-	}, a.bucketListCommand(), a.bucketRuleCommand(), a.bucketRulesCommand())
+	}, a.bucketListCommand(), a.bucketRuleCommand(), a.bucketRulesCommand(), a.bucketSettingsCommand())
 	return cmd
 }
 

@@ -1075,6 +1075,8 @@ type Entry struct {
 	RuledAs string `protobuf:"bytes,31,opt,name=ruled_as,json=ruledAs,proto3" json:"ruled_as,omitempty"`
 	// The file has followed its shard's changes of rules up to this number.
 	FollowedChange uint64 `protobuf:"varint,32,opt,name=followed_change,json=followedChange,proto3" json:"followed_change,omitempty"`
+	// Log records have been ingested into this content, so the lifetimes of rules count from its last write.
+	Ingested bool `protobuf:"varint,50,opt,name=ingested,proto3" json:"ingested,omitempty"`
 	// The content last changed by an append, and has a SizedETag.
 	SizedEtag bool `protobuf:"varint,40,opt,name=sized_etag,json=sizedEtag,proto3" json:"sized_etag,omitempty"`
 	// The last content whose ETag does not tell its size, if only appends have followed it.
@@ -1313,6 +1315,13 @@ func (x *Entry) GetFollowedChange() uint64 {
 		return x.FollowedChange
 	}
 	return 0
+}
+
+func (x *Entry) GetIngested() bool {
+	if x != nil {
+		return x.Ingested
+	}
+	return false
 }
 
 func (x *Entry) GetSizedEtag() bool {
@@ -1555,7 +1564,62 @@ func (x *Rule) GetDisabled() bool {
 	return false
 }
 
-// RuleSet is the rules of all buckets. One that has been shared is never changed.
+// BucketSettings is what a bucket has beside its rules. Every setting can be absent, and a change leaves
+// those as they are. So a list must be wrapped in a message.
+type BucketSettings struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The template for the keys of ingested records. Empty means the default.
+	IngestKey     *string `protobuf:"bytes,2,opt,name=ingest_key,json=ingestKey,proto3,oneof" json:"ingest_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketSettings) Reset() {
+	*x = BucketSettings{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketSettings) ProtoMessage() {}
+
+func (x *BucketSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
+func (*BucketSettings) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BucketSettings) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *BucketSettings) GetIngestKey() string {
+	if x != nil && x.IngestKey != nil {
+		return *x.IngestKey
+	}
+	return ""
+}
+
+// RuleSet is the rules and settings of all buckets. One that has been shared is never changed.
 type RuleSet struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -1565,14 +1629,16 @@ type RuleSet struct {
 	Followed bool `protobuf:"varint,3,opt,name=followed,proto3" json:"followed,omitempty"`
 	// The changes of lifetimes that some shard may have missed, oldest first. A later revision does
 	// not make up for them, as a rule that was long for a moment has kept the files of that moment.
-	Unannounced   []*RuleChange `protobuf:"bytes,4,rep,name=unannounced,proto3" json:"unannounced,omitempty"`
+	Unannounced []*RuleChange `protobuf:"bytes,4,rep,name=unannounced,proto3" json:"unannounced,omitempty"`
+	// Sorted by bucket.
+	Settings      []*BucketSettings `protobuf:"bytes,10,rep,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RuleSet) Reset() {
 	*x = RuleSet{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1650,7 @@ func (x *RuleSet) String() string {
 func (*RuleSet) ProtoMessage() {}
 
 func (x *RuleSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1663,7 @@ func (x *RuleSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
 func (*RuleSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RuleSet) GetRevision() uint64 {
@@ -1628,6 +1694,13 @@ func (x *RuleSet) GetUnannounced() []*RuleChange {
 	return nil
 }
 
+func (x *RuleSet) GetSettings() []*BucketSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // RuleChange is what one revision made of the lifetimes in a bucket.
 type RuleChange struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1643,7 +1716,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1728,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1741,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RuleChange) GetRevision() uint64 {
@@ -1718,7 +1791,7 @@ type LifetimeChange struct {
 
 func (x *LifetimeChange) Reset() {
 	*x = LifetimeChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1803,7 @@ func (x *LifetimeChange) String() string {
 func (*LifetimeChange) ProtoMessage() {}
 
 func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1816,7 @@ func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
 func (*LifetimeChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LifetimeChange) GetPrefix() string {
@@ -1865,7 +1938,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\aContent\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12'\n" +
 	"\x0fcontent_version\x18\x02 \x01(\x04R\x0econtentVersion\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\x97\f\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xb3\f\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -1899,7 +1972,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\rlast_named_at\x18\x18 \x01(\x03R\vlastNamedAt\x12?\n" +
 	"\rexpiry_source\x18\x1e \x01(\x0e2\x1a.quarry.entry.ExpirySourceR\fexpirySource\x12\x19\n" +
 	"\bruled_as\x18\x1f \x01(\tR\aruledAs\x12'\n" +
-	"\x0ffollowed_change\x18  \x01(\x04R\x0efollowedChange\x12\x1d\n" +
+	"\x0ffollowed_change\x18  \x01(\x04R\x0efollowedChange\x12\x1a\n" +
+	"\bingested\x182 \x01(\bR\bingested\x12\x1d\n" +
 	"\n" +
 	"sized_etag\x18( \x01(\bR\tsizedEtag\x12<\n" +
 	"\x0ebefore_appends\x18) \x01(\v2\x15.quarry.entry.ContentR\rbeforeAppends\x12.\n" +
@@ -1926,12 +2000,19 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\x12\x1a\n" +
-	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xa7\x01\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\"[\n" +
+	"\x0eBucketSettings\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
+	"\n" +
+	"ingest_key\x18\x02 \x01(\tH\x00R\tingestKey\x88\x01\x01B\r\n" +
+	"\v_ingest_key\"\xe1\x01\n" +
 	"\aRuleSet\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
 	"\bfollowed\x18\x03 \x01(\bR\bfollowed\x12:\n" +
-	"\vunannounced\x18\x04 \x03(\v2\x18.quarry.entry.RuleChangeR\vunannounced\"\x86\x01\n" +
+	"\vunannounced\x18\x04 \x03(\v2\x18.quarry.entry.RuleChangeR\vunannounced\x128\n" +
+	"\bsettings\x18\n" +
+	" \x03(\v2\x1c.quarry.entry.BucketSettingsR\bsettings\"\x86\x01\n" +
 	"\n" +
 	"RuleChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
@@ -1974,7 +2055,7 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),              // 0: quarry.entry.Code
 	(Anchor)(0),            // 1: quarry.entry.Anchor
@@ -1993,9 +2074,10 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(*Entry)(nil),          // 14: quarry.entry.Entry
 	(*Arrivals)(nil),       // 15: quarry.entry.Arrivals
 	(*Rule)(nil),           // 16: quarry.entry.Rule
-	(*RuleSet)(nil),        // 17: quarry.entry.RuleSet
-	(*RuleChange)(nil),     // 18: quarry.entry.RuleChange
-	(*LifetimeChange)(nil), // 19: quarry.entry.LifetimeChange
+	(*BucketSettings)(nil), // 17: quarry.entry.BucketSettings
+	(*RuleSet)(nil),        // 18: quarry.entry.RuleSet
+	(*RuleChange)(nil),     // 19: quarry.entry.RuleChange
+	(*LifetimeChange)(nil), // 20: quarry.entry.LifetimeChange
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -2021,15 +2103,16 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	15, // 20: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
 	7,  // 21: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
 	16, // 22: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	18, // 23: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
-	16, // 24: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	7,  // 25: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	7,  // 26: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 23: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	17, // 24: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
+	16, // 25: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	7,  // 26: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	7,  // 27: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -2038,13 +2121,14 @@ func file_internal_base_entry_entry_proto_init() {
 		return
 	}
 	file_internal_base_entry_entry_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -151,7 +151,7 @@ func (e *Entry) ComeUnder(rules *RuleSet, link *Link) {
 }
 
 func (e *Entry) lengthen(name string, ruled *Expiry) {
-	switch longer := e.Expiry.longer(ruled.forFile()); {
+	switch longer := e.Expiry.longer(e.anchored(ruled.forFile())); {
 	case longer == nil:
 		e.Expiry, e.RuledAs = nil, ""
 	case !longer.EqualVT(e.Expiry):

@@ -32,6 +32,8 @@ const (
 type Requests struct {
 	durations *prometheus.HistogramVec
 	appends   atomic.Int64
+	// These count ingested records.
+	stored, rejected prometheus.Counter
 
 	mu sync.Mutex
 	// appending holds the histograms of the requests that appended.
@@ -46,6 +48,10 @@ func NewRequests(registry prometheus.Registerer) *Requests {
 	), []string{"door", "operation", "outcome"})}
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "quarry_gateway_appends_total", Help: "Appends acknowledged, alone or in batches."},
 		func() float64 { return float64(r.appends.Load()) })
+	records := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "quarry_gateway_ingested_records_total", Help: "Log records in ingest requests that succeeded. Each is stored or rejected.",
+	}, []string{"outcome"})
+	r.stored, r.rejected = records.WithLabelValues("stored"), records.WithLabelValues("rejected")
 	return r
 }
 
@@ -86,6 +92,12 @@ func (a API) Served(ctx context.Context, operation string, status int, took time
 
 // Batched counts the appends that a batch got acknowledged.
 func (a API) Batched(appends int) { a.requests.appends.Add(int64(appends)) }
+
+// Ingested counts the log records of a request that has succeeded.
+func (a API) Ingested(stored, rejected int) {
+	a.requests.stored.Add(float64(stored))
+	a.requests.rejected.Add(float64(rejected))
+}
 
 func outcomeOf(ctx context.Context, status int) string {
 	switch {

@@ -68,6 +68,8 @@ type Call struct {
 	Existing []string
 	// KeepsNever is for a caller who cannot see the settings that say "never". Those stay, unless the new rules have a time instead.
 	KeepsNever bool
+	// Settings has those that are to change, or is nil.
+	Settings *entry.BucketSettings
 }
 
 func (c Call) subject() string { return "bucket " + c.Bucket }
@@ -99,6 +101,7 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 		return err
 	}
 	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected, Match: call.Match, Existing: call.Existing, KeepsNever: call.KeepsNever}
+	put.Settings = call.Settings
 	if rules != nil {
 		put.Rules = (&entry.RuleSet{Rules: rules}).CloneVT()
 		for _, rule := range put.Rules.Rules {
@@ -124,7 +127,7 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 		}
 	}
 	switch {
-	case err != nil, first != nil && rules == nil:
+	case err != nil, first != nil && rules == nil && call.Settings == nil:
 		return err
 	case first != nil:
 		return s.announceRules(ctx, then)
@@ -139,6 +142,8 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 		return noSuchBucket(call.Bucket)
 	case !exists && len(then.Buckets) >= roster.MaxBuckets:
 		return fmt.Errorf("%w: a cluster has at most %d buckets", files.ErrInvalid, roster.MaxBuckets)
+	case call.Settings != nil && !then.RuleSet.HasRoomFor(call.Bucket, call.Settings):
+		return fmt.Errorf("%w: the settings of all buckets together have at most %d bytes", files.ErrInvalid, entry.MaxSettingsBytes)
 	default:
 		return errManyRules
 	}

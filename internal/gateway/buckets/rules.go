@@ -23,8 +23,14 @@ const (
 
 // Rules returns a bucket's rules, which the caller must not change.
 func (s *Service) Rules(ctx context.Context, bucket string) ([]*entry.Rule, error) {
+	rules, _, err := s.Describe(ctx, bucket)
+	return rules, err
+}
+
+// Describe is Rules with the bucket's other settings, which are nil if it has none.
+func (s *Service) Describe(ctx context.Context, bucket string) ([]*entry.Rule, *entry.BucketSettings, error) {
 	current, err := files.RosterWith(ctx, s.meta, bucket)
-	return current.GetRuleSet().In(bucket), err
+	return current.GetRuleSet().In(bucket), current.GetRuleSet().SettingsOf(bucket), err
 }
 
 // RulesBytes is about the memory of some rules and of a document that is made of them, in

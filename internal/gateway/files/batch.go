@@ -19,6 +19,8 @@ const (
 	// MaxBatchAppends and MaxBatchBytes bound a batch as it is sent.
 	MaxBatchAppends = 1024
 	MaxBatchBytes   = 4 << 20
+	// MaxBatchedBytes bounds each of its appends.
+	MaxBatchedBytes = stagedBytes
 
 	// batchedAppendBytes is about what an append takes in memory besides its data.
 	batchedAppendBytes = 1 << 10
@@ -41,6 +43,8 @@ type Append struct {
 	Fields               []*entry.Field
 	Decoded              bool
 	Data                 []byte
+	// Ingest is set if the data are log records.
+	Ingest *Ingest
 	// Refusal, if set, is its result: the API could not understand it.
 	Refusal error
 }
@@ -54,24 +58,10 @@ type Appended struct {
 // AppendBatch reads a body whose length is -1 if unknown, and makes the appends
 // that decode finds in it, those to one name in order. After an error it has made none.
 func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64, decode func([]byte) ([]Append, error)) ([]Appended, error) {
-	room := length
-	if length > MaxBatchBytes {
-		return nil, errLongBatch
-	} else if length < 0 {
-		room = MaxBatchBytes + 1
-	}
 	memory := buffer{pool: &s.buffers, claim: s.batchMemory.Claim(flowKeyOf(ctx))}
 	defer memory.release()
-	data, err := memory.gather(ctx, body, room)
-	switch {
-	case err != nil:
-		return nil, err
-	case int64(len(data)) < length:
-		return nil, brokenBody(io.ErrUnexpectedEOF)
-	case len(data) > MaxBatchBytes:
-		return nil, errLongBatch
-	}
-	if err := keyring.From(ctx).Check(ctx); err != nil {
+	data, err := memory.gatherWhole(ctx, body, length, MaxBatchBytes, errLongBatch)
+	if err != nil {
 		return nil, err
 	}
 	appends, err := decode(data)
@@ -86,10 +76,11 @@ func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64,
 	if err := memory.claim.Grow(ctx, int64(decodedBytes)); err != nil {
 		return nil, err
 	}
-	return s.appendAll(ctx, appends), nil
+	return s.AppendAll(ctx, appends), nil
 }
 
-func (s *Service) appendAll(ctx context.Context, appends []Append) []Appended {
+// AppendAll makes appends that keep to the bounds of a batch, and whose memory has been claimed.
+func (s *Service) AppendAll(ctx context.Context, appends []Append) []Appended {
 	ctx, cancel := s.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	batched := make([]batchedAppend, len(appends))
@@ -139,7 +130,7 @@ func (s *Service) groupByName(ctx context.Context, appends []Append, batched []b
 		}
 		requests[i] = Request{
 			Verb: catalog.Verb_VERB_APPEND, Name: a.Name, IdempotencyKey: a.IdempotencyKey, Conditions: a.Conditions, Expiry: a.Expiry,
-			Fields: a.Fields, Decoded: a.Decoded, sender: sender,
+			Fields: a.Fields, Decoded: a.Decoded, sender: sender, ingest: a.Ingest,
 		}
 		b.request, b.route, b.attempt = &requests[i], group.route, attempt+uint64(i)<<32 // Two appends may have one key.
 		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)

@@ -6,6 +6,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 const (
@@ -40,6 +41,26 @@ func (b *buffer) gather(ctx context.Context, body io.Reader, most int64) (data [
 			return data, nil
 		}
 	}
+}
+
+// gatherWhole reads all of a body whose length is -1 if unknown, and then checks that its sender's key is still valid.
+func (b *buffer) gatherWhole(ctx context.Context, body io.Reader, length, most int64, tooLong error) ([]byte, error) {
+	room := length
+	if length > most {
+		return nil, tooLong
+	} else if length < 0 {
+		room = most + 1
+	}
+	data, err := b.gather(ctx, body, room)
+	switch {
+	case err != nil:
+		return nil, err
+	case int64(len(data)) < length:
+		return nil, brokenBody(io.ErrUnexpectedEOF)
+	case int64(len(data)) > most:
+		return nil, tooLong
+	}
+	return data, keyring.From(ctx).Check(ctx)
 }
 
 func (b *buffer) recycle() {

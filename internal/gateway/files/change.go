@@ -50,6 +50,8 @@ type Request struct {
 	// Encoding, if set, has a Decoded Body go through Decode here, because that too waits for bytes.
 	Encoding string
 
+	// ingest is set for an append of log records.
+	ingest *Ingest
 	// assembly makes a rename the completion of an upload.
 	assembly *catalog.Assembly
 	// sender is the key that the request came with, or nil for the cluster's own.

@@ -60,6 +60,8 @@ func refusal(result *catalog.Result) error {
 		return ErrNoSuchPart
 	case catalog.Outcome_OUTCOME_ENCODED_FILE:
 		return ErrEncodedFile
+	case catalog.Outcome_OUTCOME_STALE_SETTINGS:
+		return ErrStaleSettings
 	case catalog.Outcome_OUTCOME_EXISTS:
 		return ErrExists
 	case catalog.Outcome_OUTCOME_KEY_REUSED:

@@ -51,8 +51,8 @@ type Service struct {
 
 	scratch *scratchSpace
 	buffers rpc.BufferPool
-	// These limit AppendBatch, Decode, Follow and Layout.
-	batchMemory, decodingMemory, follows, layouts *flow.Limit
+	// These limit AppendBatch, WithRecords, Decode, Follow and Layout.
+	batchMemory, ingestMemory, decodingMemory, follows, layouts *flow.Limit
 }
 
 // NewService returns a Service that keeps temporary files in scratch.

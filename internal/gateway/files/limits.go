@@ -28,6 +28,7 @@ func (s *Service) setLimits() {
 	// These count bytes of memory.
 	s.receiver.smallMemory = limit(256<<20, memoryWait)
 	s.batchMemory = limit(256<<20, memoryWait)
+	s.ingestMemory = limit(512<<20, memoryWait)
 	s.decodingMemory = limit(256<<20, memoryWait)
 	s.finder.memory = limit(512<<20, memoryWait)
 	// No request waits for these bytes: they only make it faster.
@@ -60,6 +61,7 @@ func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
 		"upload_memory": s.receiver.streamMemory, "read_ahead_memory": s.fetcher.readAheadMemory, "temporary_files": s.scratch.openFiles,
 		"decoding_memory": s.decodingMemory, "small_writes": s.stager.admission.Limit, "fetches": s.fetcher.fetches, "follows": s.follows,
 		"listings": s.lister.listings, "long_layouts": s.finder.scans, "layout_requests": s.layouts, "stranded_writes": s.committer.stranded,
+		"ingest_memory": s.ingestMemory,
 	} {
 		visit(name, limit)
 	}

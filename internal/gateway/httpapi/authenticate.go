@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,7 +15,10 @@ import (
 // authenticate finds the request's key, and puts it into the context for all that follows.
 func (x *exchange) authenticate() (err error) {
 	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	// Only shippers need a password. A browser would keep one, and add it to the requests of any page.
+	if user, password, isBasic := x.r.BasicAuth(); isBasic && x.fromShipper {
+		token = cmp.Or(password, user)
+	} else if !strings.EqualFold(scheme, "Bearer") {
 		return problem.New(http.StatusUnauthorized, "unauthorized", "send Authorization: Bearer TOKEN, with a token from cluster.json or quarry key create")
 	}
 	if x.caller, err = x.Keys.ByToken(httpserver.UntilClosed(x.r), token); err != nil {

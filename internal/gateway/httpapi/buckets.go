@@ -25,6 +25,7 @@ const maxRuleBytes = 16 << 10
 type bucketJSON struct {
 	// Rules are left as they are if a request has none, and removed by an empty list.
 	Rules ruleList `json:"rules"`
+	settingsJSON
 }
 
 type ruleList []ruleJSON
@@ -158,6 +159,10 @@ func (x *exchange) putBucket() error {
 	}
 	key, _ := x.header(keyHeader)
 	call := buckets.Call{Bucket: x.name, IdempotencyKey: key, Match: httpheader.ParseTags(x.fields["If-Match"])}
+	var err error
+	if call.Settings, err = settings.changes(); err != nil {
+		return err
+	}
 	rules := make([]*entry.Rule, len(settings.Rules))
 	for i, r := range settings.Rules {
 		if flaw := r.flaw(settings.Rules); flaw != "" {
@@ -177,14 +182,14 @@ func (x *exchange) putBucket() error {
 }
 
 func (x *exchange) getBucket() error {
-	rules, err := x.Buckets.Rules(x.ctx, x.name)
+	rules, others, err := x.Buckets.Describe(x.ctx, x.name)
 	if err != nil {
 		return err
 	}
 	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)); err != nil {
 		return err
 	}
-	settings := bucketJSON{Rules: make([]ruleJSON, len(rules))}
+	settings := bucketJSON{Rules: make([]ruleJSON, len(rules)), settingsJSON: describeSettings(others)}
 	for i, r := range rules {
 		settings.Rules[i] = describeRule(r)
 	}

@@ -54,6 +54,9 @@ func (x *exchange) fail(err error) int {
 		return http.StatusNotModified
 	}
 	p := problemOf(err)
+	if x.fromShipper {
+		p = x.shipperProblemOf(err)
+	}
 	if x.answering {
 		if httpserver.Connection(x.r).Err() == nil {
 			x.Logger.Warn("an answer was broken off", "name", x.name, "cause", err)
@@ -77,6 +80,10 @@ func (x *exchange) fail(err error) int {
 	case http.StatusUnauthorized:
 		x.w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	x.answering = x.answerJSON(p.Status, p) != nil
+	if x.fromShipper {
+		x.answering = !x.refuseShipper(p)
+	} else {
+		x.answering = x.answerJSON(p.Status, p) != nil
+	}
 	return p.Status
 }

@@ -1,11 +1,14 @@
 package httpapi
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Operations names everything that can be asked for.
 func Operations() []string {
 	var names []string
-	for _, offered := range routes {
+	for _, offered := range slices.AppendSeq(slices.Collect(maps.Values(routes)), maps.Values(ingestRoutes)) {
 		for _, route := range offered {
 			names = append(names, route.name)
 		}

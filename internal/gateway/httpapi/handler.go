@@ -70,10 +70,12 @@ type exchange struct {
 	name string
 	// answering is set once the status line is out, and an error can only break the connection.
 	answering bool
+	// fromShipper is set on the routes for log shippers, which authenticate and fail in their own ways.
+	fromShipper bool
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	began, x := time.Now(), &exchange{handler: h, fields: fields(r.Header), ctx: r.Context(), w: w, r: r}
+	began, x := time.Now(), &exchange{handler: h, fields: fields(r.Header), ctx: r.Context(), w: w, r: r, fromShipper: isIngest(r.URL.Path)}
 	httpserver.KeepPipeline(r)
 	operation, err := x.serve()
 	status := http.StatusOK

@@ -145,6 +145,9 @@ func (x *exchange) findRoute() (*route, error) {
 }
 
 func routesOf(path string) (offered []route, name string) {
+	if isIngest(path) {
+		return ingestRoutesOf(path)
+	}
 	_, name, _ = strings.Cut(strings.TrimPrefix(path, "/v1/"), "/")
 	if offered = routes[path[:len(path)-len(name)]]; offered != nil {
 		return offered, name

@@ -129,11 +129,14 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 	switch c.Verb {
 	case Verb_VERB_APPEND:
 		offset = e.Size
+		if c.Ingested {
+			e.MarkIngested(s.rules.current())
+		}
 		s.keepReadable(e, c)
 		s.write(e, offset, c)
 	case Verb_VERB_PUT:
 		s.layouts.empty(e)
-		e.CreatedAt, e.CreatedDoubt, e.Horizon = s.summary.Now, s.doubt(), 0
+		e.CreatedAt, e.CreatedDoubt, e.Horizon, e.Ingested = s.summary.Now, s.doubt(), 0, false
 		e.ReplaceExpiry(c.Target.Name, s.rules.expiryOf(c, c.Target.Name), c.expirySource())
 		markRewritten(e, 0)
 		s.write(e, 0, c)
@@ -187,6 +190,8 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		start = e.GetSize()
 	}
 	switch {
+	case s.rules.haveReached(c.RulesBelow):
+		return Outcome_OUTCOME_STALE_SETTINGS
 	case e == nil && !startsAnew:
 		return Outcome_OUTCOME_NOT_FOUND
 	case e == nil && c.Target.Roster < s.summary.LeastRoster:

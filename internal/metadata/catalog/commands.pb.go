@@ -133,6 +133,8 @@ const (
 	Outcome_OUTCOME_STALE_ROSTER Outcome = 18
 	// The shard's rules are older than the sender's: hand those over.
 	Outcome_OUTCOME_STALE_RULES Outcome = 26
+	// The sender's rule set is older than the shard's, and may have other settings for the bucket.
+	Outcome_OUTCOME_STALE_SETTINGS Outcome = 50
 	// A long body may have lost copies since its writer looked at them.
 	Outcome_OUTCOME_CHECK_COPIES   Outcome = 160
 	Outcome_OUTCOME_INPUTS_CHANGED Outcome = 19
@@ -180,6 +182,7 @@ var (
 		17:  "OUTCOME_NO_LEASE",
 		18:  "OUTCOME_STALE_ROSTER",
 		26:  "OUTCOME_STALE_RULES",
+		50:  "OUTCOME_STALE_SETTINGS",
 		160: "OUTCOME_CHECK_COPIES",
 		19:  "OUTCOME_INPUTS_CHANGED",
 		20:  "OUTCOME_OVERTAKEN",
@@ -215,6 +218,7 @@ var (
 		"OUTCOME_NO_LEASE":              17,
 		"OUTCOME_STALE_ROSTER":          18,
 		"OUTCOME_STALE_RULES":           26,
+		"OUTCOME_STALE_SETTINGS":        50,
 		"OUTCOME_CHECK_COPIES":          160,
 		"OUTCOME_INPUTS_CHANGED":        19,
 		"OUTCOME_OVERTAKEN":             20,
@@ -1292,7 +1296,11 @@ type Change struct {
 	// The latest demand for a check that the writer had heard of before it last found all copies of a long body.
 	CheckedFor uint64 `protobuf:"varint,160,opt,name=checked_for,json=checkedFor,proto3" json:"checked_for,omitempty"`
 	// The request names the expiry, so no rule is to change that. Changes from before protocol 7 lack this.
-	OwnExpiry     bool `protobuf:"varint,30,opt,name=own_expiry,json=ownExpiry,proto3" json:"own_expiry,omitempty"`
+	OwnExpiry bool `protobuf:"varint,30,opt,name=own_expiry,json=ownExpiry,proto3" json:"own_expiry,omitempty"`
+	// The append has ingested log records.
+	Ingested bool `protobuf:"varint,50,opt,name=ingested,proto3" json:"ingested,omitempty"`
+	// Unless it is zero, the shard's rule set must have a lower revision: the sender has chosen the name by a bucket's settings.
+	RulesBelow    uint64 `protobuf:"varint,51,opt,name=rules_below,json=rulesBelow,proto3" json:"rules_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,6 +1531,20 @@ func (x *Change) GetOwnExpiry() bool {
 	return false
 }
 
+func (x *Change) GetIngested() bool {
+	if x != nil {
+		return x.Ingested
+	}
+	return false
+}
+
+func (x *Change) GetRulesBelow() uint64 {
+	if x != nil {
+		return x.RulesBelow
+	}
+	return 0
+}
+
 // Timing is what a gateway knows of a request's times without asking the shard's clock.
 type Timing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1739,10 +1761,14 @@ func (x *Replay) GetFingerprint() uint64 {
 // Remember issues a receipt for a request that is not one Change, unless it has one.
 // The answer's Info has the first note as its tag.
 type Remember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Fingerprint   uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Note          string                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Note        string                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	// A repeat starts the receipt's time anew.
+	Renew bool `protobuf:"varint,4,opt,name=renew,proto3" json:"renew,omitempty"`
+	// As in a Change. A repeat is exempt.
+	RulesBelow    uint64 `protobuf:"varint,5,opt,name=rules_below,json=rulesBelow,proto3" json:"rules_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1796,6 +1822,20 @@ func (x *Remember) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *Remember) GetRenew() bool {
+	if x != nil {
+		return x.Renew
+	}
+	return false
+}
+
+func (x *Remember) GetRulesBelow() uint64 {
+	if x != nil {
+		return x.RulesBelow
+	}
+	return 0
 }
 
 // Recall looks for the receipt of a change whose body is still arriving. It changes nothing.
@@ -4454,7 +4494,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xe7\a\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xa4\b\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -4492,7 +4532,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vchecked_for\x18\xa0\x01 \x01(\x04R\n" +
 	"checkedFor\x12\x1d\n" +
 	"\n" +
-	"own_expiry\x18\x1e \x01(\bR\townExpiry\"\xde\x01\n" +
+	"own_expiry\x18\x1e \x01(\bR\townExpiry\x12\x1a\n" +
+	"\bingested\x182 \x01(\bR\bingested\x12\x1f\n" +
+	"\vrules_below\x183 \x01(\x04R\n" +
+	"rulesBelow\"\xde\x01\n" +
 	"\x06Timing\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
@@ -4509,11 +4552,14 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06timing\x18\x02 \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"R\n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"\x89\x01\n" +
 	"\bRemember\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\tR\x04note\"J\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12\x14\n" +
+	"\x05renew\x18\x04 \x01(\bR\x05renew\x12\x1f\n" +
+	"\vrules_below\x18\x05 \x01(\x04R\n" +
+	"rulesBelow\"J\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -4753,7 +4799,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
-	"*\xab\x06\n" +
+	"*\xc7\x06\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -4776,7 +4822,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x12OUTCOME_STILL_OPEN\x10\x10\x12\x14\n" +
 	"\x10OUTCOME_NO_LEASE\x10\x11\x12\x18\n" +
 	"\x14OUTCOME_STALE_ROSTER\x10\x12\x12\x17\n" +
-	"\x13OUTCOME_STALE_RULES\x10\x1a\x12\x19\n" +
+	"\x13OUTCOME_STALE_RULES\x10\x1a\x12\x1a\n" +
+	"\x16OUTCOME_STALE_SETTINGS\x102\x12\x19\n" +
 	"\x14OUTCOME_CHECK_COPIES\x10\xa0\x01\x12\x1a\n" +
 	"\x16OUTCOME_INPUTS_CHANGED\x10\x13\x12\x15\n" +
 	"\x11OUTCOME_OVERTAKEN\x10\x14\x12\x17\n" +

@@ -560,6 +560,8 @@ func (m *Change) CloneVT() *Change {
 	r.Timing = m.Timing.CloneVT()
 	r.CheckedFor = m.CheckedFor
 	r.OwnExpiry = m.OwnExpiry
+	r.Ingested = m.Ingested
+	r.RulesBelow = m.RulesBelow
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -684,6 +686,8 @@ func (m *Remember) CloneVT() *Remember {
 	r := new(Remember)
 	r.Fingerprint = m.Fingerprint
 	r.Note = m.Note
+	r.Renew = m.Renew
+	r.RulesBelow = m.RulesBelow
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2760,6 +2764,12 @@ func (this *Change) EqualVT(that *Change) bool {
 	if this.SizedEtag != that.SizedEtag {
 		return false
 	}
+	if this.Ingested != that.Ingested {
+		return false
+	}
+	if this.RulesBelow != that.RulesBelow {
+		return false
+	}
 	if this.Deadline != that.Deadline {
 		return false
 	}
@@ -2891,6 +2901,12 @@ func (this *Remember) EqualVT(that *Remember) bool {
 		return false
 	}
 	if this.Note != that.Note {
+		return false
+	}
+	if this.Renew != that.Renew {
+		return false
+	}
+	if this.RulesBelow != that.RulesBelow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5349,6 +5365,25 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if m.RulesBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesBelow))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Ingested {
+		i--
+		if m.Ingested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SizedEtag {
 		i--
 		if m.SizedEtag {
@@ -5772,6 +5807,21 @@ func (m *Remember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RulesBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesBelow))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Renew {
+		i--
+		if m.Renew {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Note) > 0 {
 		i -= len(m.Note)
@@ -8988,6 +9038,12 @@ func (m *Change) SizeVT() (n int) {
 	if m.SizedEtag {
 		n += 3
 	}
+	if m.Ingested {
+		n += 3
+	}
+	if m.RulesBelow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesBelow))
+	}
 	if m.Deadline != 0 {
 		n += 10
 	}
@@ -9102,6 +9158,12 @@ func (m *Remember) SizeVT() (n int) {
 	l = len(m.Note)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Renew {
+		n += 2
+	}
+	if m.RulesBelow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulesBelow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12711,6 +12773,45 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SizedEtag = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ingested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ingested = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesBelow", wireType)
+			}
+			m.RulesBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
@@ -13371,6 +13472,45 @@ func (m *Remember) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Note = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renew", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Renew = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesBelow", wireType)
+			}
+			m.RulesBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21794,6 +21934,45 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SizedEtag = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ingested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ingested = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesBelow", wireType)
+			}
+			m.RulesBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
@@ -22456,6 +22635,45 @@ func (m *Remember) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Note = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Renew", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Renew = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesBelow", wireType)
+			}
+			m.RulesBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

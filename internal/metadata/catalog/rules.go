@@ -27,6 +27,11 @@ func (t *ruleTable) current() *entry.RuleSet {
 	return t.ruleSet
 }
 
+// haveReached is false of zero.
+func (t *ruleTable) haveReached(revision uint64) bool {
+	return revision != 0 && t.current().Revision >= revision
+}
+
 // expiryOf turns what a change asks for into a file's expiry.
 func (t *ruleTable) expiryOf(c *Change, name string) *entry.Expiry {
 	switch {

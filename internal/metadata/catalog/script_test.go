@@ -196,6 +196,7 @@ func (s *script) playChange(verb Verb, name string, o options) string {
 	if _, old := o["old"]; !old { // As in a log from before protocol 7.
 		c.OwnExpiry = o["ttl"] != "" || verb == Verb_VERB_SET_EXPIRY
 	}
+	_, c.Ingested = o["ingested"]
 	if length := o.number("bytes"); length > 0 {
 		slab := s.slabs[cmp.Or(o["into"], "stage")]
 		c.Writer, c.Chunks = slab.Writer, []*NewChunk{s.chunk(slab, int64(length))}

@@ -38,6 +38,9 @@ func (r *Roster) deleteBucket(command *Command) bool {
 	if len(r.RuleSet.In(deleteIntent.Bucket)) > 0 {
 		r.setRules(command, deleteIntent.Bucket, nil)
 	}
+	if r.RuleSet.SettingsOf(deleteIntent.Bucket) != nil {
+		r.setSettings(command, deleteIntent.Bucket, nil)
+	}
 	return r.cancelDelete(deleteIntent.Bucket)
 }
 

@@ -38,6 +38,9 @@ func (r *Roster) putBucket(command *Command) bool {
 	case !known:
 		r.Buckets = slices.Insert(slices.Clone(r.Buckets), i, c.Bucket)
 	}
+	if c.Settings != nil && !r.changeSettings(command) {
+		return false
+	}
 	before, rules := r.RuleSet.In(c.Bucket), c.Rules.GetRules()
 	if c.KeepsNever {
 		rules = keepingNever(before, rules)

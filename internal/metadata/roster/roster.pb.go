@@ -1927,7 +1927,9 @@ type PutBucket struct {
 	// As in a RuleChange.
 	Existing []string `protobuf:"bytes,5,rep,name=existing,proto3" json:"existing,omitempty"`
 	// The sender cannot say "never". So a prefix keeps such a setting, unless the new rules give it a time instead.
-	KeepsNever    bool `protobuf:"varint,6,opt,name=keeps_never,json=keepsNever,proto3" json:"keeps_never,omitempty"`
+	KeepsNever bool `protobuf:"varint,6,opt,name=keeps_never,json=keepsNever,proto3" json:"keeps_never,omitempty"`
+	// The settings to change. Its bucket is ignored.
+	Settings      *entry.BucketSettings `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2002,6 +2004,13 @@ func (x *PutBucket) GetKeepsNever() bool {
 		return x.KeepsNever
 	}
 	return false
+}
+
+func (x *PutBucket) GetSettings() *entry.BucketSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 // Remove takes out a node that was found empty after this draining.
@@ -2384,7 +2393,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aReceipt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x04R\vfingerprint\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04note\"\xd8\x01\n" +
+	"\x04note\x18\x03 \x01(\fR\x04note\"\x92\x02\n" +
 	"\tPutBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x123\n" +
 	"\bexpected\x18\x02 \x01(\x0e2\x17.quarry.roster.ExpectedR\bexpected\x12+\n" +
@@ -2392,7 +2401,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x05match\x18\x04 \x03(\tR\x05match\x12\x1a\n" +
 	"\bexisting\x18\x05 \x03(\tR\bexisting\x12\x1f\n" +
 	"\vkeeps_never\x18\x06 \x01(\bR\n" +
-	"keepsNever\";\n" +
+	"keepsNever\x128\n" +
+	"\bsettings\x18\n" +
+	" \x01(\v2\x1c.quarry.entry.BucketSettingsR\bsettings\";\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2446,30 +2457,31 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
-	(Disk)(0),               // 0: quarry.roster.Disk
-	(Right)(0),              // 1: quarry.roster.Right
-	(Expected)(0),           // 2: quarry.roster.Expected
-	(*Roster)(nil),          // 3: quarry.roster.Roster
-	(*DeleteIntent)(nil),    // 4: quarry.roster.DeleteIntent
-	(*Group)(nil),           // 5: quarry.roster.Group
-	(*Rebalance)(nil),       // 6: quarry.roster.Rebalance
-	(*Imbalance)(nil),       // 7: quarry.roster.Imbalance
-	(*Node)(nil),            // 8: quarry.roster.Node
-	(*Key)(nil),             // 9: quarry.roster.Key
-	(*AddKey)(nil),          // 10: quarry.roster.AddKey
-	(*ClusterKey)(nil),      // 11: quarry.roster.ClusterKey
-	(*SetClusterKey)(nil),   // 12: quarry.roster.SetClusterKey
-	(*Command)(nil),         // 13: quarry.roster.Command
-	(*PanelPlan)(nil),       // 14: quarry.roster.PanelPlan
-	(*ExcuseWitnesses)(nil), // 15: quarry.roster.ExcuseWitnesses
-	(*LostRosters)(nil),     // 16: quarry.roster.LostRosters
-	(*Receipt)(nil),         // 17: quarry.roster.Receipt
-	(*PutBucket)(nil),       // 18: quarry.roster.PutBucket
-	(*Remove)(nil),          // 19: quarry.roster.Remove
-	(*Moves)(nil),           // 20: quarry.roster.Moves
-	(*Move)(nil),            // 21: quarry.roster.Move
-	(*Progress)(nil),        // 22: quarry.roster.Progress
-	(*entry.RuleSet)(nil),   // 23: quarry.entry.RuleSet
+	(Disk)(0),                    // 0: quarry.roster.Disk
+	(Right)(0),                   // 1: quarry.roster.Right
+	(Expected)(0),                // 2: quarry.roster.Expected
+	(*Roster)(nil),               // 3: quarry.roster.Roster
+	(*DeleteIntent)(nil),         // 4: quarry.roster.DeleteIntent
+	(*Group)(nil),                // 5: quarry.roster.Group
+	(*Rebalance)(nil),            // 6: quarry.roster.Rebalance
+	(*Imbalance)(nil),            // 7: quarry.roster.Imbalance
+	(*Node)(nil),                 // 8: quarry.roster.Node
+	(*Key)(nil),                  // 9: quarry.roster.Key
+	(*AddKey)(nil),               // 10: quarry.roster.AddKey
+	(*ClusterKey)(nil),           // 11: quarry.roster.ClusterKey
+	(*SetClusterKey)(nil),        // 12: quarry.roster.SetClusterKey
+	(*Command)(nil),              // 13: quarry.roster.Command
+	(*PanelPlan)(nil),            // 14: quarry.roster.PanelPlan
+	(*ExcuseWitnesses)(nil),      // 15: quarry.roster.ExcuseWitnesses
+	(*LostRosters)(nil),          // 16: quarry.roster.LostRosters
+	(*Receipt)(nil),              // 17: quarry.roster.Receipt
+	(*PutBucket)(nil),            // 18: quarry.roster.PutBucket
+	(*Remove)(nil),               // 19: quarry.roster.Remove
+	(*Moves)(nil),                // 20: quarry.roster.Moves
+	(*Move)(nil),                 // 21: quarry.roster.Move
+	(*Progress)(nil),             // 22: quarry.roster.Progress
+	(*entry.RuleSet)(nil),        // 23: quarry.entry.RuleSet
+	(*entry.BucketSettings)(nil), // 24: quarry.entry.BucketSettings
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	8,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
@@ -2506,12 +2518,13 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	3,  // 31: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
 	2,  // 32: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
 	23, // 33: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	21, // 34: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	24, // 34: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
+	21, // 35: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }

@@ -41,7 +41,7 @@ func (r *Roster) setRules(command *Command, bucket string, rules []*entry.Rule) 
 func (r *Roster) forgetRuleChanges(through uint64) bool {
 	s := r.RuleSet
 	left := slices.DeleteFunc(slices.Clone(s.GetUnannounced()), func(c *entry.RuleChange) bool { return c.Revision <= through })
-	r.RuleSet = &entry.RuleSet{Revision: s.GetRevision(), Rules: s.GetRules(), Followed: s.GetFollowed(), Unannounced: left}
+	r.RuleSet = &entry.RuleSet{Revision: s.GetRevision(), Rules: s.GetRules(), Followed: s.GetFollowed(), Unannounced: left, Settings: s.GetSettings()}
 	return len(left) < len(s.GetUnannounced())
 }
 

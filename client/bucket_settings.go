@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// BucketSettings is what a bucket has beside its rules. A nil setting is at its default
+// when it is read, and stays as it is when others are changed.
+type BucketSettings struct {
+	// IngestKey is the template that names the file of each ingested log record. An empty
+	// one restores the default, "logs/{service}/{date}/{hour}.log".
+	IngestKey *string `json:"ingest_key,omitempty"`
+}
+
+// BucketSettings returns a bucket's settings.
+func (c *Client) BucketSettings(ctx context.Context, bucket string) (settings BucketSettings, err error) {
+	_, err = c.getBucket(ctx, bucket, &settings)
+	return settings, err
+}
+
+// ChangeBucketSettings changes the settings that are not nil. Unlike [Client.SetBucketRules] it does not make the bucket.
+func (c *Client) ChangeBucketSettings(ctx context.Context, bucket string, settings BucketSettings) error {
+	if _, err := c.BucketSettings(ctx, bucket); err != nil {
+		return err
+	}
+	r := c.adminChange(http.MethodPut, "/v1/buckets/"+bucket)
+	r.header.Set("If-Match", "*")
+	return c.putBucket(ctx, r, settings)
+}

@@ -1,0 +1,52 @@
+package entry
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// MaxSettingsBytes bounds the settings of all buckets together, which are sent whole.
+const MaxSettingsBytes = 512 << 10
+
+func (s *RuleSet) findSettings(bucket string) (int, bool) {
+	return slices.BinarySearchFunc(s.GetSettings(), bucket, func(b *BucketSettings, bucket string) int { return cmp.Compare(b.Bucket, bucket) })
+}
+
+// SettingsOf returns nil for a bucket that has never been given any.
+func (s *RuleSet) SettingsOf(bucket string) *BucketSettings {
+	if i, found := s.findSettings(bucket); found {
+		return s.Settings[i]
+	}
+	return nil
+}
+
+// SettingsWith returns all settings, with those of one bucket replaced, or removed by nil.
+func (s *RuleSet) SettingsWith(bucket string, settings *BucketSettings) []*BucketSettings {
+	all := slices.Clone(s.GetSettings())
+	i, found := s.findSettings(bucket)
+	if found {
+		all = slices.Delete(all, i, i+1)
+	}
+	if settings != nil {
+		all = slices.Insert(all, i, settings)
+	}
+	return all
+}
+
+// Changed returns a bucket's settings after a change. Those that the change lacks stay.
+func (s *RuleSet) Changed(bucket string, change *BucketSettings) *BucketSettings {
+	next := cmp.Or(s.SettingsOf(bucket).CloneVT(), &BucketSettings{})
+	change.ProtoReflect().Range(func(setting protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		next.ProtoReflect().Set(setting, value)
+		return true
+	})
+	next.Bucket = bucket
+	return next
+}
+
+// HasRoomFor reports whether a change of a bucket's settings keeps to MaxSettingsBytes.
+func (s *RuleSet) HasRoomFor(bucket string, change *BucketSettings) bool {
+	return (&RuleSet{Settings: s.SettingsWith(bucket, s.Changed(bucket, change))}).SizeVT() <= MaxSettingsBytes
+}

@@ -1,0 +1,74 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+// MaxIngestBytes bounds a body of log records, once it is decompressed.
+const MaxIngestBytes = MaxAppendBytes
+
+var (
+	// ErrStaleSettings says that nothing has changed, because a shard has newer settings than an Ingest.
+	ErrStaleSettings = errors.New("the bucket's settings may have changed")
+	// ErrLongRecords is the ErrTooLarge for a body beyond MaxIngestBytes.
+	ErrLongRecords = fmt.Errorf("%w: a request has at most %d bytes of records, once they are decompressed", ErrTooLarge, MaxIngestBytes)
+)
+
+// Ingest is the settings by which a request's log records are given to files.
+type Ingest struct {
+	Settings *entry.BucketSettings
+	// next is the revision after theirs. It is zero if they need no check.
+	next uint64
+}
+
+func (i *Ingest) rulesBelow() uint64 {
+	if i == nil {
+		return 0
+	}
+	return i.next
+}
+
+// CachedIngest returns a bucket's settings as the gateway knows them. The shards check that those are current.
+func (s *Service) CachedIngest(ctx context.Context, bucket string) (*Ingest, error) {
+	err := s.checkBucket(ctx, bucket)
+	rules := s.meta.Roster().RuleSet
+	return &Ingest{Settings: rules.SettingsOf(bucket), next: rules.GetRevision() + 1}, err
+}
+
+// CurrentIngest asks the root group for a bucket's settings.
+func (s *Service) CurrentIngest(ctx context.Context, bucket string) (*Ingest, error) {
+	current, err := RosterWith(ctx, s.meta, bucket)
+	return &Ingest{Settings: current.GetRuleSet().SettingsOf(bucket)}, err
+}
+
+// Confirm ends the checks. It is for settings that one shard has accepted, since no change of them had been answered by then.
+func (i *Ingest) Confirm() { i.next = 0 }
+
+// WithRecords reads a body whose length is -1 if unknown, and lends it to use, which claims any further memory that it needs.
+func (s *Service) WithRecords(ctx context.Context, body io.Reader, length int64, use func(data []byte, memory *flow.Claim) error) error {
+	memory := buffer{pool: &s.buffers, claim: s.ingestMemory.Claim(flowKeyOf(ctx))}
+	defer memory.release()
+	data, err := memory.gatherWhole(ctx, body, length, MaxIngestBytes, ErrLongRecords)
+	if err != nil {
+		return err
+	}
+	return use(data, &memory.claim)
+}
+
+// FirstRouting is FirstChoice for the way in which a request's records are given to files. It fails with ErrKeyReused if the first
+// attempt had another fingerprint. Each attempt renews the choice, because any of them may be the one that stores a line.
+func (s *Service) FirstRouting(ctx context.Context, by *Ingest, bucket, request string, fingerprint uint64, routing string) (string, error) {
+	name := bucket + "/" + request
+	remember := &catalog.Remember{
+		Key: s.choiceKey(ctx, name, "the routing of records", request), Fingerprint: fingerprint, Note: routing, Renew: true, RulesBelow: by.next,
+	}
+	result, err := s.doAtName(ctx, name, &catalog.Command{Kind: &catalog.Command_Remember{Remember: remember}})
+	return result.GetInfo().GetTag(), err
+}

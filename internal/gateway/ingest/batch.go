@@ -1,0 +1,202 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/gateway/files"
+)
+
+const (
+	// maxLineBytes is the longest append of a batch. A line with its end must fit into one, or it could be torn.
+	maxLineBytes = files.MaxBatchedBytes
+	// These bound a request. Its lines can be much longer than its body, as each repeats the labels of its stream.
+	maxRecords, maxFiles, maxStoredBytes = 1 << 20, 4096, 2 * files.MaxIngestBytes
+
+	// These are about the memory that a record, a rejection and a file take besides their lines.
+	recordBytes, rejectionBytes, fileBytes = 8, 128, 3 << 10
+	// claimStepBytes is the least memory that is claimed at a time.
+	claimStepBytes = 64 << 10
+)
+
+var (
+	errLongLine = fmt.Errorf("a line has at most %d bytes, with its end", maxLineBytes)
+	errLongKey  = fmt.Errorf("its fields would make a key of over %d bytes", files.MaxKeyBytes)
+
+	errManyRecords = fmt.Errorf("%w: a request has at most %d records", files.ErrTooLarge, maxRecords)
+	errManyFiles   = fmt.Errorf("%w: the records of a request go to at most %d files; take fields with fewer values for the template", files.ErrTooLarge, maxFiles)
+	errManyBytes   = fmt.Errorf("%w: the lines of a request have at most %d bytes, with their labels", files.ErrTooLarge, maxStoredBytes)
+)
+
+var buffers rpc.BufferPool
+
+// batch sorts the records of one request into files. A decoder shows each record's fields
+// to the picker, and then adds its line or rejects it.
+type batch struct {
+	picker
+	template *template
+	// arrival is the time of records that have none, and undated says that there were such.
+	arrival time.Time
+	undated bool
+
+	files  []*file
+	byKey  map[string]*file
+	report Report
+	// fileOf has the number of each record's file, or -1.
+	fileOf      []int16
+	storedBytes int
+
+	// Most records go where the one before them went.
+	last       *file
+	lastHour   time.Time
+	lastValues [][]byte
+	key        []byte
+
+	memory *allowance
+	// err refuses the whole request. Decoders stop once it is set.
+	err error
+}
+
+// file is the lines for one key, in pieces that each fit into an append.
+type file struct {
+	key    string
+	number int16
+	pieces []*[]byte
+	// refusal is set if the file will never take them.
+	refusal error
+}
+
+// allowance claims a request's memory in steps.
+type allowance struct {
+	ctx   context.Context
+	claim *flow.Claim
+	spare int
+}
+
+func newBatch(t *template, protocol *Protocol, arrival time.Time, memory *allowance) *batch {
+	return &batch{
+		picker: newPicker(t, protocol), template: t, arrival: arrival, memory: memory,
+		byKey: map[string]*file{}, lastValues: make([][]byte, len(t.fields)),
+	}
+}
+
+// claim reports whether the request may take more memory.
+func (b *batch) claim(bytes int) bool {
+	m := b.memory
+	if m.spare -= bytes; m.spare < 0 && b.err == nil {
+		step := max(-m.spare, claimStepBytes)
+		m.spare, b.err = m.spare+step, m.claim.Grow(m.ctx, int64(step))
+	}
+	return b.err == nil
+}
+
+// recordTime returns the time that the picker has found, or else the request's.
+func (b *batch) recordTime() time.Time {
+	if b.time.IsZero() {
+		return b.arrival
+	}
+	return b.time
+}
+
+// add copies a record's line, which has no line feed.
+func (b *batch) add(line []byte) {
+	if b.storedBytes += len(line) + 1; b.storedBytes > maxStoredBytes { // A line that is rejected has been work too.
+		b.err = errManyBytes
+	}
+	if len(line) >= maxLineBytes {
+		b.reject(errLongLine)
+		return
+	}
+	f := b.route()
+	if f == nil {
+		b.reject(errLongKey)
+	} else if piece := b.roomIn(f, len(line)+1); piece != nil {
+		*piece = append(append(*piece, line...), '\n')
+		b.undated = b.undated || b.time.IsZero()
+		b.count(f.number)
+	}
+}
+
+func (b *batch) reject(reason error) {
+	if b.claim(rejectionBytes) {
+		b.report.Rejected = append(b.report.Rejected, Rejection{b.report.Records, reason})
+		b.count(-1)
+	}
+}
+
+func (b *batch) count(file int16) {
+	b.claim(recordBytes)
+	b.fileOf = append(b.fileOf, file)
+	if b.report.Records++; b.report.Records > maxRecords {
+		b.err = errManyRecords
+	}
+}
+
+// route returns the file of the picker's record, or nil if it can have none.
+func (b *batch) route() *file {
+	hour := b.recordTime().Truncate(time.Hour)
+	same := b.last != nil && hour.Equal(b.lastHour)
+	for i, value := range b.values {
+		if len(value.json) > len(`\u0000`)*files.MaxKeyBytes {
+			return nil
+		}
+		same = same && bytes.Equal(value.json, b.lastValues[i])
+	}
+	if same {
+		return b.last
+	}
+	if b.key = b.template.appendKey(b.key[:0], hour, b.values); len(b.key) > files.MaxKeyBytes {
+		return nil
+	}
+	f := b.byKey[string(b.key)]
+	if f == nil {
+		if b.claim(fileBytes); len(b.files) == maxFiles {
+			b.err = errManyFiles
+			return nil
+		}
+		f = &file{key: string(b.key), number: int16(len(b.files))}
+		b.byKey[f.key], b.files = f, append(b.files, f)
+	}
+	b.last, b.lastHour = f, hour
+	for i, value := range b.values {
+		b.lastValues[i] = append(b.lastValues[i][:0], value.json...)
+	}
+	return f
+}
+
+// roomIn returns a file's last piece, with room for so many more bytes, or nil once the request is refused.
+func (b *batch) roomIn(f *file, bytes int) *[]byte {
+	last := len(f.pieces) - 1
+	if last < 0 || len(*f.pieces[last])+bytes > maxLineBytes {
+		f.pieces, last = append(f.pieces, new([]byte)), last+1
+	}
+	piece := f.pieces[last]
+	if len(*piece)+bytes <= cap(*piece) {
+		return piece
+	}
+	larger := buffers.Get(max(len(*piece)+bytes, min(4*cap(*piece), 64<<10)))
+	*larger = append((*larger)[:0], *piece...)
+	f.pieces[last] = larger
+	grown := cap(*larger) - cap(*piece)
+	if buffers.Put(piece); !b.claim(grown) {
+		return nil
+	}
+	return larger
+}
+
+// release may be called on nil.
+func (b *batch) release() {
+	if b == nil {
+		return
+	}
+	for _, f := range b.files {
+		for _, piece := range f.pieces {
+			buffers.Put(piece)
+		}
+	}
+	b.files = nil
+}

@@ -1,0 +1,155 @@
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+)
+
+// Bulk returns Elasticsearch's bulk API, for a URL that names this index or none.
+func Bulk(index string) *Protocol {
+	return &Protocol{
+		Name: "bulk " + index, serviceNames: []string{"service", "service.name", "service_name", "_index"}, timeNames: usualTimeNames,
+		decode: func(b *batch, body []byte, _ string) error { return decodeBulk(b, b.text(body), index) }, answer: answerBulk,
+	}
+}
+
+var bulkActions = []string{"index", "create", "update", "delete"}
+
+const (
+	indexAction = iota
+	createAction
+	updateAction
+	deleteAction
+)
+
+var (
+	errNoAction    = errors.New(`a line such as {"index":{}} or {"create":{}} must come before each document`)
+	errNoDocument  = errors.New("a document, which is a JSON object on one line, must follow each action")
+	errChangesLogs = errors.New("logs are only appended to, so the action must be index or create")
+)
+
+// bulkAction is the line before a document.
+type bulkAction struct {
+	line []byte
+	kind int
+	// index and id are JSON, or nil.
+	index, id []byte
+	valid     bool
+}
+
+func parseAction(line []byte) bulkAction {
+	action, in, members := bulkAction{line: line}, readJSON(line), 0
+	defer in.close()
+	for kind := range in.members {
+		if members++; in.peek() != '{' || !slices.Contains(bulkActions, string(kind)) {
+			return bulkAction{line: line}
+		}
+		action.kind = slices.Index(bulkActions, string(kind))
+		for name := range in.members {
+			switch value := in.value(); {
+			case string(value) == "null":
+			case string(name) == "_index":
+				action.index = value
+			case string(name) == "_id":
+				action.id = value
+			}
+		}
+	}
+	action.valid = in.end() == nil && members == 1
+	return action
+}
+
+func decodeBulk(b *batch, text []byte, index string) error {
+	var action bulkAction
+	var stored, usualIndex []byte
+	if index != "" {
+		usualIndex = appendString(nil, []byte(index))
+	}
+	for line, rest := cutLine(text); line != nil && b.err == nil; line, rest = cutLine(rest) {
+		if !bytes.Equal(line, action.line) {
+			if action = parseAction(line); action.index == nil {
+				action.index = usualIndex
+			}
+		}
+		b.report.actions = append(b.report.actions, uint8(action.kind))
+		if action.valid && action.kind == deleteAction {
+			b.reject(errChangesLogs)
+			continue
+		}
+		// If the next line is an action, this one has lost its document or is a stray line. That must not shift all later pairs.
+		document, afterDocument := cutLine(rest)
+		if following, _ := cutLine(afterDocument); parseAction(document).valid && (!action.valid || following != nil && !parseAction(following).valid) {
+			document = nil
+		} else {
+			rest = afterDocument
+		}
+		switch {
+		case !action.valid:
+			b.reject(errNoAction)
+		case action.kind == updateAction:
+			b.reject(errChangesLogs)
+		case document == nil || trimSpace(document)[0] != '{':
+			b.reject(errNoDocument)
+		default:
+			stored = b.addDocument(stored[:0], &action, document)
+		}
+	}
+	return nil
+}
+
+// addDocument stores a document with what it lacks at its end: its index, its id and a time. It returns the buffer that it was lent.
+func (b *batch) addDocument(line []byte, action *bulkAction, document []byte) []byte {
+	b.begin(nil)
+	added := [...]struct {
+		name  string
+		value []byte
+		isOwn bool
+	}{{name: "_index", value: action.index}, {name: "_id", value: action.id}, {name: "@timestamp"}}
+	in := readJSON(document)
+	defer in.close()
+	for name := range in.members {
+		if value := in.value(); value != nil {
+			b.offer(name, value)
+		}
+		for i := range added {
+			added[i].isOwn = added[i].isOwn || added[i].name == string(name)
+		}
+	}
+	if err := cmp.Or(in.end(), b.err); err != nil {
+		b.reject(err)
+		return line
+	}
+	if b.time.IsZero() {
+		added[len(added)-1].value = appendTime(nil, b.arrival)
+	}
+	line = append(line, bytes.TrimSpace(document[:bytes.LastIndexByte(document, '}')])...)
+	for _, field := range added {
+		if field.value != nil && !field.isOwn {
+			b.offer([]byte(field.name), field.value)
+			line = append(appendName(line, []byte(field.name)), field.value...)
+		}
+	}
+	line = append(line, '}')
+	b.add(line)
+	return line
+}
+
+func answerBulk(w http.ResponseWriter, report *Report) error {
+	MarkAsElasticsearch(w.Header())
+	w.Header().Set("Content-Type", jsonType)
+	rejected := report.Rejected
+	// Fluent Bit looks for these very bytes, and only at the start of a long answer.
+	return writeList(w, fmt.Sprintf(`{"took":0,"errors":%t,"items":`, len(rejected) > 0), report.Records, func(item []byte, record int) []byte {
+		item = append(append(item, `{"`...), bulkActions[report.actions[record]]...)
+		if len(rejected) == 0 || rejected[0].Record != record {
+			return append(item, `":{"status":201}}`...)
+		}
+		item = append(item, `":{"status":400,"error":{"type":"illegal_argument_exception","reason":`...)
+		item, rejected = appendString(item, []byte(rejected[0].Reason.Error())), rejected[1:]
+		return append(item, "}}}"...)
+	})
+}

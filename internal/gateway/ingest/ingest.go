@@ -1,0 +1,136 @@
+// Package ingest takes in log records in the protocols of log shippers. Each record becomes one line of
+// the file that a template names, and a request's lines are appended in batches.
+//
+//	lines.go, otlp.go, loki.go, bulk.go   decode a body, and write the answer
+//	fields.go, template.go, batch.go      sort its records into files
+//	ingest.go                             recognizes retries
+//	store.go                              appends the lines
+//
+// journal/ingest.md has the reasons and the numbers.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/gateway/files"
+)
+
+// Request is one attempt of a shipper to have some records stored.
+type Request struct {
+	Protocol *Protocol
+	Bucket   string
+	// Template is empty for the bucket's own. IdempotencyKey and ContentType may be empty too.
+	Template, IdempotencyKey, ContentType string
+	// Arrival is the time of the records that have none.
+	Arrival time.Time
+	// Length is the Body's, or -1 if that is unknown.
+	Body   io.Reader
+	Length int64
+	// Verify is called once the body is in, and may still refuse it.
+	Verify func() error
+	// Reserve is asked for the memory that the Report will take, before anything is stored.
+	Reserve func(bytes int64) error
+}
+
+// Store appends a request's records to their files. Its errors are those of the files package: after a
+// files.ErrUncertain, or one that is not listed there, any part of the records may have been stored.
+func Store(ctx context.Context, service *files.Service, request *Request) (report *Report, err error) {
+	a := &attempt{Request: request, service: service}
+	if a.by, err = service.CachedIngest(ctx, request.Bucket); err != nil {
+		return nil, err
+	}
+	err = service.WithRecords(ctx, request.Body, request.Length, func(data []byte, memory *flow.Claim) error {
+		if err := request.Verify(); err != nil {
+			return err
+		}
+		defer func() { a.batch.release() }()
+		a.data, a.memory, a.bodyBytes = data, memory, memory.Held()
+		err := a.run(ctx)
+		if errors.Is(err, files.ErrStaleSettings) {
+			if a.by, err = service.CurrentIngest(ctx, request.Bucket); err == nil {
+				err = a.run(ctx)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return new(a.batch.report), nil
+}
+
+// attempt is a request whose body is in.
+type attempt struct {
+	*Request
+	service *files.Service
+	by      *files.Ingest
+	data    []byte
+	batch   *batch
+	// Of the memory, bodyBytes are for the data and the rest for the batch.
+	memory    *flow.Claim
+	bodyBytes int64
+	// identity is the same for all attempts at one request. It is empty if those cannot be told from new requests.
+	identity string
+}
+
+func (a *attempt) run(ctx context.Context) error {
+	ours := a.Arrival.UTC().Format(time.RFC3339Nano) + " " + cmp.Or(a.Template, a.by.Settings.GetIngestKey(), DefaultTemplate)
+	if err := a.sort(ctx, ours); err != nil {
+		return err
+	}
+	if bytes := a.batch.report.memoryBytes(); bytes > 0 {
+		if err := a.Reserve(bytes); err != nil {
+			return err
+		}
+	}
+	if len(a.batch.files) > 0 && (a.IdempotencyKey != "" || a.Protocol.hasExactTimes && !a.batch.undated) {
+		if err := a.followFirstAttempt(ctx, ours); err != nil {
+			return err
+		}
+	}
+	return a.store(ctx)
+}
+
+// sort decodes the body into a new batch. A routing is a time of arrival and a template, with a space between.
+// Nothing else may decide what the batch holds, or a retry would make other appends than the first attempt.
+func (a *attempt) sort(ctx context.Context, routing string) error {
+	moment, text, _ := strings.Cut(routing, " ")
+	arrival, err := time.Parse(time.RFC3339Nano, moment)
+	if err != nil {
+		return err
+	}
+	t, err := parseTemplate(text)
+	if err != nil {
+		return err
+	}
+	a.batch.release()
+	a.memory.Shrink(a.memory.Held() - a.bodyBytes)
+	a.batch = newBatch(t, a.Protocol, arrival, &allowance{ctx: ctx, claim: a.memory})
+	return a.Protocol.fill(a.batch, a.data, a.ContentType)
+}
+
+// followFirstAttempt has a shard record the routing before any line is stored, and takes over that of an earlier attempt.
+// A retry then makes the same appends with the same idempotency keys, through any gateway and in any hour, and their receipts do the rest.
+func (a *attempt) followFirstAttempt(ctx context.Context, ours string) error {
+	sum := sha256.Sum256(a.data)
+	if a.identity = fmt.Sprintf("%s %q %q", a.Protocol.Name, a.Template, a.IdempotencyKey); a.IdempotencyKey == "" {
+		a.identity += fmt.Sprintf(" %x", sum)
+	}
+	first, err := a.service.FirstRouting(ctx, a.by, a.Bucket, a.identity, binary.LittleEndian.Uint64(sum[:]), ours)
+	if err != nil {
+		return err
+	}
+	if a.by.Confirm(); first != ours {
+		return a.sort(ctx, first)
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package ingest
+
+import (
+	"cmp"
+	"encoding/base64"
+	"fmt"
+	"math"
+	"strconv"
+)
+
+// The fields of opentelemetry/proto/common/v1/common.proto.
+const (
+	valueString, valueBool, valueInt, valueDouble = 1<<3 | asBytes, 2<<3 | asVarint, 3<<3 | asVarint, 4<<3 | asFixed64
+	valueArray, valueMap, valueBytes              = 5<<3 | asBytes, 6<<3 | asBytes, 7<<3 | asBytes
+	pairKey, pairValue                            = 1<<3 | asBytes, 2<<3 | asBytes
+	listValues                                    = 1<<3 | asBytes
+)
+
+// maxValueDepth bounds the nesting of arrays and maps in an attribute or a body.
+const maxValueDepth = 100
+
+var errDeepValue = fmt.Errorf("a value is nested more than %d deep", maxValueDepth)
+
+// fits reports whether it is worth adding text to a line, which escapes may make six times as long.
+func (d *otlpDecoder) fits(line, text []byte) bool {
+	if d.flaw == nil && len(line)+len(text) >= maxLineBytes {
+		d.flaw = errLongLine
+	}
+	return d.flaw == nil
+}
+
+// offerSound offers a value unless the record has a flaw, which may have left it incomplete.
+func (d *otlpDecoder) offerSound(name, value []byte) {
+	if d.flaw == nil {
+		d.offer(name, value)
+	}
+}
+
+// appendText appends a member unless its text is empty. A template knows it as field.
+func (d *otlpDecoder) appendText(line []byte, name, field string, text []byte) []byte {
+	if len(text) == 0 || !d.fits(line, text) {
+		return line
+	}
+	line = appendName(line, []byte(name))
+	start := len(line)
+	line = appendString(line, text)
+	d.offer([]byte(field), line[start:])
+	return line
+}
+
+// appendAttributes appends a member with the pairs that a message has under a tag, if it has any.
+func (d *otlpDecoder) appendAttributes(line []byte, name string, message []byte, tag uint64) []byte {
+	start := len(line)
+	line = appendName(line, []byte(name))
+	empty := len(line) + len("{}")
+	if line = d.appendPairs(line, message, tag, 0); len(line) == empty {
+		return line[:start]
+	}
+	return line
+}
+
+// appendPairs appends an object. At the depth zero its members are fields of the record.
+func (d *otlpDecoder) appendPairs(line, message []byte, tag uint64, depth int) []byte {
+	line = append(line, '{')
+	in := protoReader{rest: message}
+	for in.seek(tag) {
+		var key, value []byte
+		pair := protoReader{rest: in.bytes}
+		for pair.next() {
+			switch pair.tag {
+			case pairKey:
+				key = pair.bytes
+			case pairValue:
+				value = pair.bytes
+			}
+		}
+		if d.check(&pair); !d.fits(line, key) {
+			break
+		}
+		line = appendName(line, key)
+		start := len(line)
+		if line = d.appendValue(line, value, depth); depth == 0 {
+			d.offerSound(key, line[start:])
+		}
+	}
+	d.check(&in)
+	return append(line, '}')
+}
+
+// appendValue appends an AnyValue as the JSON that it stands for.
+func (d *otlpDecoder) appendValue(line, message []byte, depth int) []byte {
+	var value protoReader
+	in := protoReader{rest: message}
+	for in.next() {
+		if in.tag <= valueBytes {
+			value = in
+		}
+	}
+	if d.check(&in); depth > maxValueDepth {
+		d.flaw = cmp.Or(d.flaw, errDeepValue)
+	}
+	switch tag := value.tag; {
+	case !d.fits(line, nil):
+		return line
+	case tag == valueString && d.fits(line, value.bytes):
+		return appendString(line, value.bytes)
+	case tag == valueBytes && d.fits(line, value.bytes):
+		return append(base64.StdEncoding.AppendEncode(append(line, '"'), value.bytes), '"')
+	case tag == valueInt:
+		return strconv.AppendInt(line, int64(value.number), 10)
+	case tag == valueBool:
+		return strconv.AppendBool(line, value.number != 0)
+	case tag == valueDouble:
+		return appendDouble(line, math.Float64frombits(value.number))
+	case tag == valueMap:
+		return d.appendPairs(line, value.bytes, listValues, depth+1)
+	case tag == valueArray:
+		line = append(line, '[')
+		list := protoReader{rest: value.bytes}
+		for d.flaw == nil && list.seek(listValues) {
+			line = d.appendValue(appendComma(line), list.bytes, depth+1)
+		}
+		d.check(&list)
+		return append(line, ']')
+	}
+	return append(line, "null"...)
+}
+
+func (d *otlpDecoder) check(in *protoReader) {
+	if in.broken {
+		d.flaw = cmp.Or(d.flaw, errBrokenProtobuf)
+	}
+}
+
+// appendDouble writes the numbers that JSON lacks as strings, as protobuf's JSON does.
+func appendDouble(line []byte, number float64) []byte {
+	switch size := math.Abs(number); {
+	case math.IsNaN(number):
+		return append(line, `"NaN"`...)
+	case math.IsInf(number, 1):
+		return append(line, `"Infinity"`...)
+	case math.IsInf(number, -1):
+		return append(line, `"-Infinity"`...)
+	case 1e-6 <= size && size < 1e21:
+		return strconv.AppendFloat(line, number, 'f', -1, 64)
+	}
+	return strconv.AppendFloat(line, number, 'g', -1, 64)
+}

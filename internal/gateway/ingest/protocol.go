@@ -1,0 +1,101 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"fernhill.example/quarry/internal/base/input"
+	"fernhill.example/quarry/internal/gateway/files"
+)
+
+const (
+	jsonType, protobufType = "application/json", "application/x-protobuf"
+	byteOrderMark          = "\ufeff"
+)
+
+// Protocol is a way in which shippers send records.
+type Protocol struct {
+	Name string
+	// serviceNames are the fields that {service} stands for, and timeNames those with a record's time. The first that a record has counts.
+	serviceNames, timeNames []string
+	// hasExactTimes says that two requests with the same body, and a time on each record, are one request.
+	hasExactTimes bool
+	// decode returns an error if the body as a whole cannot be read.
+	decode func(b *batch, body []byte, mediaType string) error
+	answer func(w http.ResponseWriter, report *Report) error
+}
+
+// Report says what has become of a request's records. All that are not rejected are stored.
+type Report struct {
+	Records  int
+	Rejected []Rejection
+	// Appends is how many it took to store the others.
+	Appends int
+
+	// inProtobuf is set if the body was.
+	inProtobuf bool
+	// actions has an index into bulkActions for each record of the bulk API.
+	actions []uint8
+}
+
+// Rejection is a record, counted from zero, that is not stored.
+type Rejection struct {
+	Record int
+	Reason error
+}
+
+// Stored counts the records that are not rejected.
+func (r *Report) Stored() int { return r.Records - len(r.Rejected) }
+
+func (r *Report) memoryBytes() int64 { return int64(len(r.Rejected)*rejectionBytes + len(r.actions)) }
+
+// firstRejection is for answers that have room for one message.
+func (r *Report) firstRejection() string {
+	return fmt.Sprintf("record %d: %v", r.Rejected[0].Record, r.Rejected[0].Reason)
+}
+
+// Answer tells a shipper of a success, in the way that it expects.
+func (p *Protocol) Answer(w http.ResponseWriter, report *Report) error {
+	if len(report.Rejected) > 0 {
+		w.Header().Set("Quarry-Rejected", strconv.Itoa(len(report.Rejected)))
+		w.Header().Set("Quarry-First-Rejection", strconv.QuoteToASCII(report.firstRejection()))
+	}
+	return p.answer(w, report)
+}
+
+func (p *Protocol) fill(b *batch, body []byte, contentType string) error {
+	mediaType, _, _ := strings.Cut(strings.ToLower(contentType), ";")
+	if err := p.decode(b, body, strings.TrimSpace(mediaType)); err != nil && b.err == nil {
+		return fmt.Errorf("%w: %w", files.ErrInvalid, err)
+	}
+	return b.err
+}
+
+// text returns a body in UTF-8, without a byte order mark.
+func (b *batch) text(body []byte) []byte {
+	if input.IsUTF16(body) && b.claim(3*len(body)) {
+		body, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), body) // It replaces what it cannot read.
+	}
+	return bytes.TrimPrefix(body, []byte(byteOrderMark))
+}
+
+// isJSON tells the two encodings of a protocol apart. If the type names neither, as curl's does not, the body decides.
+func isJSON(body []byte, mediaType string) bool {
+	if strings.Contains(mediaType, "json") || strings.Contains(mediaType, "protobuf") {
+		return strings.Contains(mediaType, "json")
+	}
+	return checkJSON(bytes.TrimPrefix(body, []byte(byteOrderMark))) == nil
+}
+
+func checkJSON(text []byte) error {
+	in := readJSON(text)
+	defer in.close()
+	in.value()
+	return in.end()
+}

@@ -1,0 +1,95 @@
+package ingest_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/ingest"
+	"fernhill.example/quarry/test/rig"
+)
+
+// send has a request arrive in some hour of a day.
+func send(c *rig.Cluster, protocol *ingest.Protocol, hour int, idempotencyKey, body string) error {
+	_, err := ingest.Store(context.Background(), c.Files, &ingest.Request{
+		Protocol: protocol, Bucket: "default", IdempotencyKey: idempotencyKey, Arrival: time.Date(2030, 1, 1, hour, 0, 0, 0, time.UTC),
+		Body: strings.NewReader(body), Length: -1, Verify: func() error { return nil }, Reserve: func(int64) error { return nil },
+	})
+	return err
+}
+
+func setTemplate(c *rig.Cluster, template string) {
+	c.Must(c.Buckets.Put(context.Background(), buckets.Call{Bucket: "default", Settings: &entry.BucketSettings{IngestKey: &template}}, nil))
+}
+
+func wantContent(c *rig.Cluster, key, want string) {
+	c.Must(c.Append("default/"+key, []byte("end"))) // So a file that is missing reads as empty.
+	got := string(c.Read("default/" + key))
+	c.Check(got == want+"end", "%s has %.200q, want %.200q", key, got, want)
+}
+
+func TestARetryIsRoutedLikeTheFirstAttempt(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		setTemplate(c, "{service}-{hour}")
+		for hour := range 3 {
+			c.Must(send(c, ingest.Lines, hour, "k", "a line"))
+			c.Must(send(c, ingest.Bulk("bulk"), hour, "k", "{\"index\":{}}\n{}"))
+			if hour == 1 {
+				setTemplate(c, "other")
+			}
+		}
+		err := send(c, ingest.Lines, 0, "k", `{"service":"new"}`)
+		c.Check(errors.Is(err, files.ErrKeyReused), "another body got %v", err)
+		wantContent(c, "unknown-00", "a line\n")
+		wantContent(c, "bulk-00", `{"_index":"bulk","@timestamp":"2030-01-01T00:00:00Z"}`+"\n")
+		for _, key := range []string{"unknown-01", "bulk-01", "new-00", "other"} {
+			wantContent(c, key, "")
+		}
+	})
+}
+
+// One shard of two is down for most of ten minutes, and the answer to the first attempt that succeeds is lost.
+func TestRetriesCompleteWhatWasStoredInPart(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 3, Shards: 2}, func(c *rig.Cluster) {
+		const requests, services = 8, 8
+		setTemplate(c, "{request}/{service}-{hour}")
+		line := func(request, service int) string {
+			return fmt.Sprintf(`{"request":%d,"service":%d}`+"\n", request, service)
+		}
+		attempt := func(request, hour int) error {
+			body := ""
+			for service := range services {
+				body += line(request, service)
+			}
+			return send(c, ingest.Lines, hour, fmt.Sprint(request), body)
+		}
+		c.CutPower("meta-3")
+		c.Until("a shard to be down", time.Minute, func() bool { return c.Meta.IsDown(2) })
+		var begun []int
+		for request := range requests {
+			err := attempt(request, 0)
+			c.Check(err != nil, "request %d succeeded without a shard", request)
+			if _, isPart := errors.AsType[*ingest.IncompleteError](err); isPart {
+				begun = append(begun, request)
+			}
+		}
+		c.Check(len(begun) > 0, "no request was stored in part")
+		c.Sleep(6 * time.Minute)
+		c.Start("meta-3")
+		c.Until("the shard to be back", time.Minute, func() bool { return c.Healthy() && !c.Meta.IsDown(2) })
+		for _, request := range begun {
+			c.Must(attempt(request, 1))
+			c.Must(attempt(request, 2))
+			for service := range services {
+				wantContent(c, fmt.Sprintf("%d/%d-00", request, service), line(request, service))
+				wantContent(c, fmt.Sprintf("%d/%d-01", request, service), "")
+			}
+		}
+	})
+}

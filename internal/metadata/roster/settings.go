@@ -1,0 +1,21 @@
+package roster
+
+import "fernhill.example/quarry/internal/base/entry"
+
+// A bucket's settings are part of the rule set, so every shard has them once their change is answered.
+
+func (r *Roster) changeSettings(command *Command) bool {
+	c := command.GetPutBucket()
+	if !r.RuleSet.HasRoomFor(c.Bucket, c.Settings) {
+		return false
+	}
+	if next := r.RuleSet.Changed(c.Bucket, c.Settings); !next.EqualVT(r.RuleSet.SettingsOf(c.Bucket)) {
+		r.setSettings(command, c.Bucket, next)
+	}
+	return true
+}
+
+func (r *Roster) setSettings(command *Command, bucket string, settings *entry.BucketSettings) {
+	r.setRules(command, bucket, r.RuleSet.In(bucket)) // This makes the next revision.
+	r.RuleSet.Settings = r.RuleSet.SettingsWith(bucket, settings)
+}
