@@ -22,8 +22,10 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			var changes client.BucketSettings
-			if cmd.Flags().Changed("ingest-key") {
-				changes.IngestKey = new(input.Name(ingestKey))
+			if template := input.Name(ingestKey); template == "default" {
+				changes.IngestKey = new("")
+			} else if template != "" {
+				changes.IngestKey = &template
 			}
 			if changes != (client.BucketSettings{}) {
 				if err := c.ChangeBucketSettings(cmd.Context(), args[0], changes); err != nil {
@@ -38,6 +40,6 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 			return a.print(cmd, settings, func(w io.Writer) { fmt.Fprintf(w, "ingest key\t%s\n", *settings.IngestKey) })
 		}),
 	}
-	cmd.Flags().StringVar(&ingestKey, "ingest-key", "", "the `template` that names the file of each ingested log record; '' restores "+ingest.DefaultTemplate)
+	cmd.Flags().StringVar(&ingestKey, "ingest-key", "", "the `template` that names the file of each ingested log record, or default for "+ingest.DefaultTemplate)
 	return cmd
 }
