@@ -52,3 +52,6 @@ func (c *Cluster) Intercept(name, route string, see func(request []byte)) {
 	}
 	c.network.Serve(c.Processes[name], c.machines[name].identity.Address, mux)
 }
+
+// FlushState makes all that a meta node has applied durable, so that its next start drops that part of the logs.
+func (c *Cluster) FlushState(name string) { c.machines[name].state.Flush() }

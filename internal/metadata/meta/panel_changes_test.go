@@ -160,6 +160,10 @@ func TestAWholePanelCanBeDrainedAndRemoved(t *testing.T) {
 		ctx := context.Background()
 		putAndStatEmpty(c, "default/empty")
 		forEachNode(laterStores, func(name string) { c.AddStore(name, name) })
+		for _, node := range allMetas { // For a while the groups cannot move to them.
+			forEachNode(laterStores, func(name string) { c.Cut(node, name) })
+		}
+		c.Runtime.AfterFunc(3*time.Second, c.Heal)
 		forEachNode(allStores, func(name string) { c.Must(c.Operator().Drain(ctx, name)) })
 		for _, name := range allStores {
 			for c.Operator().Remove(ctx, name) != nil {

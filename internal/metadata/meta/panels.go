@@ -108,18 +108,35 @@ func (s *Server) movePanel(ctx context.Context, group uint32, known *roster.Rost
 	}
 }
 
-// probePanels asks the panels that seem to lack a quorum. So a group that nobody uses also stops, and the root group notices when its panel is back.
+// lackPanel follows a request that has found no quorum. It does not block.
+func (s *Server) lackPanel(group uint32) {
+	s.host.SetCutOff(true)
+	s.rt.Go(func() {
+		s.readPolls.setLacking(group, true) // Only questions can show when the panel is back, once this node no longer leads.
+		s.host.LackPanel(group)
+	})
+}
+
+// probePanels asks the panels that seem to lack a quorum. So a group that nobody uses also stops, and this node notices when they are back.
 func (s *Server) probePanels(led []*timeline.Point) {
-	known, ignore := s.client.Roster(), func(witness.Verdict) {}
-	for _, p := range led {
-		quorum := s.host.Quorum(p.Group)
-		if s.readPolls.lacksQuorum(p.Group) || !quorum.MetBy(func(store string) bool { return known.Node(store).Serving() }) {
-			s.askPanel(p.Group, quorum, ignore)
+	known, latest, cutOff, ignore := s.client.Roster(), &timeline.Points{Points: led}, false, func(witness.Verdict) {}
+	for group := range uint32(len(known.Groups)) {
+		p, silent := latest.Of(group), s.readPolls.lacksQuorum(group)
+		if p == nil && !silent {
+			continue
 		}
-		if s.changePolls.lacksQuorum(p.Group) {
+		quorum := s.host.Quorum(group)
+		if len(quorum) == 0 { // The replica is gone.
+			s.readPolls.setLacking(group, false)
+		}
+		if p != nil && s.changePolls.lacksQuorum(group) {
 			s.changePolls.add(quorum, p, ignore)
 		}
+		if cutOff = cutOff || silent; silent || !quorum.MetBy(func(store string) bool { return known.Node(store).Serving() }) {
+			s.askPanel(group, quorum, ignore)
+		}
 	}
+	s.host.SetCutOff(cutOff)
 }
 
 // Groups describes this node's replicas.

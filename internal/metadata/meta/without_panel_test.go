@@ -122,6 +122,7 @@ func TestAForkIsRecognizedThoughItsLogIsGoneBeforeItMeetsAStore(t *testing.T) {
 			c.Must(err)
 		}
 		for range 4 {
+			forEachNode(allMetas, c.FlushState)
 			restart(c, allMetas, backUp(c, allMetas))
 			c.Sleep(20 * time.Second)
 		}
@@ -160,4 +161,32 @@ func TestStoresWithoutAFreeByteAreWitnessesAllTheSame(t *testing.T) {
 		forEachNode(allStores, c.Start)
 		wantNoStart(c, "an old copy")
 	})
+}
+
+func TestAMetaNodeThatReachesNoStoreLeavesTheLeadingToTheOthers(t *testing.T) {
+	t.Parallel()
+	for _, cut := range allMetas {
+		rig.Play(t, replicated, func(c *rig.Cluster) {
+			forEachNode(allStores, func(store string) { c.Cut(cut, store) })
+			useAllGroups := func() time.Duration {
+				began := c.Runtime.Elapsed()
+				_, err := c.Meta.RefreshRoster(context.Background())
+				c.Must(err)
+				putAndStatEmpty(c, c.NameIn(1))
+				putAndStatEmpty(c, c.NameIn(2))
+				return c.Runtime.Elapsed() - began
+			}
+			useAllGroups()
+			c.Sleep(10 * time.Second)
+			for range 300 {
+				took := useAllGroups()
+				c.Check(took < time.Second, "with %s cut off, requests took %v", cut, took)
+				c.Sleep(time.Second / 2)
+			}
+			c.Heal()
+			c.Until("the shards to be shared out again", time.Minute, func() bool {
+				return slices.EqualFunc(status(c).Nodes[1:4], []int{0, 1, 1}, func(n inspect.NodeStatus, leads int) bool { return n.Leads == leads })
+			})
+		})
+	}
 }

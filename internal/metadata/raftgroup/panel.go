@@ -103,7 +103,7 @@ func (g *group) panelConsents() bool {
 	if !h.config.ElectsWithPanel(g.id) || h.rt.Elapsed() < c.until || g.acceptedRecoveries() > 0 {
 		return true
 	}
-	if !c.asking {
+	if !c.asking && len(quorum) > 0 {
 		c.asking = true
 		h.config.AskPanel(g.id, quorum, func(v witness.Verdict) {
 			h.rt.Go(func() { g.do(func() { g.hearPanel(v) }) })
@@ -129,13 +129,19 @@ func (g *group) hearPanel(v witness.Verdict) {
 
 // LackPanel says that no quorum of a group's panel has answered for some time. Its leader gives up, as it does without
 // its followers. So no lease runs out meanwhile, and no more changes are made that nobody can acknowledge.
+// In a group that elects without its panel, it only makes way for one that may reach the stores.
 func (h *Host) LackPanel(group uint32) {
 	g := h.group(group)
 	g.do(func() {
-		if g.lead != nil && h.config.ElectsWithPanel(group) {
+		if g.lead != nil && !h.config.ElectsWithPanel(group) {
+			g.handOverToFitVoter()
+		} else if g.lead != nil {
 			g.stepDown("too few of its panel of stores answer", raftpb.MsgHeartbeatResp)
 			g.drain()
 			g.election.objection = Objection{Kind: timeline.Objection_OBJECTION_TOO_FEW_STORES}
 		}
 	})
 }
+
+// SetCutOff says whether some group finds no quorum of its panel from this node. Like a node with a slow disk, it is then handed no lead.
+func (h *Host) SetCutOff(cutOff bool) { h.cutOff.Store(cutOff) }

@@ -46,7 +46,7 @@ func (h *Host) noteSlowTick() {
 	h.slowUntil.Store(min(max(h.slowUntil.Load(), now)+slowMemoryTicks, now+longestSlowTicks))
 }
 
-func (h *Host) isSlow() bool { return h.ticks.Load() < h.slowUntil.Load() }
+func (h *Host) isSlow() bool { return h.ticks.Load() < h.slowUntil.Load() || h.cutOff.Load() }
 
 // fitToLead returns GroupStatus.FitToLead.
 func (l *leadership) fitToLead() []uint64 {
@@ -66,7 +66,13 @@ func (l *leadership) transfer(to uint64) {
 // handOverIfSlow has a slow leader pass its group on. Its groups go to different voters.
 func (g *group) handOverIfSlow() {
 	g.lead.own().slow = g.host.isSlow()
-	if g.host.slowUntil.Load()-g.host.ticks.Load() < handOverTicks || g.node.BasicStatus().LeadTransferee != 0 {
+	if g.host.slowUntil.Load()-g.host.ticks.Load() >= handOverTicks {
+		g.handOverToFitVoter()
+	}
+}
+
+func (g *group) handOverToFitVoter() {
+	if g.node.BasicStatus().LeadTransferee != 0 {
 		return
 	}
 	fit := slices.DeleteFunc(g.lead.fitToLead(), func(node uint64) bool {

@@ -271,7 +271,11 @@ func (h *Host) AcceptLoss(ctx context.Context, commands map[uint32][]byte) {
 			if g.history == nil || recoveries >= timeline.MaxRecoveries || g.objectionIn(t).Kind == timeline.Objection_OBJECTION_OTHER_FOUNDING {
 				return
 			}
-			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + AcceptanceLife, commands[g.id], floor, t.newPanel(g.id, recoveries+1)}); g.lead != nil {
+			panel := t.newPanel(g.id, recoveries+1)
+			if panel == nil && g.history.Panel == nil && t.NewPanel != nil {
+				return // It would lead without any panel, and so answer nothing ever.
+			}
+			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + AcceptanceLife, commands[g.id], floor, panel}); g.lead != nil {
 				g.proposeTimeline()
 			}
 		})

@@ -71,7 +71,7 @@ func ChooseAnswering(current []string, candidates []Candidate) []string {
 func IsSound(members []string, candidates []Candidate) bool {
 	size, mostInRack := dimensions(candidates)
 	own := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return !slices.Contains(members, c.Name) })
-	return len(members) == size && seats(usableByRack(own), mostInRack) >= min(size, seats(usableByRack(candidates), mostInRack))
+	return len(members) == min(size, len(candidates)) && seats(usableByRack(own), mostInRack) >= min(size, seats(usableByRack(candidates), mostInRack))
 }
 
 // dimensions returns how many members a panel is to have, and how many of them may stand in one rack.
