@@ -33,3 +33,35 @@ It is answered after the fsync. Only committed and applied points are sent.
 | `quarry recover` | The election asks nobody. After the recovery's timeline comes `{epoch: recoveries<<32, members: chosen from the stores that answer}`, with no `former`. If only one answers, it is the panel until a planned one answers |
 | first panel | State without a panel (new, or of 01c5657) elects by the rule of 01c5657, which needs a majority of all stores. Right after the timeline, before any command, comes `{epoch: 1, members, former: all stores that counted}` |
 | edit the roster | A quorum agrees as for a query, before the edit is proposed; then as any change. Gateways get a roster only once its last edit is acknowledged, and no node takes one whose last edit is older than its own, unless a quorum confirms it |
+| a meta node that finds no quorum | It is handed no lead until it finds one. If it leads the root group, it passes that to a replica that has not said the same |
+
+[The model](model-of-panels.md) covers acknowledgements, reads, changes of panel and refills. Recoveries and first panels are only tested.
+
+## Choices
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Where is the panel named? | In each group's own state, with a plan in the roster | In the roster alone: a shard that is down while the root group runs would have its witnesses replaced behind its back. That was [a bug](bugs/running-root-shifts-the-nine-stores.md) before |
+| How does it change? | A joint step straight to the planned members | One member in one step: `ab` is a majority of `abc`, `cd` one of `bcd`, and they share nothing. Several joint steps of one member each are safe, but pass through panels that do not outlive a rack |
+| What does a shard do without a quorum? | It steps down | Leading on and refusing: leases would run out meanwhile, and retries would pile up changes that nobody may see. Stepping down reuses the status, the recovery and the timers of any other outage |
+| Do dead stores keep their racks' seats? | No | With racks of 4, 1 and 1, the panel of three would stay one failure from a stop after a single store died. The price is some seconds after a long outage of a rack in which the panel needs another. The status is not healthy meanwhile |
+| When does a recovery name its panel? | In its own entry, even a single store | Later, once enough stores answer: a backup from between the two would need nobody's consent |
+| Does a restarted root group elect without its panel? | No. Only its failovers do | Suppose that all three meta machines go back, start out of the stores' reach, and record one node. They now have a committed entry of a higher term. When one right folder returns, it can no longer win an election, as it does otherwise. And the new timeline's version would make each store that returns adopt the old roster, and forget which keys had ended. Stores that have moved are found by their heartbeats instead |
+
+## Two holes that the quorum alone left open
+
+- **A fork outlived its proof.** Replicas that resume from memory commit an entry or two before they miss the stores. Only the log showed that these are not the lost ones, and restarts drop the log.
+  So the state keeps the stamps that are not witnessed yet. That costs 17 bytes in each command, and about 9 in the state for each entry in flight.
+  Asking the panel before each proposal would do too, but doubles the calls to stores. Marking a pause needs a clock that has not gone back.
+- **A resumed root group brought revoked keys back.** It records the silent stores as down, its version passes the lost one, and gateways took the higher version. Rosters now name their last edit.
+
+## Wrong guesses
+
+- I let the root group's leader stay whatever happened. If only that one node is cut off from the stores, no key can be checked although two others could serve. Shards were also handed back to it again and again.
+- A recovery first named any store that answers. With three read-only disks among six, it named those again. A store now says whether its last save worked.
+  That test also showed that such a store never learned of a new timeline, as its answer was an error, and so could not be copied from.
+
+## What remains
+
+[Resumed meta nodes can still mislead a minority](bugs/resumed-meta-nodes-mislead-stores.md) of the stores, which costs a `quarry recover` and no data.
+A store that also kept the last point known to have a quorum could be outvoted on anything later. That belongs with witnesses that hold the log's tail.

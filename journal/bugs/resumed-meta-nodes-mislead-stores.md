@@ -16,3 +16,5 @@ round of each second tells the stores too, and it would have to ask first as wel
 **What an operator can do.** Put the newest folders back, and run `quarry recover --accept-loss`. On those it loses no acknowledged write.
 
 **Tests.** `TestTheNewestFoldersStartAfterMetaNodesHaveResumedFromMemory`, which is expected to fail, and `TestARecoveryLosesNothingAfterResumedMetaNodesHaveMisledStores`.
+
+**With [panels](../panels.md)** it is unchanged. A change on a minority was never acknowledged, so outvoting it is safe unless the majority has gone back. But that is just when the minority's objection is the last warning, and the two cases look alike.
