@@ -13,9 +13,9 @@ import (
 )
 
 // positiveFlag is a number above zero.
-type positiveFlag[T int | float64] struct{ value *T }
+type positiveFlag[T int | int64 | float64] struct{ value *T }
 
-func positive[T int | float64](value *T) positiveFlag[T] { return positiveFlag[T]{value} }
+func positive[T int | int64 | float64](value *T) positiveFlag[T] { return positiveFlag[T]{value} }
 
 func (f positiveFlag[T]) Type() string   { return "number" }
 func (f positiveFlag[T]) String() string { return fmt.Sprint(*f.value) }

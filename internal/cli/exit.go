@@ -77,6 +77,8 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return exitFailure, "Stop what has the port. A new cluster can take other ports, with --listen."
 	case is(errUnhealthy):
 		return exitUnhealthy, ""
+	case cmd.Name() == "grep": // Its 1 means that no line matches.
+		return exitUsage, ""
 	default:
 		return exitFailure, ""
 	}

@@ -3,9 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"strconv"
-	"strings"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -20,9 +17,9 @@ func (a *app) lsCommand() *cobra.Command {
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeEach(a.completeName),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			bucket, prefix, _ := strings.Cut(argumentOr(args, 0, client.DefaultBucket), "/")
-			if bucket == "" {
-				return usagef("%q begins with no bucket", args[0])
+			bucket, prefix, err := cutPrefix(argumentOr(args, 0, client.DefaultBucket))
+			if err != nil {
+				return err
 			}
 			return a.withClient(func(c *client.Client) error {
 				list := c.ListFolder
@@ -50,10 +47,5 @@ func describeEntry(w io.Writer, bucket string, entry client.Entry) {
 	if !entry.Folder {
 		size = formatBytes(entry.Size)
 	}
-	// Keys come from anyone who can write, and must not send control codes to a terminal.
-	name := bucket + "/" + entry.Key
-	if strings.ContainsFunc(name, unicode.IsControl) {
-		name = strconv.Quote(name)
-	}
-	fmt.Fprintf(w, "%9s  %s\n", size, name)
+	fmt.Fprintf(w, "%9s  %s\n", size, printableName(bucket+"/"+entry.Key))
 }

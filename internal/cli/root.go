@@ -4,6 +4,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -43,6 +44,9 @@ func Main() int {
 	cmd, err := root.ExecuteContextC(context.Background())
 	if err == nil {
 		return 0
+	}
+	if errors.Is(err, errNoMatch) {
+		return exitFailure
 	}
 	if !begun {
 		err = usageError{err}
@@ -94,7 +98,7 @@ there is one of that name, and otherwise a key in the bucket "default".
 			root.AddCommand(command)
 		}
 	}
-	group("Read and write", a.putCommand(), a.getCommand(), a.catCommand(), a.appendCommand(), a.tailCommand(), a.truncateCommand())
+	group("Read and write", a.putCommand(), a.getCommand(), a.catCommand(), a.appendCommand(), a.tailCommand(), a.grepCommand(), a.truncateCommand())
 	group("Manage files", a.lsCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
 		a.expireCommand(), a.tierCommand(), a.bucketCommand())
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())

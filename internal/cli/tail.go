@@ -22,12 +22,17 @@ func (a *app) tailCommand() *cobra.Command {
 	var lines int
 	var lastBytes, from int64
 	var follow bool
+	all := &prefixTail{app: a}
 	cmd := &cobra.Command{
 		Use:   "tail NAME",
 		Short: "Print the end of a file, and with -f each append as it commits",
 		Long: `Print the end of a file. With -f, go on to print each append as it commits, until
 the file changes in another way (exit code 4), or is deleted or expires (3). If it
-goes before its last bytes could be read, the exit code is 1.`,
+goes before its last bytes could be read, the exit code is 1.
+
+With -F, NAME is BUCKET/PREFIX, and all files there are followed in whole lines.
+New files are printed from their start, and so is one that is truncated or replaced.
+A file that is renamed is not printed again. Compressed files are left out.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeEach(a.completeName),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -40,6 +45,9 @@ goes before its last bytes could be read, the exit code is 1.`,
 				default:
 					return startOfLastLines(cmd.Context(), file, version, lines)
 				}
+			}
+			if all.wanted {
+				return all.run(cmd, args[0], start)
 			}
 			open := openEnd
 			if follow {
@@ -60,6 +68,8 @@ goes before its last bytes could be read, the exit code is 1.`,
 		},
 	}
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "wait for appends")
+	cmd.Flags().BoolVarP(&all.wanted, "follow-prefix", "F", false, "follow all files whose names begin with NAME, new and rotated ones too")
+	cmd.Flags().BoolVarP(&all.noHeaders, "quiet", "q", false, "with -F, print no headers with the files' names")
 	cmd.Flags().IntVarP(&lines, "lines", "n", 10, "begin this `many` lines before the end")
 	cmd.Flags().VarP((*byteCount)(&lastBytes), "bytes", "c", "begin this `many` bytes before the end")
 	cmd.Flags().Var((*byteCount)(&from), "from", "begin at this `byte`")

@@ -113,6 +113,12 @@ func TestASearchFindsEachLineOnceInOrder(t *testing.T) {
 			}
 			wantFound(under, pattern, limit, want)
 		}
+		var firstTwo []foundLine
+		for i, content := range contents {
+			all := matchingLines(file(i), "line", content)
+			firstTwo = append(firstTwo, all[:min(2, len(all))]...)
+		}
+		wantFound(under, "line", "&limit-per-file=2&limit=101", firstTwo)
 		file(5).Post("?repack")
 	}
 }

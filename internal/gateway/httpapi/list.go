@@ -18,10 +18,12 @@ type pageJSON struct {
 }
 
 type listedJSON struct {
-	Key      string `json:"key"`
-	Size     int64  `json:"size"`
-	Modified string `json:"modified"`
-	Expires  string `json:"expires,omitempty"`
+	Key            string `json:"key"`
+	Size           int64  `json:"size"`
+	Modified       string `json:"modified"`
+	Expires        string `json:"expires,omitempty"`
+	FileID         uint64 `json:"file_id,string,omitempty"`
+	RewriteVersion uint64 `json:"rewrite_version,omitempty"`
 }
 
 func (x *exchange) list() error {
@@ -53,6 +55,7 @@ func (x *exchange) list() error {
 			continue
 		}
 		file := listedJSON{Key: item.Key, Size: item.Size, Modified: formatTime(item.Info.ChangedAt())}
+		file.FileID, file.RewriteVersion = item.Info.File, item.Info.RewriteVersion
 		if item.Info.ExpiresAt != 0 {
 			file.Expires = formatTime(item.Info.ExpiresAt)
 		}

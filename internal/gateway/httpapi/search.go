@@ -61,6 +61,9 @@ func (x *exchange) searchQuery() (q search.Query, err error) {
 	if q.Limit, err = x.number("limit", math.MaxInt64); err != nil {
 		return q, err
 	}
+	if q.LimitPerFile, err = x.number("limit-per-file", math.MaxInt64); err != nil {
+		return q, err
+	}
 	if q.Period.Since, err = x.moment("since", files.Always.Since); err != nil {
 		return q, err
 	}

@@ -21,6 +21,8 @@ type Cursor struct {
 type place struct {
 	File, RewriteVersion uint64
 	Size, Offset         int64
+	// Reported counts the matches before it.
+	Reported int64
 }
 
 var errCursor = fmt.Errorf("%w: after takes a cursor that a search of the same prefix has answered with", files.ErrInvalid)
@@ -40,7 +42,7 @@ func ParseCursor(text string) (c Cursor, _ error) {
 	data, _ := base64.RawURLEncoding.DecodeString(text) // The comparison below finds any fault.
 	data = data[:max(len(data)-crc32.Size, 0)]
 	length, _ := binary.Decode(data, binary.BigEndian, &c.within)
-	if c.key = string(data[length:]); c.String() != text || min(c.within.Size, c.within.Offset) < 0 {
+	if c.key = string(data[length:]); c.String() != text || min(c.within.Size, c.within.Offset, c.within.Reported) < 0 {
 		return Cursor{}, errCursor
 	}
 	return c, nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync/atomic"
 
 	"fernhill.example/quarry/internal/gateway/search/match"
 )
@@ -36,6 +37,8 @@ type scanner struct {
 	lastStart int64
 	amidLine  bool
 	most      int
+	// awaited makes a long scan pause now and then, to show what it has.
+	awaited atomic.Bool
 
 	// unread lies in room, and begins at offset. err is what comes behind it.
 	room, unread []byte
@@ -51,11 +54,11 @@ type scanner struct {
 // scan replaces what was found with the next matches, and reports whether they are the last. They are valid even with an error.
 func (s *scanner) scan(ctx context.Context) (ended bool, err error) {
 	s.found, s.lines = s.found[:0], s.lines[:0]
-	for searched := 0; ; { // So many of the unread bytes have no newline.
+	for searched, began := 0, s.offset; ; { // The first searched of the unread bytes have no newline.
 		atEnd := s.err == io.EOF //nolint:errorlint // Only a bare EOF is the end.
 		if s.offset > s.lastStart || atEnd && len(s.unread) == 0 {
 			return true, nil
-		} else if s.full() || ctx.Err() != nil {
+		} else if s.full() || s.offset-began > segmentBytes && s.awaited.Load() || ctx.Err() != nil {
 			return false, ctx.Err()
 		}
 		switch newline := bytes.IndexByte(s.unread[searched:], '\n'); {
@@ -73,6 +76,8 @@ func (s *scanner) scan(ctx context.Context) (ended bool, err error) {
 			s.scanLines(ctx, s.unread)
 		case s.err != nil:
 			return false, s.err
+		case len(s.unread) > MaxLineBytes && len(s.found) > 0: // That line may take any time.
+			return false, nil
 		case len(s.unread) > MaxLineBytes:
 			if err := s.scanLongLine(ctx); err != nil {
 				return false, err

@@ -70,8 +70,8 @@ type Query struct {
 	Bucket, Prefix, Pattern string
 	Period                  files.Period
 	After                   Cursor
-	// Limit is the most matches to report.
-	Limit int64
+	// These are the most matches to report. Those of a file are counted across cursors.
+	Limit, LimitPerFile int64
 }
 
 // Match is a matching line.
@@ -113,8 +113,8 @@ func (s *Service) Search(ctx context.Context, q Query, sink Sink) (done bool, er
 	switch {
 	case err != nil:
 		return false, fmt.Errorf("%w: %w", files.ErrInvalid, err)
-	case q.Limit < 1:
-		return false, fmt.Errorf("%w: limit is at least 1", files.ErrInvalid)
+	case min(q.Limit, q.LimitPerFile) < 1:
+		return false, fmt.Errorf("%w: a limit is at least 1", files.ErrInvalid)
 	case q.Period.Since > q.Period.Until:
 		return false, fmt.Errorf("%w: since is later than until", files.ErrInvalid)
 	case q.After != Cursor{} && !strings.HasPrefix(q.After.key, q.Prefix):
@@ -145,21 +145,23 @@ func (r *search) report(sink Sink) (done bool, err error) {
 			return r.sources.err == nil, r.sources.err
 		}
 		s := r.queue[0]
+		s.awaited.Store(true)
 		ended, failure := s.scanning.Result()
 		if err := keyring.From(r.ctx).Check(r.ctx); err != nil {
 			return false, err
 		}
 		found, passed := s.found, s.passed
-		if int64(len(found)) > left {
-			found, passed, ended, failure = found[:left], found[left].offset, false, nil
+		if most := max(0, min(left, r.LimitPerFile-s.source.reported)); int64(len(found)) > most {
+			found, passed, ended, failure = found[:most], found[most].offset, false, nil
 		}
-		left -= int64(len(found))
+		left, s.source.reported = left-int64(len(found)), s.source.reported+int64(len(found))
+		enough := s.source.reported >= r.LimitPerFile
 		for _, f := range found {
 			if err := sink.Match(Match{s.source.key, f.offset, s.lines[f.from:f.to], f.length}); err != nil {
 				return false, err
 			}
 		}
-		if ended && s.last {
+		if ended && s.last || enough {
 			err = sink.Passed(Cursor{key: s.source.key})
 		} else if passed > 0 {
 			err = sink.Passed(s.source.cursor(passed))
@@ -167,11 +169,12 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		switch {
 		case err != nil:
 			return false, err
+		case enough:
+			r.dropSource(s.source)
 		case failure != nil:
 			return false, &FileError{s.source.key, failure}
 		case ended:
 			r.dropSegment()
-			r.width = min(r.width+1, mostSegments)
 		case left > 0:
 			s.start()
 		}
@@ -202,9 +205,20 @@ func (r *search) startSegments() {
 // dropSegment ends the first segment. The next one moves into the memory that the search owns.
 func (r *search) dropSegment() {
 	r.queue[0].close()
-	r.queue[0] = nil
+	r.queue[0], r.width = nil, min(r.width+1, mostSegments)
 	if r.queue = r.queue[1:]; len(r.queue) > 0 {
 		r.borrowed.Shrink(r.queue[0].memoryBytes())
+	}
+}
+
+// dropSource ends the first file.
+func (r *search) dropSource(s *source) {
+	for s.abandon(); len(r.queue) > 0 && r.queue[0].source == s; {
+		r.dropSegment()
+	}
+	if r.cutting == s {
+		r.cutting = nil
+		s.Close()
 	}
 }
 

@@ -45,7 +45,8 @@ func (s *segment) start() {
 		defer s.core.leave(s.search)
 		if s.buffer == nil {
 			s.buffer = s.search.buffers.Get(int(s.bufferBytes()))
-			s.scanner = scanner{pattern: s.search.pattern, room: *s.buffer, offset: s.from, lastStart: s.to, most: int(min(s.search.Limit, mostFound))}
+			s.pattern, s.room, s.offset, s.lastStart = s.search.pattern, *s.buffer, s.from, s.to
+			s.most = int(min(s.search.Limit, s.search.LimitPerFile, mostFound))
 			// Only the segment before can tell whether a line begins right at the edge, so that line is its own.
 			if s.amidLine = s.from > s.source.from; s.last {
 				s.lastStart--
@@ -54,7 +55,7 @@ func (s *segment) start() {
 				return false, err
 			}
 		}
-		return s.scan(s.search.ctx)
+		return s.scan(s.source.ctx)
 	})
 }
 

@@ -29,10 +29,19 @@ type source struct {
 	format *format
 	// The lines that begin in [from, to) are searched, and one does at from. Segments have been cut up to cutTo.
 	from, cutTo, to int64
+	reported        int64
+	// ctx ends once no more of the file is wanted.
+	ctx     context.Context
+	abandon context.CancelFunc
+}
+
+func (s *source) Close() {
+	s.abandon()
+	s.Snapshot.Close()
 }
 
 func (s *source) cursor(offset int64) Cursor {
-	return Cursor{s.key, place{s.Info.File, s.Info.RewriteVersion, s.size, offset}}
+	return Cursor{s.key, place{s.Info.File, s.Info.RewriteVersion, s.size, offset, s.reported}}
 }
 
 func (s *source) nextSegment(r *search) *segment {
@@ -53,6 +62,7 @@ func (r *search) open(at Cursor) (*source, error) {
 		return nil, &FileError{at.key, err}
 	}
 	s := &source{Snapshot: snapshot, key: at.key, size: snapshot.Info.Size}
+	s.ctx, s.abandon = context.WithCancel(r.ctx)
 	if err := s.narrow(r.ctx, at.within); err != nil {
 		s.Close()
 		return nil, &FileError{at.key, err}
@@ -67,7 +77,7 @@ func (s *source) narrow(ctx context.Context, at place) (err error) {
 		if at.File != s.Info.File || at.RewriteVersion != s.Info.RewriteVersion || at.Size > s.size {
 			return ErrChanged
 		}
-		s.size = at.Size
+		s.size, s.reported = at.Size, at.Reported
 	}
 	to := min(s.Span.To, s.size)
 	if s.Span.From >= to {

@@ -77,7 +77,7 @@ func (s *segment) openText(offset int64) (io.Reader, error) {
 		if err == nil || err == io.EOF && unread == nil { //nolint:errorlint // Only a bare EOF is the end.
 			return err
 		}
-		return cmp.Or(unread, s.search.ctx.Err(), fmt.Errorf("%w: %w", ErrUndecodable, err))
+		return cmp.Or(unread, s.source.ctx.Err(), fmt.Errorf("%w: %w", ErrUndecodable, err))
 	}
 	decoder, err := s.source.format.decode(bufio.NewReaderSize(readerFunc(func(buffer []byte) (int, error) {
 		count, err := stored.Read(buffer)
@@ -91,7 +91,7 @@ func (s *segment) openText(offset int64) (io.Reader, error) {
 	}
 	text := readerFunc(func(buffer []byte) (count int, err error) {
 		s.core.leave(s.search) // A few stored bytes can be very much text.
-		if err = cmp.Or(s.search.ctx.Err(), s.core.take(s.search)); err == nil {
+		if err = cmp.Or(s.source.ctx.Err(), s.core.take(s.search)); err == nil {
 			count, err = decoder.Read(buffer)
 		}
 		return count, blame(err)
@@ -101,7 +101,7 @@ func (s *segment) openText(offset int64) (io.Reader, error) {
 }
 
 func (s *segment) openStored(offset int64) io.Reader {
-	section := s.source.Section(s.search.ctx, files.Range{From: offset, To: s.source.size})
+	section := s.source.Section(s.source.ctx, files.Range{From: offset, To: s.source.size})
 	return readerFunc(func(buffer []byte) (int, error) {
 		if offset >= s.source.size {
 			return 0, io.EOF
@@ -109,6 +109,6 @@ func (s *segment) openStored(offset int64) io.Reader {
 		s.core.leave(s.search)
 		count, err := section.Read(buffer)
 		offset += int64(count)
-		return count, cmp.Or(s.search.ctx.Err(), s.core.take(s.search), err)
+		return count, cmp.Or(s.source.ctx.Err(), s.core.take(s.search), err)
 	})
 }

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strings"
+	"sync/atomic"
+)
+
+const longestFollowedLine = 16 << 20
+
+var (
+	errCompressed = errors.New("it is compressed, and is not followed")
+	errRewritten  = fmt.Errorf("%w other than by an append, and is followed from its start", ErrChanged)
+)
+
+// followedFile is one file of a prefixFollower.
+type followedFile struct {
+	prefix *prefixFollower
+	// listed is how the file was last listed, and missed counts the listings since.
+	listed atomic.Pointer[listedFile]
+	missed int
+	// stop ends a stream, to make room for another.
+	stop context.CancelFunc
+
+	// While busy is set, the fields below belong to the file's reader.
+	busy atomic.Bool
+	// read is the version that has been read. Its last bytes are still in partial, unless they end a line.
+	read    listedFile
+	partial []byte
+	// start is set until it has moved read back.
+	start func(File, Info) (int64, error)
+	// cutOff says that a stream has lost the file, and leftOut that the version cannot be followed.
+	cutOff, leftOut bool
+}
+
+func (f *followedFile) isBehind() bool {
+	l := f.listed.Load()
+	return f.start != nil || l.Size > f.read.Size || l.RewriteVersion != f.read.RewriteVersion
+}
+
+func (f *followedFile) isLeftOut() bool {
+	return f.leftOut && f.listed.Load().RewriteVersion == f.read.RewriteVersion
+}
+
+// begin reads in the background. Stopping that only ends its requests, so that the lines which it has are still sent.
+func (f *followedFile) begin(ctx context.Context, read func(context.Context, lineSender) error) {
+	requests, stop := context.WithCancel(ctx)
+	f.stop = stop
+	f.busy.Store(true)
+	f.prefix.running.Go(func() {
+		defer f.busy.Store(false)
+		defer stop()
+		out := lineSender{ctx, f}
+		switch err := read(requests, out); {
+		case errors.Is(err, ErrNotFound):
+		case errors.Is(err, errCompressed) || !resumable(err):
+			f.leftOut, f.start = true, nil
+			out.report(err)
+		case errors.Is(err, ErrUnavailable) && !f.cutOff:
+			f.cutOff = true
+			out.report(fmt.Errorf("%w; still trying", err))
+		case errors.Is(err, errGoneUnread), errors.Is(err, ErrChanged):
+			f.cutOff = true // The next listing shows what has become of the file.
+		}
+	})
+}
+
+// stream reads for as long as the file is only appended to.
+func (f *followedFile) stream(ctx context.Context, out lineSender) error {
+	follower, err := f.open(ctx, out)
+	if err != nil {
+		return err
+	}
+	defer follower.Close()
+	_, err = io.Copy(out, follower)
+	return err
+}
+
+// catchUp reads what is there now.
+func (f *followedFile) catchUp(ctx context.Context, out lineSender) error {
+	f.prefix.catchingUp <- struct{}{}
+	defer func() { <-f.prefix.catchingUp }()
+	follower, err := f.open(ctx, out)
+	if err != nil {
+		return err
+	}
+	defer follower.Close()
+	_, err = io.Copy(out, io.LimitReader(follower, follower.Info().Size-f.read.Size))
+	return err
+}
+
+// open goes on behind what has been read. It fails with ErrNotFound if the name has since gone to another file.
+func (f *followedFile) open(ctx context.Context, out lineSender) (*Follower, error) {
+	file := f.prefix.client.File(f.prefix.bucket, f.listed.Load().Key)
+	version, err := file.Stat(ctx)
+	if err != nil {
+		return nil, err
+	} else if version.FileID != f.read.ID {
+		return nil, ErrNotFound
+	}
+	if version.RewriteVersion != f.read.RewriteVersion {
+		if out.flush(); f.read.Size > 0 && !f.leftOut {
+			out.report(errRewritten)
+		}
+		f.read.RewriteVersion, f.read.Size, f.start, f.leftOut = version.RewriteVersion, 0, nil, false
+	}
+	if extension := path.Ext(file.key); version.ContentEncoding != "" || extension == ".gz" || extension == ".zst" {
+		return nil, errCompressed
+	}
+	if version.Size = f.read.Size; f.start != nil {
+		offset, err := f.start(file, version)
+		if err != nil {
+			return nil, err
+		}
+		f.read.Size, f.start = offset, nil
+	}
+	follower, err := file.Follow(ctx, f.read.Size)
+	if err != nil {
+		return nil, err
+	} else if !follower.Info().Extends(version) {
+		return nil, errors.Join(ErrNotFound, follower.Close())
+	}
+	f.cutOff = false
+	return follower, nil
+}
+
+// conclude is for a file that is gone. A second call says nothing more.
+func (f *followedFile) conclude(ctx context.Context) {
+	out := lineSender{ctx, f}
+	if out.flush(); !f.leftOut && (f.cutOff || f.isBehind()) {
+		out.report(errGoneUnread)
+	}
+	read := f.read
+	f.listed.Store(&read)
+	f.cutOff, f.start = false, nil
+}
+
+// lineSender cuts a file's bytes into lines.
+type lineSender struct {
+	ctx context.Context
+	*followedFile
+}
+
+func (s lineSender) Write(data []byte) (int, error) {
+	for part := range bytes.Lines(data) {
+		s.partial, s.read.Size = append(s.partial, part...), s.read.Size+int64(len(part))
+		if part[len(part)-1] == '\n' || len(s.partial) > longestFollowedLine {
+			s.flush()
+		}
+	}
+	return len(data), s.ctx.Err()
+}
+
+func (s lineSender) flush() {
+	if len(s.partial) == 0 {
+		return
+	}
+	text, whole := strings.CutSuffix(string(s.partial), "\n")
+	if whole {
+		text = strings.TrimSuffix(text, "\r")
+	}
+	s.send(followEvent{line: Line{s.listed.Load().Key, s.read.Size - int64(len(s.partial)), text, !whole && len(text) > longestFollowedLine}})
+	s.partial = nil
+}
+
+func (s lineSender) report(err error) { s.send(followEvent{err: &FileError{s.listed.Load().Key, err}}) }
+
+func (s lineSender) send(event followEvent) {
+	if s.ctx.Err() != nil { // No line may follow one that was dropped.
+		return
+	}
+	select {
+	case s.prefix.events <- event:
+	case <-s.ctx.Done():
+	}
+}

@@ -1,0 +1,182 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// SearchQuery says which lines [Client.Search] finds.
+type SearchQuery struct {
+	// Pattern has the syntax of package regexp.
+	Pattern string
+	// Prefix is what the files' keys begin with.
+	Prefix string
+	// Since and Until, unless zero, spare some of what was appended at other times. They are coarse: such lines may still be found.
+	Since, Until time.Time
+	// Limit, unless zero, is the most lines to find in all, and LimitPerFile the most in each file.
+	Limit, LimitPerFile int64
+}
+
+// Line is a line of a file.
+type Line struct {
+	Key    string
+	Offset int64
+	// Text has the line's bytes without its LF or CRLF, and need not be UTF-8.
+	Text string
+	// Truncated says that the line goes on behind Text.
+	Truncated bool
+}
+
+// FileError is about one of many files. A loop that meets it may go on to the others.
+type FileError struct {
+	Key string
+	Err error
+}
+
+func (e *FileError) Error() string { return fmt.Sprintf("%q: %v", e.Key, e.Err) }
+func (e *FileError) Unwrap() error { return e.Err }
+
+// Search yields the matching lines of a bucket's files, by key and then by offset. Each file is searched in one
+// version, and decoded if it is in gzip or zstd. If a gateway fails, another goes on, and no line is lost or repeated.
+//
+// A [*FileError] says that the rest of one file is left out. Any other error ends the search.
+func (c *Client) Search(ctx context.Context, bucket string, query SearchQuery) iter.Seq2[Line, error] {
+	return func(yield func(Line, error) bool) {
+		s := &searcher{SearchQuery: query, bucket: c.File(bucket, ""), yield: yield, backoff: c.newBackoff()}
+		defer s.backoff.end()
+		for !s.ended {
+			response, err := c.do(ctx, s.request())
+			if err == nil {
+				if err = s.receive(response.Body); err != nil && resumable(err) {
+					err = s.backoff.wait(ctx, err)
+				}
+			}
+			if err != nil {
+				yield(Line{}, err)
+				return
+			}
+		}
+	}
+}
+
+func resumable(err error) bool {
+	refusal, refused := errors.AsType[*Error](err)
+	return !refused || refusal.transient()
+}
+
+// searcher is one search, over any number of requests. Its Limit counts down.
+type searcher struct {
+	SearchQuery
+	bucket  File
+	yield   func(Line, error) bool
+	cursor  string
+	backoff backoff
+	ended   bool
+}
+
+type searchRecord struct {
+	Key        string `json:"key"`
+	Offset     int64  `json:"offset"`
+	Line       string `json:"line"`
+	Exact      []byte `json:"base64"`
+	Truncated  bool   `json:"truncated"`
+	Checkpoint string `json:"checkpoint"`
+	Next       string `json:"next"`
+	Done       bool   `json:"done"`
+	Error      *struct {
+		Code    Code   `json:"code"`
+		Message string `json:"message"`
+		Status  int    `json:"status"`
+		Key     string `json:"key"`
+		Retry   string `json:"retry"`
+		Skip    string `json:"skip"`
+	} `json:"error"`
+}
+
+func (s *searcher) request() *request {
+	query := "checkpoints&grep=" + escape(s.Pattern) + "&prefix=" + escape(s.Prefix) + "&after=" + escape(s.cursor)
+	for name, moment := range map[string]time.Time{"since": s.Since, "until": s.Until} {
+		if !moment.IsZero() {
+			query += "&" + name + "=" + moment.UTC().Format(time.RFC3339Nano)
+		}
+	}
+	for name, limit := range map[string]int64{"limit": s.Limit, "limit-per-file": s.LimitPerFile} {
+		if limit != 0 {
+			query += "&" + name + "=" + strconv.FormatInt(limit, 10)
+		}
+	}
+	r := s.bucket.request(http.MethodGet, query)
+	r.slowAnswer, r.quietBody = true, true
+	return r
+}
+
+// receive holds lines back until a cursor behind them has come, since only that can be resumed from.
+func (s *searcher) receive(body io.ReadCloser) error {
+	defer body.Close()
+	var held []Line
+	for decoder := jsontext.NewDecoder(body); !s.ended; {
+		var record searchRecord
+		switch err := json.UnmarshalDecode(decoder, &record); {
+		case err != nil:
+			return fmt.Errorf("the search broke off: %w", brokenOff(err))
+		case record.Error != nil:
+			failure := &Error{Status: record.Error.Status, Code: record.Error.Code, Message: record.Error.Message}
+			if s.pass(held, record.Error.Retry); s.ended {
+				return nil
+			}
+			return s.skip(record.Error.Key, record.Error.Skip, failure)
+		case record.Done || record.Next != "":
+			s.pass(held, record.Next)
+			s.ended = s.ended || record.Done
+			_, _ = io.CopyN(io.Discard, body, maxErrorBytes) // That only keeps the connection.
+			return nil
+		case record.Checkpoint != "":
+			s.pass(held, record.Checkpoint)
+			held = held[:0]
+		case record.Exact != nil:
+			held = append(held, Line{record.Key, record.Offset, string(record.Exact), record.Truncated})
+		case record.Key != "":
+			held = append(held, Line{record.Key, record.Offset, record.Line, record.Truncated})
+		}
+	}
+	return nil
+}
+
+// pass yields the lines before a cursor.
+func (s *searcher) pass(lines []Line, cursor string) {
+	for _, line := range lines {
+		if s.ended = !s.yield(line, nil) || s.Limit == 1; s.ended {
+			return
+		}
+		s.Limit = max(s.Limit-1, 0)
+	}
+	if cursor != s.cursor {
+		s.backoff.end()
+		s.cursor, s.backoff = cursor, s.bucket.client.newBackoff()
+	}
+}
+
+// skip goes on behind a file that cannot be searched. It returns any other failure.
+func (s *searcher) skip(key, cursor string, failure *Error) error {
+	if cursor == "" || failure.Code == ErrUnauthorized {
+		return failure
+	} else if failure.transient() {
+		return fmt.Errorf("%q: %w", key, failure)
+	}
+	skipped := &FileError{key, failure}
+	if failure.Code == "file_changed" {
+		skipped.Err = fmt.Errorf("%w after a part of it had been searched", ErrChanged)
+	}
+	s.pass(nil, cursor)
+	s.ended = !s.yield(Line{}, skipped)
+	return nil
+}

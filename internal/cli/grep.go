@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/input"
+)
+
+// errNoMatch ends grep with the exit code 1, and no message.
+var errNoMatch = errors.New("no line matches")
+
+// grep is the flags of one search, and what it has found.
+type grep struct {
+	*app
+	query                                  client.SearchQuery
+	patterns                               []string
+	ignoreCase, fixed, words, wholeLines   bool
+	counts, names, quiet, noNames, offsets bool
+
+	out *linePrinter
+	// The last inFile matches were in the file of this key.
+	key    string
+	inFile int64
+}
+
+func (a *app) grepCommand() *cobra.Command {
+	g := &grep{app: a}
+	cmd := &cobra.Command{
+		Use:   "grep PATTERN BUCKET/PREFIX",
+		Short: "Print the lines that match a pattern, in all files under a prefix",
+		Long: `Print the lines that match a pattern, in all files whose names begin with
+BUCKET/PREFIX. A gateway does the searching, and decodes gzip and zstd. The pattern
+has RE2's syntax, which is much like that of grep -E.
+
+--since and --until go by when a line was stored. They are coarse: they leave out
+no such line, but let many others through.
+
+The exit code is 0 if a line matches, and 1 if none does. A higher one means that
+the answer may be incomplete.`,
+		Example: `  quarry grep -i 'error|timeout' default/logs/web/ --since 1h
+  quarry grep -lF 10.0.0.7 default/logs/`,
+		Args:              cobra.RangeArgs(1, 2),
+		ValidArgsFunction: completeEach(cobra.NoFileCompletions, a.completeName),
+		RunE:              g.run,
+	}
+	flags := cmd.Flags()
+	flags.StringArrayVarP(&g.patterns, "regexp", "e", nil, "a `pattern`, in place of the argument; may be repeated")
+	flags.BoolP("extended-regexp", "E", false, "changes nothing, as patterns always are")
+	flags.BoolVarP(&g.fixed, "fixed-strings", "F", false, "take the pattern as plain text")
+	flags.BoolVarP(&g.ignoreCase, "ignore-case", "i", false, "match letters of either case")
+	flags.BoolVarP(&g.words, "word-regexp", "w", false, "match only whole words")
+	flags.BoolVarP(&g.wholeLines, "line-regexp", "x", false, "match only whole lines")
+	flags.BoolVarP(&g.counts, "count", "c", false, "print the number of matching lines, for each file that has any")
+	flags.BoolVarP(&g.names, "files-with-matches", "l", false, "print only the names of the files that match")
+	flags.BoolVarP(&g.quiet, "quiet", "q", false, "print nothing, and stop at the first match")
+	flags.BoolVarP(&g.noNames, "no-filename", "h", false, "leave out the names")
+	flags.BoolVarP(&g.offsets, "byte-offset", "b", false, "print each line's offset")
+	flags.Bool("help", false, "help for grep") // Cobra's own would want -h.
+	flags.VarP(positive(&g.query.LimitPerFile), "max-count", "m", "leave a file after so many matching lines")
+	flags.Var(positive(&g.query.Limit), "limit", "stop after so many matching lines in all")
+	flags.Var((*pastTime)(&g.query.Since), "since", "a time, the start of a date in UTC, or how long ago, such as 10m")
+	flags.Var((*pastTime)(&g.query.Until), "until", "likewise")
+	cmd.MarkFlagsMutuallyExclusive("count", "files-with-matches", "quiet")
+	cmd.MarkFlagsMutuallyExclusive("extended-regexp", "fixed-strings")
+	return cmd
+}
+
+func (g *grep) run(cmd *cobra.Command, args []string) (err error) {
+	if (len(args) == 2) == (len(g.patterns) > 0) {
+		return usagef("give a PATTERN or -e, and then one BUCKET/PREFIX")
+	}
+	if g.query.Pattern, err = g.expression(append(g.patterns, args[:len(args)-1]...)); err != nil {
+		return usageError{err}
+	}
+	if g.quiet {
+		g.query.Limit = 1
+	} else if g.names {
+		g.query.LimitPerFile = 1
+	}
+	return g.withPrefix(cmd, args[len(args)-1], func(c *client.Client, out *linePrinter, prefix string) error {
+		g.out, g.query.Prefix = out, prefix
+		if err := out.each(c.Search(cmd.Context(), out.bucket, g.query), g.show); err != nil {
+			return err
+		}
+		switch err := cmp.Or(g.endFile(), out.flush()); {
+		case out.troubles > 0:
+			return fmt.Errorf("%s could not be searched to the end", formatCount(out.troubles, "file"))
+		case g.inFile > 0 || err != nil:
+			return err
+		}
+		// A misspelt prefix must not pass for logs without that line.
+		page, err := c.ListPage(cmd.Context(), out.bucket, prefix, "", 1)
+		if err == nil && len(page.Files) == 0 {
+			err = out.warn(prefix, "no file's name begins so")
+		}
+		return cmp.Or(err, errNoMatch)
+	})
+}
+
+// expression joins patterns into one. As in grep(1), each line of one is a pattern of its own.
+func (g *grep) expression(patterns []string) (string, error) {
+	patterns = strings.Split(strings.Join(patterns, "\n"), "\n")
+	for i, pattern := range patterns {
+		if g.fixed {
+			pattern = regexp.QuoteMeta(pattern)
+		}
+		if _, err := regexp.Compile(pattern); err != nil {
+			return "", err
+		}
+		patterns[i] = "(?:" + pattern + ")"
+	}
+	expression := strings.Join(patterns, "|")
+	if g.wholeLines {
+		expression = "^(?:" + expression + ")$"
+	} else if g.words {
+		expression = `(?:^|[^\pL\pN_])(?:` + expression + `)(?:$|[^\pL\pN_])`
+	}
+	if g.ignoreCase {
+		expression = "(?i)" + expression
+	}
+	return expression, nil
+}
+
+func (g *grep) show(line client.Line) error {
+	if line.Key != g.key {
+		if err := g.endFile(); err != nil {
+			return err
+		}
+		g.key, g.inFile = line.Key, 0
+	}
+	switch g.inFile++; {
+	case g.counts || g.quiet:
+		return nil
+	case g.names && g.json:
+		return g.printFile(0)
+	case g.names:
+		return g.out.printText(g.out.name(g.key), "")
+	case g.json:
+		return g.out.printJSON(line)
+	}
+	before := g.label()
+	if g.offsets {
+		before += fmt.Sprint(line.Offset, ":")
+	}
+	if err := g.out.printText(before, line.Text); err != nil || !line.Truncated {
+		return err
+	}
+	return g.out.warn(g.key, fmt.Sprintf(`only the start of a long line is shown; "quarry tail --from %d" has all of it`, line.Offset))
+}
+
+func (g *grep) label() string {
+	if g.noNames {
+		return ""
+	}
+	return g.out.name(g.key) + ":"
+}
+
+func (g *grep) endFile() error {
+	switch {
+	case !g.counts || g.inFile == 0:
+		return nil
+	case g.json:
+		return g.printFile(g.inFile)
+	}
+	return g.out.printText(g.label(), fmt.Sprint(g.inFile))
+}
+
+func (g *grep) printFile(count int64) error {
+	return json.NewEncoder(g.out).Encode(struct {
+		Name  string `json:"name"`
+		Key   string `json:"key"`
+		Count int64  `json:"count,omitempty"`
+	}{g.out.bucket + "/" + g.key, g.key, count})
+}
+
+// pastTime is a flag such as 2027-01-04T11:30:00Z, 2027-01-04, or 10m for so long ago.
+type pastTime time.Time
+
+func (f *pastTime) Type() string { return "time" }
+
+func (f *pastTime) String() string {
+	if time.Time(*f).IsZero() {
+		return ""
+	}
+	return formatTime(time.Time(*f))
+}
+
+func (f *pastTime) Set(text string) error {
+	if strings.ContainsAny(strings.TrimPrefix(text, "-"), "-:/") {
+		moment, err := input.Time(text)
+		*f = pastTime(moment)
+		return err
+	}
+	ago, err := input.Duration(text)
+	*f = pastTime(time.Now().Add(-ago))
+	return err
+}
