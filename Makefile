@@ -9,8 +9,13 @@ TOOLS         = $(CURDIR)/bin/tools
 # They show that real programs work with Quarry; there is no gain to measure. The tag is off because they need
 # those packages. Turn it on ("make test-tools") after a change to the APIs, the console or the metrics. No
 # journal entry treats the tag: see test/README.md.
-TOOL_TESTS    = ./test/console ./test/ffmpeg ./test/monitoring ./test/proxies ./test/s3tools
+TOOL_TESTS    = ./test/console ./test/ffmpeg ./test/monitoring ./test/proxies ./test/s3tools ./test/shippers
 TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone nginx haproxy
+
+# Debian's rsyslog and syslog-ng exclude each other, and each would become the machine's logger.
+# So they are only unpacked, and just their libraries are installed.
+SHIPPER_PACKAGES  = rsyslog rsyslog-elasticsearch syslog-ng-core syslog-ng-mod-http
+SHIPPER_LIBRARIES = libcap2 libcurl4 libestr0 libfastjson4 libglib2.0-0 libivykis0 libjson-c5 libnet1 libpcre3 libwrap0
 
 COMPARE_PACKAGES = librados-dev gcc libc6-dev
 install          = [ "$$(dpkg-query -W -f '$${db:Status-Status}\n' $(1) 2>&1 | sort -u)" = installed ] || \
@@ -28,7 +33,7 @@ SIMULATED     = ./test/simulation $(shell $(call folders_with,'quarry/test/rig"'
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
 GO_TEST       = go test -timeout 60m $(TURNS) $(TESTFLAGS)
 
-.PHONY: packages compile compile-race test-long-clusters test-long-simulated test-long-rest
+.PHONY: packages shippers compile compile-race test-long-clusters test-long-simulated test-long-rest
 .PHONY: build demo test test-long test-tools test-compare test-memory test-known-bugs race lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
@@ -54,7 +59,16 @@ test-long-simulated:
 test-long-rest:
 	$(GO_TEST) $(filter-out $(SIMULATED),$(SHORTENED))
 
-test-tools:
+shippers: bin/shippers/usr
+	$(call install,$(SHIPPER_LIBRARIES))
+	go build -C test/shippers/clients -o $(CURDIR)/bin/shippers/ ./...
+
+bin/shippers/usr:
+	rm -rf bin/shippers && mkdir -p bin/shippers
+	cd bin/shippers && { apt-get download -qq $(SHIPPER_PACKAGES) || { apt-get update -qq && apt-get download -qq $(SHIPPER_PACKAGES); }; }
+	cd bin/shippers && for package in *.deb; do dpkg -x $$package unpacked || exit; done && mv unpacked/usr usr
+
+test-tools: shippers
 	$(call install,$(TOOL_PACKAGES))
 	$(GO_TEST) -tags tools $(TOOL_TESTS)
 
@@ -77,7 +91,7 @@ race:
 	$(GO_TEST) -race -short ./...
 
 packages:
-	$(call install,git openssl spin $(COMPARE_PACKAGES) $(TOOL_PACKAGES))
+	$(call install,git openssl spin $(COMPARE_PACKAGES) $(TOOL_PACKAGES) $(SHIPPER_LIBRARIES))
 
 # These fill Go's cache, so that targets which run side by side do not each compile the same packages.
 compile:

@@ -1,0 +1,37 @@
+// Command otel ships the lines of its input with OpenTelemetry's exporter, which takes its settings from the environment.
+package main
+
+import (
+	"bufio"
+	"context"
+	"log"
+	"os"
+	"time"
+
+	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/exporters/otlp/otlplog/otlploghttp"
+	otellog "go.opentelemetry.io/otel/log"
+	sdk "go.opentelemetry.io/otel/sdk/log"
+)
+
+// patience and the queue outlast a failover on a busy machine. By default the SDK drops a batch after 30 s.
+const patience, queuedRecords = 5 * time.Minute, 1 << 18
+
+func main() {
+	ctx := context.Background()
+	exporter, err := otlploghttp.New(ctx, otlploghttp.WithTimeout(patience),
+		otlploghttp.WithRetry(otlploghttp.RetryConfig{Enabled: true, InitialInterval: 200 * time.Millisecond, MaxInterval: time.Second, MaxElapsedTime: patience}))
+	if err != nil {
+		log.Fatal(err)
+	}
+	batches := sdk.NewBatchProcessor(exporter, sdk.WithExportTimeout(patience), sdk.WithMaxQueueSize(queuedRecords))
+	provider := sdk.NewLoggerProvider(sdk.WithProcessor(batches))
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		var record otellog.Record
+		record.SetBody(attribute.StringValue(lines.Text()))
+		provider.Logger("input").Emit(ctx, record)
+	}
+	if err := provider.Shutdown(ctx); err != nil {
+		log.Fatal(err)
+	}
+}
