@@ -60,6 +60,12 @@ func (a Appends) run(ctx context.Context, s *session) error {
 			return s.appendBatch(ctx, a.Batch, inDoubt, files.beginWrite)
 		}
 	}
+	return a.drive(ctx, files, "append", perRequest, send)
+}
+
+// drive offers the load in requests that each have so many of the units that the rate counts.
+func (a Appends) drive(ctx context.Context, files *archive, unit string, perRequest int, send func(context.Context) (time.Time, error)) error {
+	s := files.session
 	requestRate, connections := a.Rate/float64(perRequest), cmp.Or(a.Connections, Connections)
 	s.allowConnections(connections)
 	if s.report.Title += a.describePace(); a.Pulse > 0 || a.Surge > 0 {
@@ -103,8 +109,8 @@ func (a Appends) run(ctx context.Context, s *session) error {
 		s.Progress("verifying the remaining files")
 		err = keeper.finish(ctx)
 	}
-	a.publish(s.report, appends, reads, used)
-	if a.Batch == 0 {
+	a.publish(s.report, unit, appends, reads, used)
+	if perRequest == 1 {
 		s.report.figure("longest_pause_ms", milliseconds(time.Duration(files.longestPause.Load())))
 	}
 	keeper.publish(s.report)
@@ -114,13 +120,13 @@ func (a Appends) run(ctx context.Context, s *session) error {
 	return err
 }
 
-func (a Appends) publish(r *Report, appends, reads *meter, used *usage) {
-	total, read := appends.publish(r, "append"), reads.publishReads(r)
+func (a Appends) publish(r *Report, unit string, appends, reads *meter, used *usage) {
+	total, read := appends.publish(r, unit), reads.publishReads(r)
 	r.publishMemoryTrend(used.samples, a.Duration)
-	used.publish(r, "append", total.Requests-total.Failed)
+	used.publish(r, unit, total.Requests-total.Failed)
 	r.figure("bytes_repacked_per_byte_written", used.amplification())
-	r.figure("appends_per_second", float64(total.Requests-total.Failed)/appends.took(a.Duration).Seconds())
-	r.figure("write_mb_per_second", r.Figures["appends_per_second"]*megabytes(a.Size.Mean()))
+	r.figure(unit+"s_per_second", float64(total.Requests-total.Failed)/appends.took(a.Duration).Seconds())
+	r.figure("write_mb_per_second", r.Figures[unit+"s_per_second"]*megabytes(a.Size.Mean()))
 	if a.Surge > 0 {
 		a.judgeSurge(r, appends)
 		return

@@ -16,7 +16,7 @@ import (
 // Zipf's law, and starts a new file at intervals.
 type archive struct {
 	session    *session
-	size       ledger.Size
+	newLog     func(number int) *logFile
 	rotation   time.Duration
 	cumulative []float64 // the producers' weights, summed by rank
 	producers  []producer
@@ -45,7 +45,7 @@ type archivedLog struct {
 
 func newArchive(s *session, settings Appends) *archive {
 	a := &archive{
-		session: s, size: settings.Size, rotation: settings.Rotation,
+		session: s, newLog: func(number int) *logFile { return s.newLog(number, settings.Size) }, rotation: settings.Rotation,
 		cumulative: make([]float64, settings.Files), producers: make([]producer, settings.Files),
 	}
 	if settings.Burst > 0 {
@@ -101,7 +101,7 @@ func (a *archive) beginWriteBy(p *producer) *archivedLog {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.current == nil {
-		p.current = &archivedLog{logFile: a.session.newLog(int(a.created.Add(1)), a.size)}
+		p.current = &archivedLog{logFile: a.newLog(int(a.created.Add(1)))}
 	}
 	p.current.users.Add(1)
 	p.current.lastWrite.Store(time.Now().UnixNano())

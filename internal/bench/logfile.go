@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/bench/ledger"
+	"fernhill.example/quarry/internal/bench/shipment"
 	"fernhill.example/quarry/internal/bench/wire"
 )
 
@@ -19,7 +20,8 @@ type logFile struct {
 	*ledger.Ledger
 	session *session
 	path    string
-	headers []string // of each append
+	headers []string         // of each append
+	stream  *shipment.Stream // if it is written by ingest
 }
 
 func (s *session) newLog(number int, size ledger.Size) *logFile {

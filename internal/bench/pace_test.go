@@ -42,7 +42,7 @@ func TestAClusterThatFallsBehindIsNotCreditedWithTheOfferedRate(t *testing.T) {
 	load := Appends{Rate: 1000, Duration: 5 * time.Second}
 	var report Report
 	appends := offerTo(t, load, func(int) (time.Duration, error) { return 5 * time.Second, nil })
-	if load.publish(&report, appends, newMeter(nil), newUsage()); report.Figures["appends_per_second"] > 600 {
+	if load.publish(&report, "append", appends, newMeter(nil), newUsage()); report.Figures["appends_per_second"] > 600 {
 		t.Errorf("%v a second", report.Figures["appends_per_second"])
 	}
 }

@@ -25,7 +25,10 @@ func TestTheBenchmarksLoadsRunOnARealCluster(t *testing.T) {
 		"longest_pause_ms":   bench.Appends{Rate: 100, Duration: 2 * time.Second, Files: 10, Size: ledger.Long, Pulse: time.Second / 2, Rotation: time.Minute},
 		"records_per_second": bench.Writer{InFlight: 8, Size: ledger.MinSize, Duration: time.Second},
 		"record_requests":    bench.Writer{InFlight: 8, Separate: true, Size: ledger.MinSize, Duration: time.Second},
-		"memory_mb":          bench.Idle{Duration: time.Second},
+		"mb_per_server_cpu_second": bench.Ingest{
+			Protocol: "otlp", Runs: 5, Records: 20, Load: bench.Appends{Rate: 2000, Size: 300, Duration: 2 * time.Second, Files: 10, ReadShare: 0.1, Rotation: time.Minute},
+		},
+		"memory_mb": bench.Idle{Duration: time.Second},
 	} {
 		report, err := bench.Bench{Cluster: description, Progress: func(string, ...any) {}}.Run(t.Context(), scenario)
 		if _, given := report.Figures[figure]; err != nil || report.WrongAnswers > 0 || !given || len(report.Fsyncs) == 0 {

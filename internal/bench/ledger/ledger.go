@@ -1,6 +1,9 @@
 package ledger
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // How far behind the end of a log a tail and a scan begin: between one and two
 // strides, or at the start of a shorter log.
@@ -14,6 +17,10 @@ const (
 type Ledger struct {
 	seed uint64
 	size Size
+	// These are set by NewShipped.
+	shipped      func(out []byte, sequence uint32) []byte
+	sequenceAt   int
+	shippedBytes atomic.Int64
 
 	mu         sync.Mutex
 	issued     uint32

@@ -68,6 +68,9 @@ var (
 // Record appends to out the record with the given sequence number: that number
 // in hexadecimal, then lines of log text.
 func (l *Ledger) Record(out []byte, sequence uint32) []byte {
+	if l.shipped != nil {
+		return l.shipped(out, sequence)
+	}
 	var random rand.PCG
 	random.Seed(mix(l.seed), mix(l.seed+uint64(sequence)))
 	end := len(out) + l.size.draw(random.Uint64())

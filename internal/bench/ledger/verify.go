@@ -48,7 +48,7 @@ func (l *Ledger) Follow(content io.Reader, arrived func(sequence uint32, end int
 			placements += placement{sequence, offset}.fingerprint()
 		}
 	}
-	if placements != l.placements {
+	if placements != l.placements && l.shipped == nil {
 		return ErrMisplaced
 	}
 	return nil
@@ -70,6 +70,7 @@ func (e Expectation) Verify(content io.Reader) error {
 		return err
 	}
 	switch offset, present := offsets[e.furthest.sequence]; {
+	case e.ledger.shipped != nil && e.From+int64(len(offsets))*int64(e.ledger.size) > e.furthest.offset: // Only the length is known.
 	case !present:
 		return fmt.Errorf("%w: number %d, acknowledged before the read", ErrLost, e.furthest.sequence)
 	case offset != e.furthest.offset:
@@ -85,11 +86,11 @@ func (l *Ledger) parse(content io.Reader, offset int64, arrived func(uint32, int
 	offsets := map[uint32]int64{}
 	var want []byte
 	for {
-		got, err := in.Peek(sequenceDigits)
+		got, err := in.Peek(l.sequenceAt + sequenceDigits)
 		if len(got) == 0 && errors.Is(err, io.EOF) {
 			return offsets, nil
 		}
-		number, _ := strconv.ParseUint(string(got), 16, 32) // a garbled number fails the comparison
+		number, _ := strconv.ParseUint(string(got[min(len(got), l.sequenceAt):]), 16, 32) // a garbled number fails the comparison
 		sequence := uint32(number)
 		if err == nil {
 			want = l.Record(want[:0], sequence)
