@@ -9,9 +9,12 @@ import (
 )
 
 // checkReadsFinish holds that a version is not reclaimed under its reader,
-// through any change of leader, unless the gateway itself was cut off.
+// through any change of leader, unless the gateway itself was cut off. Nor is any called lost.
 func (r *record) checkReadsFinish() error {
 	for _, o := range r.operations {
+		if errors.Is(o.err, chunks.ErrLost) {
+			return fmt.Errorf("bytes were called lost: %v", o)
+		}
 		if o.kind != kindRead || !errors.Is(o.err, chunks.ErrGone) {
 			continue
 		}

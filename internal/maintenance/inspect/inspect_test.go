@@ -2,6 +2,7 @@ package inspect_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -94,14 +96,17 @@ func TestStatusIsPromptWithoutAShardAndSaysWhatItLeavesOut(t *testing.T) {
 
 func TestStatusTellsOfALostSlabOnceAnyoneHasMissedIt(t *testing.T) {
 	for who, miss := range map[string]func(c *rig.Cluster){
-		"fsck": func(c *rig.Cluster) { c.Check(fsck(c).MissingChunks == 1, "%+v", fsck(c)) },
+		"fsck": func(c *rig.Cluster) {
+			found := fsck(c)
+			c.Check(found.MissingChunks == 1 && found.Unreadable.Files[0].Lost && found.Unreadable.Files[0].Names[0] == name, "%+v", found.Unreadable)
+		},
 		"a reader": func(c *rig.Cluster) {
 			reader, err := c.Files.Open(context.Background(), name, files.Whole)
 			if err == nil {
 				defer reader.Close()
 				_, err = reader.WriteTo(io.Discard)
 			}
-			c.Check(err != nil, "the file was read")
+			c.Check(errors.Is(err, chunks.ErrLost), "the read ended with %v", err)
 		},
 	} {
 		t.Run(who, func(t *testing.T) {
