@@ -42,7 +42,10 @@ func (n *nemesis) changes() []fault {
 		})},
 		{bear + "a dead rack, of 3 replicas", func() func() { return n.killFor(n.siege(), n.rack("rack-3")...) }},
 		{"empty the stores of a rack", now(func() { n.emptyAll(n.inRack("rack-2", "store")) })},
-		{"kill all on the way to 5 replicas", now(n.during(func() { n.kill(n.cluster.Nodes...)() }, "replicas", "5"))},
+		{"kill all on the way to 5 replicas", func() func() {
+			n.each(n.inRack("rack-2", "store"), (*node).Vouch) // They have healed without, but later drains would wait.
+			return n.during(func() { n.kill(n.cluster.Nodes...)() }, "replicas", "5")
+		}},
 		{bear + "two dead meta nodes of 5", func() func() { return n.killFor(n.siege(), n.metasByLeads()[:2]...) }},
 		{bear + "a rack that is cut off", func() func() { return n.cutOffFor(n.siege(), n.rack("rack-1")...) }},
 		{"kill a store that is drained", now(func() {

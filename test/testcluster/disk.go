@@ -18,6 +18,12 @@ func (n *Node) Wipe(t testing.TB) {
 	n.check(t, errors.Join(os.RemoveAll(n.Dir), os.Mkdir(n.Dir, 0o700)))
 }
 
+// Vouch tells a store that has started on an empty or old folder that this is the right one, as the runbook says.
+func (n *Node) Vouch(t testing.TB) {
+	t.Helper()
+	n.check(t, os.Remove(filepath.Join(n.Dir, "slabs", "WITNESS.emptied")))
+}
+
 // CopyDir copies the folder of a node that is dead or paused, for Restore.
 func (n *Node) CopyDir(t testing.TB) (backup string) {
 	t.Helper()
