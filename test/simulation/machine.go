@@ -34,8 +34,8 @@ type machine struct {
 	skew     time.Duration
 	// ailing counts the faults of its disk that entitle the node to give up.
 	ailing int
-	// lost is set once it is gone for good.
-	lost bool
+	// lost is set once it is gone for good, and unlisted if that was before the operator saw it join.
+	lost, unlisted bool
 	// touched is set once a fault may have kept it from being heard.
 	touched bool
 	// The operator keeps it from starting; has added its successor; has asked for

@@ -110,6 +110,16 @@ func (o *operator) retry(work func(members.Operator, context.Context) error) {
 	}
 }
 
+// retryOn is retry for a command about one node. The cluster need not know one that was lost before it was seen to join.
+func (o *operator) retryOn(m *machine, command func(members.Operator, context.Context, string) error) {
+	o.retry(func(by members.Operator, ctx context.Context) error {
+		if err := command(by, ctx, m.Name); !m.unlisted || !errors.Is(err, members.ErrNoSuchNode) {
+			return err
+		}
+		return nil
+	})
+}
+
 // vouchForFolders does what a refused removal advises. No disk that was replaced ever returns here.
 func (o *operator) vouchForFolders() {
 	o.note("the operator vouches for the stores' folders")
@@ -138,7 +148,7 @@ func (o *operator) add(like *machine) {
 	m.start()
 	for list, _ := o.members(); !slices.ContainsFunc(list.Nodes, func(n members.Member) bool { return n.Name == name }); list, _ = o.members() {
 		if m.lost { // It will never join.
-			m.succeeded = true
+			m.succeeded, m.unlisted = true, true
 			o.add(like)
 			return
 		}
@@ -219,9 +229,9 @@ func (o *operator) replace(old *machine) {
 	if o.add(old); o.outlivesARack(nil) && !o.outlivesARack(old) { // The drain would be refused, with this advice.
 		o.addMetaInANewRack()
 	}
-	o.retry(func(by members.Operator, ctx context.Context) error { return by.Drain(ctx, old.Name) })
+	o.retryOn(old, members.Operator.Drain)
 	old.excluded = true
-	o.retry(func(by members.Operator, ctx context.Context) error { return by.Remove(ctx, old.Name) })
+	o.retryOn(old, members.Operator.Remove)
 	o.note("%s is removed", old.Name)
 	old.removed = true
 	// One that was lost meanwhile was drawn while this one still counted.
@@ -279,5 +289,5 @@ func (o *operator) callOffDrain() {
 	if err != nil {
 		o.sleep(time.Minute) // It may still be on its way.
 	}
-	o.retry(func(by members.Operator, ctx context.Context) error { return by.Undrain(ctx, m.Name) })
+	o.retryOn(m, members.Operator.Undrain)
 }
