@@ -27,6 +27,8 @@ type file struct {
 	namedAs [familyNames]int
 	// The anchors, as far as they are known.
 	created, modified interval
+	// edited is set unless one change has both created and last modified the file.
+	edited bool
 }
 
 type family struct {
@@ -40,7 +42,7 @@ func (f family) equal(other family) bool {
 	return f.rules == other.rules && slices.EqualFunc(f.files[:], other.files[:], func(a, b *file) bool {
 		return a == b || a != nil && b != nil && a.creator == b.creator && a.id == b.id && a.version == b.version && a.unseen == b.unseen &&
 			a.content.fingerprint == b.content.fingerprint && a.expiry == b.expiry && a.created == b.created && a.modified == b.modified &&
-			a.ruled == b.ruled && a.namedAs == b.namedAs
+			a.ruled == b.ruled && a.namedAs == b.namedAs && a.edited == b.edited
 	})
 }
 
@@ -170,13 +172,14 @@ func (s step) changed(old *file, in family) *file {
 	f.unseen = true
 	switch r.Verb {
 	case catalog.Verb_VERB_APPEND:
-		f.content, f.modified = f.content.overwritten(f.content.size, s.data), s.clock
+		f.content, f.modified, f.edited = f.content.overwritten(f.content.size, s.data), s.clock, old != nil
 	case catalog.Verb_VERB_PUT:
 		f.content, f.modified, f.created, f.expiry = content{}.overwritten(0, s.data), s.clock, s.clock, r.Expiry
+		f.edited = false
 	case catalog.Verb_VERB_OVERWRITE:
-		f.content, f.modified = f.content.overwritten(r.Offset, s.data), s.clock
+		f.content, f.modified, f.edited = f.content.overwritten(r.Offset, s.data), s.clock, true
 	case catalog.Verb_VERB_TRUNCATE:
-		f.content, f.modified = f.content.truncated(r.Offset), s.clock
+		f.content, f.modified, f.edited = f.content.truncated(r.Offset), s.clock, true
 	case catalog.Verb_VERB_SET_EXPIRY:
 		f.expiry, f.ruled = r.Expiry, ruled{}
 	case catalog.Verb_VERB_LINK, catalog.Verb_VERB_RENAME:
@@ -214,7 +217,7 @@ func (f *file) shows(info *catalog.Info) bool {
 	fits := (f.id == 0 || f.id == info.File) && info.Size == f.content.size &&
 		(info.Version == f.version && !f.unseen || info.Version > f.version && f.unseen) &&
 		f.modified.overlaps(interval{modified, modified}) && f.expires().overlaps(interval{expires, expires})
-	if f.created == f.modified {
+	if !f.edited {
 		f.created = interval{modified, modified}
 	}
 	f.id, f.version, f.unseen, f.modified = info.File, info.Version, false, interval{modified, modified}
