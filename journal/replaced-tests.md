@@ -926,3 +926,17 @@ Elsewhere:
 ## `TestStatusAndFsckFollowACopyCount`
 
 It compared fsck's whole report with one of counts alone. The report now [names the unreadable file](calling-bytes-lost.md) too, so the test demands the same counts and that one file. Nobody else has checked this yet.
+
+## The order of requests
+
+These went with [the new dates and turns](order-of-requests.md). Nobody else has checked them yet. Other tests changed only in how they ask a `Sender` for its ages.
+
+| test | why it was wrong | now |
+|---|---|---|
+| `TestAOneOffUploadThatWasPassed…`, `…WhoseBodyWasPassed…`, `TestOneOffUploadsNeverCommitSideBySide`, `TestNoUploadWaitsForOneThatHasBeenOvertaken`, `TestAOneOffUploadIsDatedByItsConnection` | The gateway refused an upload that was passed. Now the shard does, so the two may commit side by side | The same statuses against a stand-in for the shard, and the newer upload stays whichever commits first: `TestAOneOffUploadThatWasPassed…` (two), `TestNoUploadWaitsForOneThatHasBeenPassed` |
+| `TestAOneOffUploadThatIsStoredWithoutASuccess…` | `NoteStored` is gone | `TestAOneOffUploadOfUnknownOutcome…` demands the same of any 503 |
+| `httpserver/age_test.go`, `pulse_test.go`, `TestAHeadAmongMergedSightings…`, `TestBatchesAreMergedOnlyWithoutRoom…` | They fed made-up reads into fields that are gone. The marked `TestARequestThatWasGivenUpLateSupersedesNoLaterOne` demanded a date that nobody has | On sockets: `TestBytesThatCameInAPauseAreAsOldAsThePauseAndNoOlder`, `TestOnlyTheGatewaysWaitsCountAsStalls`, `TestARequestBehindTheEndOfTLSIsNotDatedByThatEnd`, `TestAPipelinedWriteFollowsOnlyOneThatHasChangedItsName`, `TestAConnectionEndsAfterARequestThatLayUnreadForVeryLong`. Also `TestALongGapStaysKnownAmongManyBatches`, `TestAnUploadThatHasStalledPassesOnly…` |
+| `TestASlowWayBackDropsNoAbandonedPutForAnEarlierOne`, `TestAPipelineOfExpiringPutsKeepsItsTailAcrossAnExpiry` (both marked) | The contract refuses the request without an answer | The same stories demand the refusal, and that the acknowledged write stands |
+| `TestAPipelineBehindAnAnsweredWriteKeepsItsTail`, `TestAClientThatKeepsItsPipelineFullIsAnswered` (both marked) | Each is now a stated limit | Each client does what that limit asks: it closes only its half, or waits for its first answer |
+| `TestALongPipelinedUploadKeepsItsTail` | Its limits on the sending timed the disk | The same bytes and files. It fails if a file is missing, or none is stored for a minute. After the close that was 20 s; a lost file never comes, so the longer wait hides none |
+| `TestHLSUploadEqualsWhatFFmpegWritesToAFolder` | Not wrong | Renamed. It also has deletes, DASH and haproxy, and fails on a file too many |

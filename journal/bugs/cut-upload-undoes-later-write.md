@@ -39,3 +39,5 @@ the later write was undone in six tries of six over HTTP and HTTPS, and now in n
 **Cost.** One or two system calls every 40 ms for each connection that is not being read, and none on an idle gateway. With over 4,000 such connections the looks are further apart, and the dates as much less exact.
 So are those of a connection on which over 128 looks have found bytes that are still unread, though its long gaps stay known. A pipelined request with a key now has its 115 s from its own arrival, as documented,
 and not from that of the last one behind it. A hang-up behind a pipelined request is noticed up to a second later.
+
+**Closed** by [one span for each arrival](../order-of-requests.md). A request that lay unread counts from the start of the pause, and a pipelined one follows only a write to its own name. The three marked tests pass. The order of two pipelines in one pause is [a limit](../../docs/guarantees.md#requests-without-an-answer).

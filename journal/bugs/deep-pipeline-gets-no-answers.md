@@ -16,3 +16,5 @@ so the limit was taken out again. Reading the backlog ahead into a file was not 
 **Tests.** `TestAClientThatKeepsItsPipelineFullIsAnswered`, which is expected to fail.
 
 **What a client can do.** Wait for the first answer on each connection. After that no answer to a write with a `Content-Length` is held.
+
+**Closed** as [a limit](../../docs/guarantees.md#requests-without-an-answer): an earlier answer would cost a client that never reads its last writes.

@@ -14,3 +14,5 @@
 one that waited for it, was sent before it, and whose client has left is dropped.
 
 **What remains.** That drop breaks the order of such uploads. `TestAOneOffUploadOfUnknownOutcomeDropsNoneThatWaitedForIt` is marked. It shows the dates that cause the drop; no run on real processes has shown the drop itself.
+
+**Closed** with [one span for each arrival](../order-of-requests.md). A write follows any earlier one that may have taken effect.

@@ -15,3 +15,5 @@
 **Tests.** `TestAPipelineKeepsItsTailAcrossAnExpiry`. `TestAPipelineOfExpiringPutsKeepsItsTailAcrossAnExpiry` is expected to fail.
 
 **Cost.** `Entry` has one more field, under protocol 6 and format 10.
+
+**Closed** as [a limit](../../docs/guarantees.md#requests-without-an-answer). An `?expiry` of the same client now [takes its turn](../order-of-requests.md).

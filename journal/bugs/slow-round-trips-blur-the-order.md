@@ -1,4 +1,4 @@
-# Slow round trips blurred the order of requests (partly open)
+# Slow round trips blurred the order of requests
 
 **Found by** a review of the fix of [set-back-clocks-admit-late-requests](set-back-clocks-admit-late-requests.md).
 
@@ -70,3 +70,5 @@ A later command of that process need only pass that one. No refusal was added. A
 **Tests.** `TestAbandonedCommandsKeepTheirOrderOverASlowLink`. Against passing too much: `TestAnAbandonedCommandPassesNoOtherGatewaysBehindItsOwn`.
 
 **Cost.** Three fields in such a command, and 32 bytes in a subject's record. No message is added.
+
+**Closed** as [a limit](../../docs/guarantees.md#requests-without-an-answer). Its test now demands the refusal, and that the other write stands.

@@ -1,4 +1,4 @@
-# Over HTTPS, an abandoned write counted as having come when its client gave up (partly open)
+# Over HTTPS, an abandoned write counted as having come when its client gave up
 
 **Found by** a tester of [the fix for idle connections](half-closed-put-on-an-idle-connection-is-backdated.md), on real processes.
 
@@ -23,3 +23,5 @@ On real processes the acknowledged put was undone in three tries of three, and n
 
 **Cost.** Ten wakeups a second while a connection is open. A whole write that is sent over HTTPS into a paused gateway, by a client that does not wait, is now dropped if another came earlier in that pause and was committed first.
 So may be a request that changes the same thing in two steps, for its own first.
+
+**Closed** as [a limit](../../docs/guarantees.md#requests-without-an-answer): of two requests that came in one pause, the one without an answer is refused. With [one span for each arrival](../order-of-requests.md), TLS is no special case any more.

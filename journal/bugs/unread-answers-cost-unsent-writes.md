@@ -40,3 +40,5 @@ which sends the same bytes at the same times as the client that will close.
 The wait for a first answer was measured with appends on a busy machine. A reader with 1, 2, 16 and 256 requests under way got its first answer after 0.01, 0.26, 0.5 and 2.5 s, and the later ones at once. With 3,000, or
 without a limit, it got none in 12 s. So a client with a deep pipeline and a timeout can fail where it did not before, unless it waits for its first answer. While its socket is full it looks just
 like a client that never reads, so any limit on the wait brings the loss back; the wait was kept. Clients that do not pipeline, among them awscli, boto3, rclone and curl, were not affected.
+
+**Closed** as [a limit](../../docs/guarantees.md#requests-without-an-answer): the lost bytes reach no server.

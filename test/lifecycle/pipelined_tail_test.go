@@ -2,11 +2,11 @@ package lifecycle_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,38 +30,21 @@ func TestALongPipelinedUploadKeepsItsTail(t *testing.T) {
 				request.Header.Set("Authorization", "Bearer "+cluster.Token)
 				wire = append(wire, testcluster.Wire(t, request)...)
 			}
-			// The files commit one after another, so the time for all of them grows with their number.
-			sendSteadilyAndClose(t, strings.TrimPrefix(cluster.Gateways[0], "http://"), wire, time.Duration(files/1000)*testcluster.Timeout)
-			stored := int64(0)
-			for grown := time.Now(); stored < int64(files) && time.Since(grown) < 20*time.Second; time.Sleep(200 * time.Millisecond) {
-				if now := cluster.Status(t).Files; now != stored {
-					stored, grown = now, time.Now()
-				}
+			conn, err := net.Dial("tcp", strings.TrimPrefix(cluster.Gateways[0], "http://"))
+			if err != nil {
+				t.Fatal(err)
 			}
-			if stored != int64(files) {
-				t.Errorf("%d of %d files are stored", stored, files)
+			sent := make(chan error, 1)
+			go func() {
+				_, err := conn.Write(wire)
+				sent <- errors.Join(err, conn.Close())
+			}()
+			// HTTP has the files commit one after another. So their pace is the disk's, and only a standstill is a failure.
+			wantFiles(t, cluster, int64(files), time.Minute)
+			_ = conn.SetDeadline(time.Now())
+			if err := <-sent; err != nil {
+				t.Error(err)
 			}
 		})
-	}
-}
-
-// sendSteadilyAndClose is like testcluster.SendAndClose, but has limit for all bytes, and at most a minute for each MiB.
-func sendSteadilyAndClose(t *testing.T, address string, wire []byte, limit time.Duration) {
-	t.Helper()
-	conn, err := net.Dial("tcp", address)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = conn.Close() })
-	began, sent := time.Now(), 0
-	for piece := range slices.Chunk(wire, 1<<20) {
-		_ = conn.SetDeadline(time.Now().Add(min(time.Minute, limit-time.Since(began))))
-		if _, err := conn.Write(piece); err != nil {
-			t.Fatalf("after %v and %d of %d bytes: %v", time.Since(began), sent, len(wire), err)
-		}
-		sent += len(piece)
-	}
-	if err := conn.Close(); err != nil {
-		t.Fatal(err)
 	}
 }

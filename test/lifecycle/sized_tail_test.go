@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -19,12 +18,12 @@ import (
 func TestAPipelineOfWritesWithLengthsKeepsItsTail(t *testing.T) {
 	cluster := start(t, testcluster.Options{Gateways: 1})
 	testcluster.SendAndClose(t, strings.TrimPrefix(cluster.Gateways[0], "http://"), bytes.Join(putsWithLengths(t, cluster), nil))
-	wantPipelinedFiles(t, cluster)
+	wantFiles(t, cluster, pipelinedFiles, 15*time.Second)
 }
 
 // The same client waits until its first write has been answered, and reads that answer or leaves it unread.
+// It then has to close only its own half, or its kernel drops what it has not sent.
 func TestAPipelineBehindAnAnsweredWriteKeepsItsTail(t *testing.T) {
-	knownbug.Open(t, "unread-answers-cost-unsent-writes")
 	for name, takeAnswer := range map[string]func(net.Conn) error{
 		"read": func(conn net.Conn) error {
 			answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
@@ -41,16 +40,17 @@ func TestAPipelineBehindAnAnsweredWriteKeepsItsTail(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			defer conn.Close()
 			_ = conn.SetDeadline(time.Now().Add(testcluster.Timeout))
 			send := func(puts [][]byte) error {
 				_, err := conn.Write(bytes.Join(puts, nil))
 				return err
 			}
 			puts := putsWithLengths(t, cluster)
-			if err := errors.Join(send(puts[:1]), takeAnswer(conn), send(puts[1:]), conn.Close()); err != nil {
+			if err := errors.Join(send(puts[:1]), takeAnswer(conn), send(puts[1:]), conn.(*net.TCPConn).CloseWrite()); err != nil {
 				t.Fatal(err)
 			}
-			wantPipelinedFiles(t, cluster)
+			wantFiles(t, cluster, pipelinedFiles, 15*time.Second)
 		})
 	}
 }
@@ -70,16 +70,16 @@ func putsWithLengths(t *testing.T, cluster *testcluster.Cluster) (puts [][]byte)
 	return puts
 }
 
-// wantPipelinedFiles waits for as long as files keep coming.
-func wantPipelinedFiles(t *testing.T, cluster *testcluster.Cluster) {
+// wantFiles waits for as long as files keep coming.
+func wantFiles(t *testing.T, cluster *testcluster.Cluster, files int64, standstill time.Duration) {
 	t.Helper()
 	stored := int64(0)
-	for grown := time.Now(); stored < pipelinedFiles && time.Since(grown) < 15*time.Second; time.Sleep(200 * time.Millisecond) {
+	for grown := time.Now(); stored < files && time.Since(grown) < standstill; time.Sleep(200 * time.Millisecond) {
 		if now := cluster.Status(t).Files; now != stored {
 			stored, grown = now, time.Now()
 		}
 	}
-	if stored != pipelinedFiles {
-		t.Errorf("%d of %d files are stored", stored, pipelinedFiles)
+	if stored != files {
+		t.Errorf("%d of %d files are stored", stored, files)
 	}
 }

@@ -5,6 +5,9 @@ import "time"
 const (
 	// LongestStep is more than any step of a request takes without a fault.
 	LongestStep = time.Second
+	// LongestStall is how long a request may have stood still while its open connection vouches for its sender.
+	// A proxy keeps the connection of a client that has given up, but no client gives up so soon.
+	LongestStall = 250 * time.Millisecond
 	// StallsKept is how long a stall counts. A request that has kept moving for so long since is being sent by a live client.
 	StallsKept = time.Minute
 )

@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -109,7 +108,7 @@ func TestAbandonedPutsKeepTheirOrderOverALopsidedLink(t *testing.T) {
 }
 
 // abandonAfterAnother has a put whose sender sets arrive a tenth of a second after one at the second gateway.
-func abandonAfterAnother(t *testing.T, fault func(*rig.Cluster)) {
+func abandonAfterAnother(t *testing.T, fault func(*rig.Cluster)) (err error) {
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
 		const name = "default/name"
 		c.AddGateway("gateway-2")
@@ -120,22 +119,28 @@ func abandonAfterAnother(t *testing.T, fault func(*rig.Cluster)) {
 			c.Sleep(100 * time.Millisecond)
 			last = c.Departed()
 		})
-		c.Must(changeIn(last, c, textRequest(catalog.Verb_VERB_PUT, name, "last", "")))
+		err = changeIn(last, c, textRequest(catalog.Verb_VERB_PUT, name, "last", ""))
+		c.Check(textOf(c, name) == map[bool]string{true: "last", false: "earlier"}[err == nil], "the last put got %v, and the file has %q", err, textOf(c, name))
 	})
+	return err
 }
 
 func TestSlowCommitsDropNoAbandonedPutForAnEarlierOne(t *testing.T) {
 	t.Parallel()
-	abandonAfterAnother(t, func(c *rig.Cluster) {
+	if err := abandonAfterAnother(t, func(c *rig.Cluster) {
 		c.CommitDelay = 600 * time.Millisecond
 		c.Sleep(3 * time.Minute)
-	})
+	}); err != nil {
+		t.Error(err)
+	}
 }
 
 // To the gateway this looks like a slow way there, on which the other put was the later one.
-func TestASlowWayBackDropsNoAbandonedPutForAnEarlierOne(t *testing.T) {
-	knownbug.Open(t, "slow-round-trips-blur-the-order")
-	abandonAfterAnother(t, func(c *rig.Cluster) { slowDown(c, "gateway-1", 0, 300*time.Millisecond) })
+func TestAnAbandonedPutIsDroppedWhereASlowWayBackLeavesTheOrderOpen(t *testing.T) {
+	t.Parallel()
+	if err := abandonAfterAnother(t, func(c *rig.Cluster) { slowDown(c, "gateway-1", 0, 300*time.Millisecond) }); !errors.Is(err, meta.ErrUnavailable) {
+		t.Errorf("it got %v", err)
+	}
 }
 
 // appendMeanwhile keeps a file busy through the second gateway until stop is called.

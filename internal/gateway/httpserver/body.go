@@ -65,7 +65,7 @@ func (b *body) Read(buffer []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	b.session.conn.age.Progress()
+	b.session.conn.age.step()
 	count, err := b.read(buffer, b.pause)
 	if b.session.conn.age.resume(0); b.ended() {
 		b.session.endBody()

@@ -50,7 +50,7 @@ func serveHeadAgesOverTLS(t *testing.T) (client *tls.Conn, link *cutConn, ages <
 	t.Cleanup(certified.Close)
 	l, plain := listen(t)
 	link = &cutConn{Conn: plain}
-	client = tls.Client(link, &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"})
+	client = tls.Client(link, trusting(certified))
 	return client, link, serveHeadAges(t, tls.NewListener(l, certified.TLS))
 }
 
@@ -106,7 +106,7 @@ func behindAWaitingRequest(t *testing.T, secured bool, first string, rest func(c
 		certified := httptest.NewTLSServer(nil)
 		defer certified.Close()
 		port = tls.NewListener(l, certified.TLS)
-		client = tls.Client(link, &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"})
+		client = tls.Client(link, trusting(certified))
 	}
 	begun, sent, ages := make(chan struct{}), make(chan struct{}), make(chan time.Duration, 2)
 	serve(t, port, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -176,7 +176,7 @@ func TestTheEndOfAClientsTLSDoesNotCutItsAnswer(t *testing.T) {
 		<-ended
 		_, _ = w.Write(make([]byte, length))
 	}))
-	client := tls.Client(plain, &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"})
+	client := tls.Client(plain, trusting(certified))
 	_, _ = io.WriteString(client, "GET / HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n")
 	<-asked
 	_ = client.CloseWrite()

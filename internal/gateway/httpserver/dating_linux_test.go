@@ -1,13 +1,44 @@
 package httpserver
 
 import (
+	"bufio"
+	"crypto/tls"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
 )
+
+// A proxy has the request at hand, and cannot send it until the gateway has shaken hands.
+func TestARequestIsAsOldAsAHandshakeThatLayUnread(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	l, plain := listen(t)
+	go func() { _, _ = io.WriteString(tls.Client(plain, trusting(certified)), wholePut) }()
+	time.Sleep(cutLasts)
+	if age := <-serveHeadAges(t, tls.NewListener(l, certified.TLS)); age < cutLasts-sender.Simultaneous {
+		t.Errorf("its head is %v old", age)
+	}
+}
+
+func TestAConnectionEndsAfterARequestThatLayUnreadForVeryLong(t *testing.T) {
+	l, client := listen(t)
+	serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if sessionOf(r).conn.age.staleAge = cutLasts; r.URL.Path == "/unread" {
+			time.Sleep(4 * cutLasts)
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+	}))
+	for _, path := range []string{"slow", "unread"} {
+		_, _ = io.WriteString(&cutConn{Conn: client, cut: true}, writeWithLength("PUT", path, 4))
+		if answer, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil || answer.Close != (path == "unread") {
+			t.Fatalf("the %s request got %+v, %v", path, answer, err)
+		}
+	}
+}
 
 // The network holds back all but the first byte of a head. A starved server may read both parts at once, so it has several tries.
 func TestAHeadIsDatedByItsFirstByte(t *testing.T) {

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"container/list"
 	"hash/maphash"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/sender"
 )
 
 // mostStamps is how many of the latest stamps are kept at least.
@@ -18,7 +20,7 @@ type lines struct {
 	mu          sync.Mutex
 	byAddress   map[flow.Key]*line
 	connections uint64
-	// stamps are those of the last writes that nobody waited for, by a hash of address and name.
+	// stamps are those of the last writes that nobody waited for or that lay unread, by a hash of their target.
 	stamps, olderStamps map[uint64]stamp
 	seed                maphash.Seed
 }
@@ -88,26 +90,28 @@ func (all *lines) leave(s *session) {
 	}
 }
 
-func (all *lines) hash(s *session, name string) uint64 {
-	return maphash.Comparable(all.seed, [...]string{string(s.conn.address), string(s.turn.key), name})
+// target is a name as one client writes it, or without a client as all do that wait.
+type target struct {
+	address, key flow.Key
+	name         string
 }
 
-func (all *lines) setStamp(s *session, name string, last stamp) {
+func (all *lines) setStamp(written target, last stamp) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.stamps == nil || len(all.stamps) == mostStamps {
 		all.stamps, all.olderStamps = map[uint64]stamp{}, all.stamps
 	}
-	all.stamps[all.hash(s, name)] = last
+	hash := maphash.Comparable(all.seed, written)
+	last.at = later(last.at, all.stamps[hash].at)
+	all.stamps[hash] = last
 }
 
-func (all *lines) stampOf(s *session, name string) stamp {
+func (all *lines) stampOf(written target) stamp {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if last, ok := all.stamps[all.hash(s, name)]; ok {
-		return last
-	}
-	return all.olderStamps[all.hash(s, name)]
+	hash := maphash.Comparable(all.seed, written)
+	return cmp.Or(all.stamps[hash], all.olderStamps[hash])
 }
 
 // update changes a turn, and wakes those that wait for it.
@@ -147,18 +151,18 @@ func (s *session) endTurn(status int) {
 	if t.first && s.body.ended() && s.answer.sink == nil {
 		s.endBody() // The next request may have come meanwhile, although the answer has not left.
 	}
-	mayHaveChanged, stalled := t.declared && status/100 != 4 && !a.refused.Load(), t.declared && a.Progress() > 0
+	mayHaveChanged := t.declared && status/100 != 4 && !a.refused.Load()
 	s.line.update(t, func(t *turn) {
 		if mayHaveChanged && (t.unawaited || t.first && a.Left()) {
 			for _, name := range t.Names {
-				s.conn.admission.lines.setStamp(s, name, stamp{a.stamp(), s.number, t.first || s.conn.holding.muted.Load()})
+				s.conn.admission.lines.setStamp(target{s.conn.address, t.key, name}, stamp{a.stamp(), s.number, t.first || s.conn.holding.muted.Load()})
 			}
 		}
 		if t.unawaited {
 			s.pipelined, s.line.pipelines[s] = true, t.key
 		}
 		s.line.turns.Remove(t.place)
-		t.place, t.stalled = nil, stalled
+		t.place, t.stalled = nil, t.changed != nil && a.Progress() > sender.LongestStep
 	})
 	s.turn = nil
 }

@@ -48,10 +48,14 @@ func (s *holdingSocket) mayHold(r *http.Request) bool {
 
 func isWrite(r *http.Request) bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
 
-// isFromFFmpeg reports whether a request is one of ffmpeg's persistent uploads. The second header is
-// still there if it was given another User-Agent. With Expect it reads its answers.
+// isFromFFmpeg reports whether a request is one of ffmpeg's persistent uploads. With Expect it reads its answers.
 func isFromFFmpeg(r *http.Request) bool {
-	return mayBePipelined(r) && !expectsContinue(r) && (strings.HasPrefix(r.UserAgent(), "Lavf") || r.Header["Icy-Metadata"] != nil)
+	return mayBePipelined(r) && !expectsContinue(r) && hasFFmpegsHeaders(r)
+}
+
+// The second header is still there if ffmpeg was given another User-Agent.
+func hasFFmpegsHeaders(r *http.Request) bool {
+	return strings.HasPrefix(r.UserAgent(), "Lavf") || r.Header["Icy-Metadata"] != nil
 }
 
 // noteFFmpeg ends the answers for good once ffmpeg has begun an upload without its last answer. Until
@@ -92,7 +96,9 @@ func (s *session) finish(r *http.Request) bool {
 	// An answer in the middle of a body would cost a client that leaves the writes that it sends next.
 	early := s.body.err == nil && s.body.skippable && !r.Close && !expectsContinue(r)
 	first := holding.wanted.Load() && !holding.answered.Load() && !queued && s.body.ended()
-	if early || first && s.hasInput() || ffmpeg && (s.hasInput() || s.ffmpegUploads <= trialUploads) {
+	// A proxy drops ffmpeg's Connection header. It waits for each answer, while ffmpeg's deletes would pass its uploads.
+	onTrial := ffmpeg && s.ffmpegUploads <= trialUploads && r.Header["Connection"] != nil
+	if early || onTrial || (first || ffmpeg) && s.hasInput() {
 		holding.insisted.Store(true)
 	}
 	if ffmpeg && s.body.ended() && s.in.Buffered() > 0 {

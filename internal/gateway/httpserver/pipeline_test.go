@@ -28,7 +28,7 @@ func withPipeline(t *testing.T, handle http.HandlerFunc, test func(t *testing.T,
 			s := &site{t: t, address: public.Addr().String()}
 			if scheme == "https" {
 				public = tls.NewListener(public, certified.TLS)
-				s.secure = &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"}
+				s.secure = trusting(certified)
 			}
 			stop := serve(t, public, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if KeepPipeline(r); Admit(r, "key", s) == nil {
@@ -38,6 +38,10 @@ func withPipeline(t *testing.T, handle http.HandlerFunc, test func(t *testing.T,
 			test(t, s.dial(), stop)
 		})
 	}
+}
+
+func trusting(certified *httptest.Server) *tls.Config {
+	return &tls.Config{RootCAs: certified.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"}
 }
 
 func chunkedPut(path any, headers string) string {

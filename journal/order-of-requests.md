@@ -1,0 +1,75 @@
+# The order of requests
+
+**The problems.** Behind haproxy's defaults, a put that was given up during a pause of 1.5 s replaced a later, acknowledged one. The gateway took
+the open connection for a client that waits. And ffmpeg's deletes passed its puts, because only one-off `PUT`s of the HTTP API
+[took turns](clients-that-do-not-wait.md). Seven known issues were left of a family in which each fix had added another date for a request.
+
+## What it is now
+
+1. **A request's arrival is one span.** It begins when the socket was last known to lack it, and ends when it was first seen. The shard judges
+   the request by the beginning, and stamps the file with the end. So doubt always counts against the request that has no answer yet.
+2. **An open connection vouches for its client only while the request keeps moving.** A pause of the gateway, a wait in the listener's backlog and any
+   step of over a second are stalls. After 250 ms of them, a request that meets a later write gets 503.
+3. **A client's writes to a name take turns,** whatever their verb and API. Each may pass the stamp of the one before it, if that one may have taken effect,
+   unless an awaited write of another connection lay in the same pause. Without that exception, a put behind a pipelined append undid an acknowledged one.
+
+The state machines did not change, so old logs replay as they did.
+
+## Options for the open connection
+
+| option | verdict |
+|---|---|
+| It never vouches | On paper: on a busy file a later append gets ahead of nearly every rename, so clients that wait would get 503 without any fault |
+| It vouches for a second from the last byte | On paper: a long copy, a batch delete, and a rename over a link of 300 ms are all older than that, and so is each repeat |
+| Send a 1xx answer, so that the proxy finds its client gone | Not tried. It depends on how each proxy and client treats such an answer |
+| **It vouches until the request stalls** | Chosen. 64 of 64 given-up puts and deletes undid nothing: behind haproxy and nginx, with bodies up to 3 MB, the gateway paused for 1.5 or 0.45 s, or the stores or meta nodes for 1.5 s. Without a fault, 32 writers of one file on two gateways got no 503 in 17,593 requests |
+
+Under TLS a proxy cannot send its request until the paused gateway has shaken hands, so that request looks new. It now gets the date of its handshake.
+
+## Options for the order
+
+| option | verdict |
+|---|---|
+| A delete of a free name leaves a tombstone, which drops the earlier put | On paper: it mends one pair of verbs. A rename or an append that passes its put stays wrong |
+| All writes of an address to a name take turns | On paper: a hot file behind a proxy would get one append for each commit |
+| **They take turns if either is not awaited, or both are the first on their connections and not both appends** | Chosen. 3,000 one-off appends landed in order, at 500 a second |
+
+The cost, from single runs of 3 s on four cores of a busy machine: 32 clients that put one name, each time on a new connection, made 1,100 puts where they had made 1,995.
+Appends on new connections stayed at 3,300.
+
+Real ffmpeg 5.1 copied a minute of video in segments of a second, and deleted the old ones. Each wrong guess left deleted segments behind:
+
+| guess | result | what was missing |
+|---|---|---|
+| A connection is a pipeline once a request is found behind another | persistent DASH: 1 of 3 runs wrong, then 0 of 10 | The backlog can begin while a put commits. So it is one after any write that was not awaited |
+| ffmpeg's one-off requests have `Connection: close` | behind haproxy with one thread: 6 of 10 wrong, then 0 of 16 | Its other headers must count too. Only then does a delete wait for a connection that is still silent |
+| Holding ffmpeg's first four answers does a proxy no harm | persistent, behind haproxy, at 20 times real time: 6 of 6 wrong, then 0 of 6 | The proxy waited for them, and the deletes passed the puts inside it |
+
+Directly, all 60 runs of HLS and DASH were then right, and all 24 of one-off requests behind nginx with `proxy_ignore_client_abort`. Behind haproxy with four threads and at full speed,
+21 of 24 stayed wrong. One thread or a pace of 50 ms a segment ends that, so haproxy seems to mix up its connections itself.
+
+## Size
+
+| | before | after |
+|---|---|---|
+| lines that date a request (`base/sender`, `base/tcp`, `age.go`, `pulse.go`, `records.go`) | 668 | 595 |
+| lines for turns | 269, for one verb of one API | 485, for all |
+| the whole family, with held answers, terms and the shard's part | 2,496 | 2,629 |
+| dates kept for a request | 8 | 3 |
+| methods of a `Sender` | 6 | 3 |
+| calls to the kernel to date 2,000 appends on 50 kept connections | 4,080 | 68 |
+
+So there are fewer concepts, but **the aim of less code was missed.** Gone are the special dates for the end of TLS, for a request with another behind it and for a one-off upload,
+the second timer, and the gateway's own refusal of an upload that was passed. Two cuts were turned down. The put that yields to a later expiry (about 100 lines) is in Raft logs that must still replay.
+The held answers (about 400) are all that keeps the tail of a pipeline whose client never reads.
+
+## The root group
+
+It has one date for a command, and was given the later of the two. So a pipelined call could bring back an old rule. It now gets the earlier.
+After a pause, the second of two pipelined calls on one bucket may therefore be refused.
+
+## Why `TestALongPipelinedUploadKeepsItsTail/6000` failed
+
+No file was lost in the recorded failures: the test's own limits on its sending ran out. HTTP has pipelined writes carried out one after another, and a playlist must not come before its
+segment. So 6,000 files take 6,000 rounds of fsyncs, which was 11 to 15 s here. One MiB holds 70 files, so a minute for each MiB was a test that a commit takes under 0.85 s.
+A stalled disk fails that. The test now fails on a standstill or a missing file.

@@ -1,0 +1,71 @@
+package s3
+
+import (
+	"bufio"
+	"crypto/md5"
+	"encoding/base64"
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/test/testcluster"
+)
+
+func (b bucket) wire(method, key, body string, headers ...string) []byte {
+	return testcluster.Wire(b.t, b.signed(method, b.url(key), []byte(body), headers...))
+}
+
+func (b bucket) wireCopy(from, to string) []byte {
+	return b.wire("PUT", to, "", "X-Amz-Copy-Source: "+*b.name+"/"+from)
+}
+
+func (b bucket) wireBatchDelete(key string) []byte {
+	body := "<Delete><Object><Key>" + key + "</Key></Object></Delete>"
+	sum := md5.Sum([]byte(body))
+	return b.wire("POST", "?delete", body, "Content-MD5: "+base64.StdEncoding.EncodeToString(sum[:]))
+}
+
+func TestWritesKeepTheirOrderIfTheirClientDoesNotWait(t *testing.T) {
+	b := newBucket(t)
+	for i := range 10 {
+		one, two, three := fmt.Sprint(i, "-one"), fmt.Sprint(i, "-two"), fmt.Sprint(i, "-three")
+		for _, request := range [][]byte{
+			b.wire("PUT", one, "old"), b.wire("PUT", one, "new"), b.wireCopy(one, two), b.wire("DELETE", one, ""), b.wireCopy(two, three), b.wireBatchDelete(two),
+		} {
+			testcluster.SendAndClose(t, b.address(0), request)
+		}
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
+			if got := fmt.Sprintf("%s %d %d", b.native("GET", three, nil).Body, b.native("GET", one, nil).Status, b.native("GET", two, nil).Status); got != "new 404 404" {
+				return fmt.Errorf("the objects are %q", got)
+			}
+			return nil
+		})
+	}
+}
+
+// The connections stay open, as a proxy's do when its clients give up.
+func TestARequestOnAnOpenConnectionUndoesNothingAfterAPause(t *testing.T) {
+	t.Parallel()
+	b := newBucketIn(t, testcluster.Start(t, testcluster.Options{Gateways: 2, Shards: 4}))
+	b.native("PUT", "source", []byte("older"))
+	b.cluster.Node("gateway-1").Pause(t)
+	conns := map[string]net.Conn{}
+	for key, request := range map[string][]byte{
+		"put": b.wire("PUT", "put", "older"), "delete": b.wire("DELETE", "delete", ""), "copy": b.wireCopy("source", "copy"), "batch": b.wireBatchDelete("batch"),
+	} {
+		conns[key] = must(net.Dial("tcp", b.address(0)))(t)
+		must(conns[key].Write(request))(t)
+	}
+	time.Sleep(400 * time.Millisecond)
+	for key := range conns {
+		b.cluster.Gateway(1).Do(t, "PUT", "/v1/files/"+*b.name+"/"+key, []byte("newer")).Want(t, http.StatusOK)
+	}
+	b.cluster.Node("gateway-1").Resume(t)
+	for key, conn := range conns {
+		_ = conn.SetDeadline(time.Now().Add(testcluster.Timeout))
+		_, _ = must(http.ReadResponse(bufio.NewReader(conn), nil))(t).Body.Close(), conn.Close()
+		b.want(key, []byte("newer"))
+	}
+}
