@@ -31,6 +31,20 @@ func run(t *testing.T, dir, arguments string, more ...string) {
 	}
 }
 
+const all, window, dash = "-f hls -hls_list_size 0", "-f hls -hls_time 1 -hls_list_size 3 -hls_flags delete_segments", "-f dash -seg_duration 1 -window_size 3 -extra_window_size 1"
+
+// upload has ffmpeg send a stream to a URL, and write the same to a folder.
+func upload(t *testing.T, source, options, token, url string) (dir string) {
+	dir, arguments := t.TempDir(), "-i "+source+" -c copy "+options
+	run(t, dir, arguments, "v.list")
+	option, key := "-headers", "Authorization: Bearer "+token+"\r\n"
+	if strings.HasPrefix(options, dash) {
+		option, key = "-http_opts", "headers='"+key+"'"
+	}
+	run(t, dir, arguments, "-method", "PUT", option, key, url)
+	return dir
+}
+
 // haproxy returns an address that leads to the target through haproxy. With several threads it would itself mix up the connections.
 func haproxy(t *testing.T, target string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -57,7 +71,6 @@ func haproxy(t *testing.T, target string) string {
 func TestAnUploadEqualsWhatFFmpegWritesToAFolder(t *testing.T) {
 	cluster, source := shared.Get(t), filepath.Join(t.TempDir(), "v.mp4")
 	run(t, "", "-f lavfi -i testsrc2=size=640x360:rate=25:duration=60 -c:v libx264 -preset ultrafast -g 25 -b:v 2M", source)
-	const all, window, dash = "-f hls -hls_list_size 0", "-f hls -hls_time 1 -hls_list_size 3 -hls_flags delete_segments", "-f dash -seg_duration 1 -window_size 3 -extra_window_size 1"
 	ways := map[string]string{"direct": cluster.Gateways[0], "haproxy": "http://" + haproxy(t, strings.TrimPrefix(cluster.Gateways[0], "http://"))}
 	for name, options := range map[string]string{
 		"direct/large":             all + " -hls_time 10",
@@ -71,13 +84,7 @@ func TestAnUploadEqualsWhatFFmpegWritesToAFolder(t *testing.T) {
 		"haproxy/dash":             dash,
 	} {
 		t.Run(name, func(t *testing.T) {
-			dir, arguments := t.TempDir(), "-i "+source+" -c copy "+options
-			run(t, dir, arguments, "v.list")
-			option, key := "-headers", "Authorization: Bearer "+cluster.Token+"\r\n"
-			if strings.HasPrefix(options, dash) {
-				option, key = "-http_opts", "headers='"+key+"'"
-			}
-			run(t, dir, arguments, "-method", "PUT", option, key, ways[filepath.Dir(name)]+testcluster.FilePath(name+"/v.list"))
+			dir := upload(t, source, options, cluster.Token, ways[filepath.Dir(name)]+testcluster.FilePath(name+"/v.list"))
 			testcluster.Eventually(t, testcluster.Timeout, func() error { return compare(t, dir, cluster, name+"/") })
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -107,6 +108,27 @@ func TestAPersistentUploadOverHTTPSOutlastsAHiccup(t *testing.T) {
 					})
 				}
 			}
+		})
+	}
+}
+
+func TestDeletedSegmentsStayDeletedOverHTTPS(t *testing.T) {
+	source := filepath.Join(t.TempDir(), "v.mp4")
+	run(t, "", "-f lavfi -i testsrc2=size=640x360:rate=25:duration=40 -c:v libx264 -preset ultrafast -g 25 -b:v 1M", source)
+	cluster := testcluster.Deploy(t, "{host: 127.0.0.1, bind: LOCALHOST, roles: [meta, store, store, store, gateway]}")
+	for stream, options := range []string{window, window + " -http_persistent 1", dash, dash + " -http_persistent 1"} {
+		written, err := os.ReadDir(upload(t, source, options, cluster.Token, cluster.Gateways[0]+testcluster.FilePath(fmt.Sprint(stream, "/v.list"))))
+		if err != nil {
+			t.Fatal(err)
+		}
+		testcluster.Eventually(t, 30*time.Second, func() error {
+			ls := cluster.Invoke(t, "ls", fmt.Sprint("default/", stream, "/"))
+			ls.Must(t)
+			isMissing := func(file os.DirEntry) bool { return !strings.Contains(ls.Output(), file.Name()) }
+			if slices.ContainsFunc(written, isMissing) || strings.Count(ls.Output(), "\n") != len(written) {
+				return fmt.Errorf("with %s, ffmpeg wrote %v, and the cluster has\n%s", options, written, ls.Output())
+			}
+			return nil
 		})
 	}
 }
