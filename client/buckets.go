@@ -117,6 +117,12 @@ func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
 	return c.confirm(ctx, c.adminChange(http.MethodPut, "/v1/buckets/"+bucket))
 }
 
+// Buckets returns the names of all buckets, sorted. Unlike those in a [Status], they are never out of date.
+func (c *Client) Buckets(ctx context.Context) ([]string, error) {
+	list, err := decode[struct{ Buckets []string }](ctx, c, c.adminRequest(http.MethodGet, "/v1/buckets"))
+	return list.Buckets, err
+}
+
 // CheckBucket returns nil if a bucket exists, and [ErrNoSuchBucket] if not. Any
 // right in the bucket suffices; without one it is [ErrForbidden] either way.
 func (c *Client) CheckBucket(ctx context.Context, bucket string) error {

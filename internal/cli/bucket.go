@@ -35,11 +35,11 @@ func (a *app) bucketListCommand() *cobra.Command {
 		Short: "List the buckets",
 		Args:  cobra.NoArgs,
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error {
-			status, err := c.Status(cmd.Context())
+			buckets, err := c.Buckets(cmd.Context())
 			if err != nil {
 				return err
 			}
-			return a.print(cmd, status.Buckets, func(w io.Writer) { fmt.Fprintln(w, strings.Join(status.Buckets, "\n")) })
+			return a.print(cmd, buckets, func(w io.Writer) { fmt.Fprintln(w, strings.Join(buckets, "\n")) })
 		}),
 	}
 }

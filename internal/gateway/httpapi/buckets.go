@@ -198,3 +198,11 @@ func (x *exchange) getBucket() error {
 }
 
 func (x *exchange) headBucket() error { return x.Buckets.FindCached(x.ctx, x.name) }
+
+func (x *exchange) listBuckets() error {
+	names, err := x.Buckets.List(x.ctx)
+	if err != nil {
+		return err
+	}
+	return x.answerReport(map[string][]string{"buckets": names})
+}

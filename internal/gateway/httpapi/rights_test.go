@@ -57,6 +57,7 @@ var attempts = []attempt{
 	{"create_bucket", "PUT /v1/buckets/{B}", `{"rules": [{"prefix": "other", "ttl_seconds": 1}]}`, "", "admin", "{B}"},
 	{"get_bucket", "GET /v1/buckets/{A}", "", "", "admin", "{A}"},
 	{"head_bucket", "HEAD /v1/buckets/{A}", "", "", "any", "{A}"},
+	{"list_buckets", "GET /v1/buckets", "", "", "cluster", ""},
 	{"status", "GET /v1/status", "", "", "cluster", ""},
 	{"fsck", "POST /v1/fsck", "", "", "cluster", ""},
 	{"lost_names", "POST /v1/recover?lost-names", "", "", "cluster", ""},

@@ -42,6 +42,7 @@ var routes = map[string][]route{
 		{"search", "GET", "grep", []string{"prefix", "since", "until", "limit", "limit-per-file", "after", "checkpoints"}, needs(keyring.Read), whileAwaited((*exchange).search)},
 	},
 	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},
+	"/v1/buckets": {{"list_buckets", "GET", "", nil, runsTheCluster, (*exchange).listBuckets}},
 	"/v1/buckets/": {
 		{"create_bucket", "PUT", "", nil, runsTheBucket, (*exchange).putBucket},
 		{"get_bucket", "GET", "", nil, runsTheBucket, (*exchange).getBucket},
