@@ -43,7 +43,6 @@ type bulkAction struct {
 
 func parseAction(line []byte) bulkAction {
 	action, in, members := bulkAction{line: line}, readJSON(line), 0
-	defer in.close()
 	for kind := range in.members {
 		if members++; in.peek() != '{' || !slices.Contains(bulkActions, string(kind)) {
 			return bulkAction{line: line}
@@ -110,7 +109,6 @@ func (b *batch) addDocument(line []byte, action *bulkAction, document []byte) []
 		isOwn bool
 	}{{name: "_index", value: action.index}, {name: "_id", value: action.id}, {name: "@timestamp"}}
 	in := readJSON(document)
-	defer in.close()
 	for name := range in.members {
 		if value := in.value(); value != nil {
 			b.offer(name, value)

@@ -24,6 +24,8 @@ const timeField = -1
 // picker picks out of a record's fields the ones that decide its file.
 type picker struct {
 	wanted []wantedName
+	// sieve has a bit for each wanted name. Most other names miss those.
+	sieve  [4]uint64
 	values []fieldValue
 	// time is zero while the record has shown none.
 	time     time.Time
@@ -35,6 +37,8 @@ func newPicker(t *template, protocol *Protocol) picker {
 	want := func(field int, names ...string) {
 		for rank, name := range names {
 			p.wanted = append(p.wanted, wantedName{name, field, rank})
+			hole := holeFor([]byte(name))
+			p.sieve[hole/64] |= 1 << (hole % 64)
 		}
 	}
 	want(timeField, protocol.timeNames...)
@@ -46,6 +50,13 @@ func newPicker(t *template, protocol *Protocol) picker {
 		}
 	}
 	return p
+}
+
+func holeFor(name []byte) uint8 {
+	if len(name) == 0 {
+		return 0
+	}
+	return name[0] + 7*name[len(name)-1] + 31*uint8(len(name))
 }
 
 // begin starts a record that has the values of its stream or resource, if any.
@@ -60,6 +71,8 @@ func (p *picker) begin(inherited []fieldValue) {
 func (p *picker) offer(name, value []byte) {
 	if value[0] == '{' {
 		p.offerMembers(name, value)
+		return
+	} else if hole := holeFor(name); p.sieve[hole/64]>>(hole%64)&1 == 0 {
 		return
 	}
 	for i := range p.wanted {
@@ -82,7 +95,6 @@ func (p *picker) offerMembers(name, object []byte) {
 	for _, w := range p.wanted {
 		if len(w.name) > len(name) && w.name[len(name)] == '.' && strings.HasPrefix(w.name, string(name)) {
 			path, in := append(make([]byte, 0, 64), w.name[:len(name)+1]...), readJSON(object)
-			defer in.close()
 			for member := range in.members {
 				p.offer(append(path, member...), in.value())
 			}
@@ -95,7 +107,6 @@ func (p *picker) offerMembers(name, object []byte) {
 func (p *picker) offerRecord(record []byte) error {
 	p.begin(nil)
 	in := readJSON(record)
-	defer in.close()
 	if in.peek() != '{' {
 		in.value()
 		return in.end()

@@ -1,75 +1,87 @@
 package ingest
 
 import (
-	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
-	"io"
-	"sync"
-
-	"github.com/go-json-experiment/json/jsontext"
+	"strings"
 )
 
-// lenient lets through what loggers write, though strict JSON forbids it.
-var lenient = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
+// maxJSONDepth is that of encoding/json, so that a Go program can read every line that is stored as JSON.
+const maxJSONDepth = 10_000
 
-// jsonReader goes through one JSON value in memory. After its first error it yields nothing more.
+// jsonReader goes through one JSON value in memory, and checks its syntax on the way. It lets through what loggers
+// write and strict JSON forbids: a name twice, and text that is not UTF-8. After its first error it yields nothing more.
 type jsonReader struct {
-	text    []byte
-	source  bytes.Buffer
-	decoder jsontext.Decoder
+	text      []byte
+	at, depth int
+	// escaped says that the last string has a backslash.
+	escaped bool
 	err     error
 }
 
-var jsonReaders = sync.Pool{New: func() any { return new(jsonReader) }}
+func readJSON(text []byte) *jsonReader { return &jsonReader{text: text} }
 
-func readJSON(text []byte) *jsonReader {
-	r := jsonReaders.Get().(*jsonReader)
-	r.text, r.source, r.err = text, *bytes.NewBuffer(text), nil
-	r.decoder.Reset(&r.source, lenient...)
-	return r
+// syntaxError is small, as a request may have a million.
+type syntaxError struct {
+	at       int
+	expected string
 }
 
-func (r *jsonReader) close() { jsonReaders.Put(r) }
+func (e syntaxError) Error() string {
+	return fmt.Sprintf("invalid JSON: expected %s after %d bytes", e.expected, e.at)
+}
 
-func (r *jsonReader) peek() byte { return byte(r.decoder.PeekKind()) }
+func (r *jsonReader) fail(expected string) {
+	if r.err == nil {
+		r.err = syntaxError{r.at, expected}
+	}
+	r.at = len(r.text)
+}
+
+// peek returns the next byte that is not white space, or zero at the end.
+func (r *jsonReader) peek() byte {
+	for ; r.at < len(r.text); r.at++ {
+		if c := r.text[r.at]; !isSpace(c) {
+			return c
+		}
+	}
+	return 0
+}
 
 // value returns the next value as it is written, or nil after an error.
 func (r *jsonReader) value() []byte {
+	first := r.peek()
+	start := r.at
+	switch first {
+	case '"':
+		r.skipString()
+	case '{':
+		for more := r.enter('{', '}'); more; more = r.next('}') {
+			r.name()
+			r.value()
+		}
+	case '[':
+		for more := r.enter('[', ']'); more; more = r.next(']') {
+			r.value()
+		}
+	case 't':
+		r.skipWord("true")
+	case 'f':
+		r.skipWord("false")
+	case 'n':
+		r.skipWord("null")
+	default:
+		r.skipNumber()
+	}
 	if r.err != nil {
 		return nil
 	}
-	value, err := r.decoder.ReadValue()
-	if r.err = err; err != nil {
-		return nil
-	}
-	end := int(r.decoder.InputOffset())
-	return r.text[end-len(value) : end]
-}
-
-func (r *jsonReader) enter(kind byte) bool {
-	if next := r.peek(); r.err == nil && next == kind {
-		_, r.err = r.decoder.ReadToken()
-		return true
-	} else if r.value(); next != 'n' {
-		r.err = cmp.Or(r.err, fmt.Errorf("expected %c before byte %d", kind, r.decoder.InputOffset()))
-	}
-	return false
-}
-
-func (r *jsonReader) more(closing byte) bool {
-	if r.err == nil && r.peek() == closing {
-		_, r.err = r.decoder.ReadToken()
-		return false
-	}
-	return r.err == nil
+	return r.text[start:r.at]
 }
 
 // members yields the names of an object, which may be null. The loop must read each value.
 func (r *jsonReader) members(yield func(name []byte) bool) {
-	for entered := r.enter('{'); entered && r.more('}'); {
-		if name := r.value(); name == nil || !yield(textOf(name)) {
+	for more := r.enter('{', '}'); more; more = r.next('}') {
+		if name := r.name(); r.err != nil || !yield(name) {
 			return
 		}
 	}
@@ -77,17 +89,127 @@ func (r *jsonReader) members(yield func(name []byte) bool) {
 
 // elements yields before each value of an array, which may be null. The loop must read that value.
 func (r *jsonReader) elements(yield func() bool) {
-	for entered := r.enter('['); entered && r.more(']') && yield(); {
+	for more := r.enter('[', ']'); more && yield(); more = r.next(']') {
 	}
 }
 
 // end returns the first error, or one for text that follows the value.
 func (r *jsonReader) end() error {
-	if r.err == nil && len(trimSpace(r.text[r.decoder.InputOffset():])) > 0 {
-		return errors.New("text follows the JSON")
-	}
-	if errors.Is(r.err, io.EOF) {
-		return io.ErrUnexpectedEOF
+	if r.peek(); r.at < len(r.text) {
+		r.fail("the end")
 	}
 	return r.err
+}
+
+// enter reports whether there is an object or array, with something in it.
+func (r *jsonReader) enter(opening, closing byte) bool {
+	switch first := r.peek(); {
+	case first == opening && r.depth < maxJSONDepth:
+		r.at, r.depth = r.at+1, r.depth+1
+		return r.peek() != closing || r.next(closing)
+	case first == opening:
+		r.fail("less nesting")
+	case first == 'n':
+		r.skipWord("null")
+	default:
+		r.fail(string(opening))
+	}
+	return false
+}
+
+// next reports whether there is a further member or element.
+func (r *jsonReader) next(closing byte) bool {
+	switch r.peek() {
+	case ',':
+		r.at++
+		return true
+	case closing:
+		r.at, r.depth = r.at+1, r.depth-1
+	default:
+		r.fail("a comma or a closing bracket")
+	}
+	return false
+}
+
+func (r *jsonReader) name() []byte {
+	if r.peek() != '"' {
+		r.fail("a name in quotes")
+		return nil
+	}
+	start := r.at
+	r.skipString()
+	name := r.text[start:r.at]
+	if r.peek() != ':' {
+		r.fail("a colon")
+		return nil
+	}
+	if r.at++; r.escaped {
+		return textOf(name)
+	}
+	return name[1 : len(name)-1]
+}
+
+func (r *jsonReader) skipString() {
+	r.escaped = false
+	for r.at = endOfPlain(r.text, r.at+1); !r.skip('"'); r.at = endOfPlain(r.text, r.at) {
+		if r.escaped = true; !r.skip('\\') {
+			r.fail("a closing quote, and no control character,")
+			return
+		} else if !r.skip('"') && !r.skipAny(`\/bfnrt`) && !r.skipCodePoint() {
+			r.fail("a valid escape")
+			return
+		}
+	}
+}
+
+// skip reports whether it has found a byte, and gone past it.
+func (r *jsonReader) skip(c byte) bool {
+	found := r.at < len(r.text) && r.text[r.at] == c
+	if found {
+		r.at++
+	}
+	return found
+}
+
+func (r *jsonReader) skipCodePoint() bool {
+	found := r.skip('u')
+	for range 4 {
+		found = found && r.skipAny("0123456789abcdefABCDEF")
+	}
+	return found
+}
+
+func (r *jsonReader) skipAny(of string) bool {
+	return r.at < len(r.text) && strings.IndexByte(of, r.text[r.at]) >= 0 && r.skip(r.text[r.at])
+}
+
+func (r *jsonReader) skipWord(word string) {
+	if end := r.at + len(word); end <= len(r.text) && string(r.text[r.at:end]) == word {
+		r.at = end
+	} else {
+		r.fail("a value")
+	}
+}
+
+func (r *jsonReader) skipNumber() {
+	if r.skip('-'); !r.skip('0') {
+		r.skipDigits("a value")
+	}
+	if r.skip('.') {
+		r.skipDigits("a digit")
+	}
+	if r.skip('e') || r.skip('E') {
+		r.skipAny("+-")
+		r.skipDigits("a digit")
+	}
+}
+
+func (r *jsonReader) skipDigits(expected string) {
+	start := r.at
+	for r.at < len(r.text) && r.text[r.at]-'0' <= 9 {
+		r.at++
+	}
+	if r.at == start {
+		r.fail(expected)
+	}
 }

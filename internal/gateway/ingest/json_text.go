@@ -2,7 +2,10 @@ package ingest
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -31,8 +34,45 @@ func textOf(value []byte) []byte {
 
 // appendString appends text as a JSON string. Bytes that are not UTF-8 become U+FFFD.
 func appendString(line, text []byte) []byte {
-	line, _ = jsontext.AppendQuote(line, text)
-	return line
+	if !utf8.Valid(text) {
+		text = bytes.ToValidUTF8(text, []byte("\ufffd"))
+	}
+	line = append(line, '"')
+	for from := 0; ; from++ {
+		const hex = "0123456789abcdef"
+		end := endOfPlain(text, from)
+		if line, from = append(line, text[from:end]...), end; end == len(text) {
+			return append(line, '"')
+		}
+		switch c := text[end]; c {
+		case '"', '\\':
+			line = append(line, '\\', c)
+		case '\n':
+			line = append(line, `\n`...)
+		case '\r':
+			line = append(line, `\r`...)
+		case '\t':
+			line = append(line, `\t`...)
+		default:
+			line = append(line, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+		}
+	}
+}
+
+// endOfPlain returns where the next quote, backslash or control character is, or else the text's length. It looks at eight bytes at a time:
+// subtracting from each byte sets its top bit if it was less, and a borrow falsifies only the bytes behind the first that was.
+func endOfPlain(text []byte, at int) int {
+	const each = 0x0101010101010101
+	for ; at+8 <= len(text); at += 8 {
+		word := binary.LittleEndian.Uint64(text[at:])
+		if found := ((word ^ each*'"' - each) | (word ^ each*'\\' - each) | (word - each*' ')) &^ word & (each * 0x80); found != 0 {
+			return at + bits.TrailingZeros64(found)/8
+		}
+	}
+	for at < len(text) && text[at] >= ' ' && text[at] != '"' && text[at] != '\\' {
+		at++
+	}
+	return at
 }
 
 // appendComma goes before a member or an element, and adds nothing before the first.
@@ -62,4 +102,30 @@ func withoutExponent(text []byte) []byte {
 		}
 	}
 	return text
+}
+
+// endOfElement returns where the comma or bracket is that ends an array's element, or -1. It heeds only
+// strings and brackets, and so finds the end of most elements that are malformed too.
+func endOfElement(text []byte) int {
+	for at, depth := 0, 0; at < len(text); at++ {
+		switch text[at] {
+		case '"':
+			for at = endOfPlain(text, at+1); at < len(text) && text[at] != '"'; at = endOfPlain(text, at+1) {
+				if text[at] == '\\' {
+					at++
+				}
+			}
+		case '{', '[':
+			depth++
+		case '}', ']':
+			if depth--; depth < 0 {
+				return at
+			}
+		case ',':
+			if depth == 0 {
+				return at
+			}
+		}
+	}
+	return -1
 }

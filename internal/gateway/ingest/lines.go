@@ -3,6 +3,7 @@ package ingest
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -32,16 +33,10 @@ func decodeLines(b *batch, body []byte, mediaType string) error {
 	first, rest := cutLine(text)
 	switch {
 	case first == nil || mediaType == "text/plain":
-	case start[0] == '[':
-		// Plain lines often begin with a bracket too, and one such as [42] is even JSON.
-		inside, err := trimSpace(start[1:]), checkJSON(text)
-		if err == nil && (mediaType == jsonType || inside[0] == '{' || inside[0] == ']') {
-			return decodeArray(b, text)
-		} else if err != nil && mediaType == jsonType && checkJSON(first) != nil {
-			return fmt.Errorf("the body is not a JSON array: %w", err)
-		}
+	case start[0] == '[' && isArray(start, mediaType):
+		return decodeArray(b, start)
 	case mustBeJSON && len(rest) > 0 && checkJSON(first) != nil && checkJSON(text) == nil: // One value, on several lines.
-		b.addJSON(appendOnOneLine(nil, text))
+		b.addJSON(start)
 		return nil
 	}
 	for line := first; line != nil && b.err == nil; line, rest = cutLine(rest) {
@@ -57,24 +52,41 @@ func decodeLines(b *batch, body []byte, mediaType string) error {
 	return nil
 }
 
-func decodeArray(b *batch, text []byte) error {
-	in := readJSON(text)
-	defer in.close()
-	var line []byte
-	for range in.elements {
-		if line = appendOnOneLine(line[:0], in.value()); b.err != nil {
-			break
-		}
-		b.addJSON(line)
+// isArray judges a text that begins with a bracket. Plain lines often do too, and one such as [42] is even JSON.
+func isArray(text []byte, mediaType string) bool {
+	if first, rest := cutLine(text); mediaType == jsonType {
+		return len(trimSpace(rest)) == 0 || checkJSON(first) != nil
 	}
-	return in.end()
+	inside := trimSpace(text[1:])
+	return checkJSON(text) == nil && (inside[0] == '{' || inside[0] == ']')
 }
 
-func (b *batch) addJSON(line []byte) {
-	if err := b.offerRecord(line); err != nil {
+var errArray = errors.New("the body is not one JSON array: its brackets or quotes do not match")
+
+func decodeArray(b *batch, text []byte) error {
+	for rest := text[1:]; b.err == nil; {
+		end := endOfElement(rest)
+		if end < 0 || rest[end] == '}' || rest[end] == ']' && len(trimSpace(rest[end+1:])) > 0 {
+			return errArray
+		}
+		if element := bytes.TrimRight(trimSpace(rest[:end]), " \t\r\n"); len(element) > 0 {
+			b.addJSON(element)
+		}
+		if rest[end] == ']' {
+			break
+		}
+		rest = rest[end+1:]
+	}
+	return nil
+}
+
+func (b *batch) addJSON(record []byte) {
+	if err := b.offerRecord(record); err != nil {
 		b.reject(err)
+	} else if bytes.IndexByte(record, '\n') < 0 {
+		b.add(record)
 	} else {
-		b.add(line)
+		b.add(appendOnOneLine(nil, record))
 	}
 }
 

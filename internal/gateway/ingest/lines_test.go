@@ -26,6 +26,7 @@ var linesExamples = []example{
 	{"empty array", jsonType, "[]", map[string]string{}, nil},
 	{"nothing", jsonType, "\n", map[string]string{}, nil},
 	{"array that breaks off", jsonType, "[" + web1 + ",", nil, nil},
+	{"malformed elements", jsonType, "[{bad},\"a\nb\"," + web1 + `,{"a":"],\"",},` + web2 + ",]", bothOfWeb, []int{0, 1, 3}},
 	{"indented", jsonType, "{\r\n  \"service\": \"a  b\",\r\n  \"n\": [\r\n    1\r\n  ]\r\n}\r\n", map[string]string{"a  b/04": `{"service": "a  b","n": [1]}` + "\n"}, nil},
 	{"malformed", ndjsonType, "{\n" + web1 + "\n\nplain\n{} {}\n" + strings.Repeat("[", 20000) + strings.Repeat("]", 20000) + "\n" + web2, bothOfWeb, []int{0, 2, 3, 4}},
 	{"plain", "", "[42]\n  a\rb \xff\n{\"service\":\"web\",", map[string]string{"unknown/04": "[42]\n  a\rb \xff\n{\"service\":\"web\",\n"}, nil},

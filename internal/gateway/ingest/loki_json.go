@@ -10,7 +10,6 @@ import (
 
 func (d *lokiDecoder) decodeJSON(text []byte) error {
 	in, members, hasStreams := readJSON(text), 0, false
-	defer in.close()
 	for name := range in.members {
 		if members++; string(name) != "streams" {
 			in.value()
@@ -32,7 +31,6 @@ func (d *lokiDecoder) decodeJSON(text []byte) error {
 // decodeJSONStream also reads the older form, in which the labels are a string and the entries are objects.
 func (d *lokiDecoder) decodeJSONStream(stream []byte) {
 	labels, entries, in := []byte("null"), []byte("null"), readJSON(stream)
-	defer in.close()
 	for name := range in.members {
 		switch value := in.value(); string(name) {
 		case "stream", "labels":
@@ -51,7 +49,6 @@ func (d *lokiDecoder) decodeJSONStream(stream []byte) {
 		d.beginStream(labels, d.appendJSONLabels)
 	}
 	list := readJSON(entries)
-	defer list.close()
 	for range list.elements {
 		if d.decodeJSONEntry(list); d.err != nil {
 			return
@@ -69,7 +66,6 @@ func (d *lokiDecoder) appendJSONLabels(object, labels []byte) ([]byte, error) {
 		return object, errLokiLabels
 	}
 	in := readJSON(labels)
-	defer in.close()
 	for name := range in.members {
 		object = d.appendLabel(object, name, in.value())
 	}

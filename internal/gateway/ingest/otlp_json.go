@@ -75,7 +75,6 @@ type transcoder struct {
 // transcodeOTLP appends a request's protobuf to a buffer, and returns the flaws of its records by their numbers.
 func transcodeOTLP(b *batch, buffer, text []byte) (message []byte, flaws map[int]error, err error) {
 	t := transcoder{batch: b, in: readJSON(text), out: buffer, flaws: map[int]error{}}
-	defer t.in.close()
 	if t.fields(requestSchema); t.records == 0 && t.unknownName != nil { // It is in some other format, and to answer 200 would lose it.
 		t.flaw = cmp.Or(t.flaw, fmt.Errorf("it has no log records, but a field %.40q", t.unknownName))
 	}

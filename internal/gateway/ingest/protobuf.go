@@ -32,6 +32,11 @@ func (r *protoReader) next() bool {
 	if len(r.rest) == 0 {
 		return false
 	}
+	// Most fields are short texts or messages, whose tag and length take a byte each.
+	if rest := r.rest; len(rest) >= 2 && rest[0]&0x87 == byte(asBytes) && rest[0] >= 1<<3 && rest[1] < 0x80 && int(rest[1]) <= len(rest)-2 {
+		r.tag, r.bytes, r.rest = uint64(rest[0]), rest[2:2+rest[1]], rest[2+rest[1]:]
+		return true
+	}
 	field, kind, width := protowire.ConsumeTag(r.rest)
 	if width > 0 {
 		r.tag, r.rest = protowire.EncodeTag(field, kind), r.rest[width:]

@@ -95,7 +95,6 @@ func isJSON(body []byte, mediaType string) bool {
 
 func checkJSON(text []byte) error {
 	in := readJSON(text)
-	defer in.close()
 	in.value()
 	return in.end()
 }
