@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 // MaxIngestBytes bounds a body of log records, once it is decompressed.
@@ -66,9 +67,17 @@ func (s *Service) WithRecords(ctx context.Context, body io.Reader, length int64,
 // attempt had another fingerprint. Each attempt renews the choice, because any of them may be the one that stores a line.
 func (s *Service) FirstRouting(ctx context.Context, by *Ingest, bucket, request string, fingerprint uint64, routing string) (string, error) {
 	name := bucket + "/" + request
-	remember := &catalog.Remember{
+	w := &write{request: &Request{Name: name, sender: keyring.From(ctx), ingest: by}, route: route{target: &catalog.Target{Name: name}}}
+	w.note = &catalog.Remember{
 		Key: s.choiceKey(ctx, name, "the routing of records", request), Fingerprint: fingerprint, Note: routing, Renew: true, RulesBelow: by.next,
 	}
-	result, err := s.doAtName(ctx, name, &catalog.Command{Kind: &catalog.Command_Remember{Remember: remember}})
-	return result.GetInfo().GetTag(), err
+	if err := s.meta.CheckUp(s.shardOf(w.route.target)); err != nil {
+		return "", err
+	}
+	s.stager.stageAndCommit(w)
+	result, err := w.reply.One()
+	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
+		err = refusal(result)
+	}
+	return result.GetInfo().GetTag(), w.explain(err)
 }
