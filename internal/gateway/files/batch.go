@@ -134,6 +134,9 @@ func (s *Service) groupByName(ctx context.Context, appends []Append, batched []b
 		}
 		b.request, b.route, b.attempt = &requests[i], group.route, attempt+uint64(i)<<32 // Two appends may have one key.
 		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)
+		if a.Ingest != nil {
+			b.body.compress()
+		}
 		if b.key, b.term = s.hashKey(b.request), keyedTerm; a.IdempotencyKey == "" {
 			b.term = keylessTerm
 		}

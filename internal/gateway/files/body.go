@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -26,6 +27,8 @@ type body struct {
 	// small holds a short body. It is staged when it is committed, and again if its slab is fenced.
 	small  []byte
 	memory buffer
+	// blocks is set if small has been compressed.
+	blocks *entry.Compression
 	// restore writes those chunks of a long body again that have lost a copy. checkedFor is the latest demand of a shard for that.
 	restore    func(context.Context) error
 	checkedFor uint64
