@@ -48,7 +48,7 @@ func (x *exchange) refuseShipper(p *problem.Problem) bool {
 		x.w.WriteHeader(p.Status)
 		_, err := x.w.Write(ingest.OTLPStatus(strings.ToValidUTF8(p.Message, "?")))
 		return err == nil
-	case path == bulkPath && x.isFromRsyslog() && x.mayPass(p):
+	case x.isFromRsyslog() && x.mayPass(p):
 		// rsyslog takes any whole answer for a success. So this one lacks its last byte, which also shows through a proxy.
 		task.Sleep(httpserver.UntilClosed(x.r), task.System(), rsyslogPause)
 		text, _ := json.Marshal(p) // It is two strings.

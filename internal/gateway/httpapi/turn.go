@@ -5,7 +5,7 @@ import "fernhill.example/quarry/internal/gateway/httpserver"
 // write says what a request changes, if it changes anything.
 func (x *exchange) write(r *route) httpserver.Write {
 	switch r.name {
-	case "batch":
+	case "batch", "ingest", "ingest_otlp", "ingest_loki", "ingest_bulk":
 		return httpserver.Write{Batch: true, Partial: true}
 	case "append", "overwrite":
 		return httpserver.Write{Names: []string{x.name}, Partial: true}

@@ -22,7 +22,7 @@ func (x *exchange) understand(r *route) (err error) {
 	if value := x.query.Get(r.parameter); value != "" && value != "true" && value != "1" && !slices.Contains(valuedParameters, r.parameter) {
 		return invalid("?%s takes no value, so it cannot heed %.80q", r.parameter, value) // Such as ?accept-loss=false.
 	}
-	if x.r.ContentLength < 0 && x.r.Proto == "HTTP/1.0" && (r.name == "append" || r.name == "batch") {
+	if x.r.ContentLength < 0 && x.r.Proto == "HTTP/1.0" && (r.name == "append" || r.name == "batch" || x.fromShipper) {
 		return problem.New(http.StatusLengthRequired, "bad_request", "HTTP/1.0 needs a Content-Length")
 	}
 	if strings.Contains(x.encoding(), "aws-chunked") {

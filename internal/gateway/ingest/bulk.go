@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -93,6 +92,8 @@ func decodeBulk(b *batch, text []byte, index string) error {
 			b.reject(errChangesLogs)
 		case document == nil || trimSpace(document)[0] != '{':
 			b.reject(errNoDocument)
+		case len(document) >= maxLineBytes:
+			b.reject(errLongLine)
 		default:
 			stored = b.addDocument(stored[:0], &action, document)
 		}
@@ -117,7 +118,7 @@ func (b *batch) addDocument(line []byte, action *bulkAction, document []byte) []
 			added[i].isOwn = added[i].isOwn || added[i].name == string(name)
 		}
 	}
-	if err := cmp.Or(in.end(), b.err); err != nil {
+	if err := in.end(); err != nil {
 		b.reject(err)
 		return line
 	}

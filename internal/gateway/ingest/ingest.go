@@ -122,9 +122,11 @@ func (a *attempt) sort(ctx context.Context, routing string) error {
 // A retry then makes the same appends with the same idempotency keys, through any gateway and in any hour, and their receipts do the rest.
 func (a *attempt) followFirstAttempt(ctx context.Context, ours string) error {
 	sum := sha256.Sum256(a.data)
-	if a.identity = fmt.Sprintf("%s %q %q", a.Protocol.Name, a.Template, a.IdempotencyKey); a.IdempotencyKey == "" {
-		a.identity += fmt.Sprintf(" %x", sum)
+	identity := fmt.Appendf(nil, "%q %q %q ", a.Protocol.Name, a.Template, a.IdempotencyKey)
+	if a.IdempotencyKey == "" {
+		identity = append(identity, sum[:]...)
 	}
+	a.identity = fmt.Sprintf("%.16x", sha256.Sum256(identity))
 	first, err := a.service.FirstRouting(ctx, a.by, a.Bucket, a.identity, binary.LittleEndian.Uint64(sum[:]), ours)
 	if err != nil {
 		return err

@@ -81,7 +81,9 @@ func decodeArray(b *batch, text []byte) error {
 }
 
 func (b *batch) addJSON(record []byte) {
-	if err := b.offerRecord(record); err != nil {
+	if len(record) >= maxLineBytes {
+		b.reject(errLongLine)
+	} else if err := b.offerRecord(record); err != nil {
 		b.reject(err)
 	} else if bytes.IndexByte(record, '\n') < 0 {
 		b.add(record)

@@ -64,6 +64,8 @@ var (
 func (d *lokiDecoder) appendJSONLabels(object, labels []byte) ([]byte, error) {
 	if labels[0] != '{' && labels[0] != 'n' {
 		return object, errLokiLabels
+	} else if len(labels) >= maxLineBytes {
+		return object, errLongLine
 	}
 	in := readJSON(labels)
 	for name := range in.members {

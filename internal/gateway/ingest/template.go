@@ -16,6 +16,8 @@ const (
 	DefaultTemplate = "logs/{service}/{date}/{hour}.log"
 
 	maxTemplateBytes, maxTemplateFields = 512, 16
+	// maxNameDots bounds how often a record's nested objects are read again.
+	maxNameDots = 8
 	// missingValue stands for a field that a record lacks.
 	missingValue = "unknown"
 )
@@ -68,8 +70,8 @@ func parseTemplate(text string) (*template, error) {
 			p.placeholder = hourPlaceholder
 		case slices.Contains(t.fields, name):
 			p.placeholder = slices.Index(t.fields, name)
-		case len(t.fields) == maxTemplateFields:
-			return flawed("may name at most %d fields", maxTemplateFields)
+		case len(t.fields) == maxTemplateFields, strings.Count(name, ".") > maxNameDots:
+			return flawed("may name at most %d fields, each with at most %d dots", maxTemplateFields, maxNameDots)
 		default:
 			p.placeholder, t.fields = len(t.fields), append(t.fields, name)
 		}
@@ -78,9 +80,12 @@ func parseTemplate(text string) (*template, error) {
 	return t, nil
 }
 
-// appendKey appends the key for a record that has these values of the template's fields.
+// appendKey appends the key for a record that has these values of the template's fields. It stops once that is too long.
 func (t *template) appendKey(key []byte, at time.Time, values []fieldValue) []byte {
 	for _, p := range t.parts {
+		if len(key) > files.MaxKeyBytes {
+			break
+		}
 		switch key = append(key, p.text...); p.placeholder {
 		case noPlaceholder:
 		case datePlaceholder:
@@ -101,7 +106,7 @@ func appendPathPart(key, value []byte) []byte {
 		return append(key, missingValue...)
 	}
 	onlyDots := string(value) == "." || string(value) == ".."
-	for len(value) > 0 && len(key) <= files.MaxKeyBytes {
+	for len(value) > 0 {
 		c, width := utf8.DecodeRune(value)
 		if c == '/' || c == '\\' || c == '%' || onlyDots || unicode.IsControl(c) || c == utf8.RuneError && width == 1 {
 			for _, b := range value[:width] {
