@@ -189,3 +189,19 @@ func TestOnlyIngestTakesAPassword(t *testing.T) {
 		}
 	}
 }
+
+func TestLinesThatAreStagedCompressedReadLikeAnyOthers(t *testing.T) {
+	file, _ := begin(t)
+	text := append(bytes.TrimSpace(testcluster.Text(file.Key, 400*kib)), '\n')
+	file.Gateway.Do(t, "POST", "/v1/ingest/default?key="+file.Key, text, "Content-Type: text/plain").Want(t, 200)
+	if extent := file.Layout().Extents[0]; extent.Encoding != "zstd" {
+		t.Fatalf("%+v", extent)
+	}
+	file.Do("GET", "", nil, "Range: bytes=262100-262199").Want(t, 206).WantBody(t, text[262100:262200])
+	file.Must("PATCH", "?offset=1000", tenBytes)
+	file.Post("?truncate=300000")
+	copy(text[1000:], tenBytes)
+	file.WantContent(text[:300000])
+	file.Post("?repack")
+	file.WantContent(text[:300000])
+}
