@@ -239,6 +239,11 @@ func TestARecoveryNamesANewPanelAndLosesNothing(t *testing.T) {
 					backup := backUpMachines(c, allMetas)
 					c.NameNewPanels()
 					c.Check(string(c.Read("default/saved")) == "saved", "the file is damaged")
+					c.Sleep(witnessWindow)
+					for range 10 { // Requests that were waiting for the old panel fail meanwhile.
+						c.Check(!says(c, tooFewStores)(), "the status says %q", status(c).Problems)
+						c.Sleep(300 * time.Millisecond)
+					}
 
 					for i := range gone {
 						c.AddStore(fmt.Sprint("new-", i), fmt.Sprint("new-", i))

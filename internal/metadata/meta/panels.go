@@ -108,13 +108,15 @@ func (s *Server) movePanel(ctx context.Context, group uint32, known *roster.Rost
 	}
 }
 
-// lackPanel follows a request that has found no quorum. It does not block.
-func (s *Server) lackPanel(group uint32) {
+// lackPanel follows a request that has found no quorum.
+func (s *Server) lackPanel(kind *polls, group uint32, quorum witness.Quorum) {
+	if !quorum.Equal(s.host.Quorum(group)) {
+		return // A recovery has named another panel meanwhile.
+	}
+	kind.setLacking(group, true)
+	s.readPolls.setLacking(group, true) // Only questions can show when the panel is back, once this node no longer leads.
 	s.host.SetCutOff(true)
-	s.rt.Go(func() {
-		s.readPolls.setLacking(group, true) // Only questions can show when the panel is back, once this node no longer leads.
-		s.host.LackPanel(group)
-	})
+	s.host.LackPanel(group)
 }
 
 // probePanels asks the panels that seem to lack a quorum. So a group that nobody uses also stops, and this node notices when they are back.
