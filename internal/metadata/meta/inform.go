@@ -20,6 +20,8 @@ const (
 	witnessesAtATime = 3
 	// informTries allows for learning a store's point, and for its moving on once meanwhile.
 	informTries = 3
+	// refillPause follows a refill that was refused, or each try at each empty member would ask the whole panel.
+	refillPause = time.Second
 	// idleCommitPause is how often a group commits an empty entry, so that the stores can tell an old copy even of an idle one.
 	idleCommitPause = time.Minute
 )
@@ -148,7 +150,7 @@ func (s *Server) inform(ctx context.Context, w *contact, latest []*timeline.Poin
 func (s *Server) refillable(ctx context.Context, seen *timeline.Points, points []*timeline.Point) (missing []*timeline.Point) {
 	var all witness.Quorum
 	for _, p := range points {
-		if seen.Of(p.Group) == nil {
+		if seen.Of(p.Group) == nil && s.rt.Elapsed() >= time.Duration(s.noRefillUntil[p.Group].Load()) {
 			missing, all = append(missing, p), append(all, s.host.Quorum(p.Group)...)
 		}
 	}
@@ -157,9 +159,13 @@ func (s *Server) refillable(ctx context.Context, seen *timeline.Points, points [
 	}
 	answers := s.survey(ctx, all.Stores())
 	return slices.DeleteFunc(missing, func(p *timeline.Point) bool {
-		return !s.host.Quorum(p.Group).IsAmong(namesOf(answers)) || slices.ContainsFunc(answers, func(w raftgroup.Witness) bool {
+		refused := !s.host.Quorum(p.Group).IsAmong(namesOf(answers)) || slices.ContainsFunc(answers, func(w raftgroup.Witness) bool {
 			return w.Seen.Of(p.Group) != nil && !s.host.Holds(w.Seen.Of(p.Group))
 		})
+		if refused {
+			s.noRefillUntil[p.Group].Store(int64(s.rt.Elapsed() + refillPause))
+		}
+		return refused
 	})
 }
 
