@@ -39,8 +39,10 @@ func TestCopiesThatCannotBeOpenedAreReplaced(t *testing.T) {
 		})
 		d.strike(&history.Fault{Kind: "kill the other stores"}, func() {
 			d.each(others, (*node).Kill)
+			others[0].Wipe(t) // It is needed as a witness.
+			others[0].Restart(t)
 			d.awaitStock("with only the new copies")
-			d.each(others, (*node).Restart)
+			others[1].Restart(t)
 		})
 	})
 }

@@ -12,12 +12,18 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-// wantServedAloneBy kills every other store, so that nothing can cover for this one.
+// wantServedAloneBy takes every other store's disk, so that nothing can cover for this one. They still serve as witnesses.
 func wantServedAloneBy(t *testing.T, cluster *testcluster.Cluster, survivor *testcluster.Node, files sample) {
 	t.Helper()
 	for _, store := range cluster.Role("store") {
 		if store != survivor {
 			store.Kill(t)
+		}
+	}
+	for _, store := range cluster.Role("store") {
+		if store != survivor {
+			store.Wipe(t)
+			store.Restart(t)
 		}
 	}
 	files.want(t, cluster)
@@ -95,6 +101,9 @@ func TestRotIsNeverServedAndIsRepaired(t *testing.T) {
 	for _, other := range others {
 		other.Kill(t)
 	}
+	witness, itsDisk := others[0], others[0].CopyDir(t)
+	witness.Wipe(t)
+	witness.Restart(t)
 	keys := slices.Collect(maps.Keys(files))
 	testcluster.Concurrently(t, len(keys), len(keys), func(index int) error {
 		answer, err := cluster.Gateway(0).Try(t.Context(), "GET", testcluster.FilePath(keys[index]), nil)
@@ -104,6 +113,8 @@ func TestRotIsNeverServedAndIsRepaired(t *testing.T) {
 		}
 		return nil
 	})
+	witness.Kill(t)
+	witness.Restore(t, itsDisk)
 	for _, other := range others {
 		other.Restart(t)
 	}

@@ -57,7 +57,7 @@ type Member struct {
 
 // List describes the members.
 func (o Operator) List(ctx context.Context) (Membership, error) {
-	current, err := o.Meta.RefreshRoster(ctx)
+	current, err := o.Meta.RefreshNodes(ctx)
 	if err != nil {
 		return Membership{}, err
 	}

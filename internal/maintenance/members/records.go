@@ -17,7 +17,7 @@ const recordsTimeout = 2 * time.Second
 func (o Operator) Records(ctx context.Context) (config.Records, *roster.Roster) {
 	ctx, cancel := o.Runtime.WithTimeout(ctx, recordsTimeout)
 	defer cancel()
-	known, err := o.Meta.RefreshRoster(ctx)
+	known, err := o.Meta.RefreshNodes(ctx)
 	records := config.Records{Current: err == nil}
 	for i, n := range slices.Concat(known.Nodes, known.Removed) {
 		records.Nodes = append(records.Nodes, config.NodeRecord{

@@ -29,6 +29,14 @@ func (c *Client) RefreshRoster(ctx context.Context) (*roster.Roster, error) {
 	return c.RefreshRosterFor(ctx, flow.Operator)
 }
 
+// RefreshNodes is RefreshRoster for listing and adding nodes, which must work while the panel is down. It
+// cannot tell whether the meta machines have gone back, so nothing may be allowed or removed on its word.
+func (c *Client) RefreshNodes(ctx context.Context) (*roster.Roster, error) {
+	response, _, err := c.call(ctx, roster.RootGroup, rosterRoute, &RosterRequest{WithoutPanel: true}, attemptTimeout)
+	c.adopt(response.wholeRoster())
+	return c.Roster(), err
+}
+
 // refreshesAtOnce is for access keys. The operator and the node itself have as many turns more.
 const refreshesAtOnce = 64
 
@@ -94,7 +102,9 @@ func (s *Server) roster(ctx context.Context, request *RosterRequest) (*Response,
 	s.unlisted.hear(request.Node, s.client.Roster())
 	var view *raftgroup.View
 	var err error
-	if request.Node == nil && len(request.Alive) == 0 {
+	if request.WithoutPanel {
+		view, err = s.host.Read(ctx, roster.RootGroup)
+	} else if request.Node == nil && len(request.Alive) == 0 {
 		view, err = s.readWitnessed(ctx, roster.RootGroup)
 	} else {
 		view, err = s.host.Peek(roster.RootGroup)

@@ -31,7 +31,8 @@ type contact struct {
 	name string
 	seen *timeline.Points
 	// urgent is set if clients wait for what it is told.
-	urgent bool
+	urgent      bool
+	savesSlowly bool
 }
 
 // informed is how one incarnation of a store has fared in the rounds of each second.
@@ -129,7 +130,7 @@ func (s *Server) inform(ctx context.Context, w *contact, latest []*timeline.Poin
 	}
 	var unchecked error
 	for try := 1; len(updates) > 0; try++ {
-		seen, err := s.tell(ctx, w.name, &timeline.Updates{Updates: updates, Urgent: w.urgent})
+		seen, err := s.tell(ctx, w, updates)
 		if err != nil {
 			return err
 		}

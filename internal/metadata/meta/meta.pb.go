@@ -1071,6 +1071,8 @@ type RosterRequest struct {
 	MaybeLost bool `protobuf:"varint,120,opt,name=maybe_lost,json=maybeLost,proto3" json:"maybe_lost,omitempty"`
 	// With that, the last edit of the sender's roster. It may be this that is ahead.
 	EditedAt uint64 `protobuf:"varint,121,opt,name=edited_at,json=editedAt,proto3" json:"edited_at,omitempty"`
+	// The followers' word will do, without the panel's.
+	WithoutPanel bool `protobuf:"varint,122,opt,name=without_panel,json=withoutPanel,proto3" json:"without_panel,omitempty"`
 	// See ForwardedRequest.
 	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1140,6 +1142,13 @@ func (x *RosterRequest) GetEditedAt() uint64 {
 		return x.EditedAt
 	}
 	return 0
+}
+
+func (x *RosterRequest) GetWithoutPanel() bool {
+	if x != nil {
+		return x.WithoutPanel
+	}
+	return false
 }
 
 func (x *RosterRequest) GetForwardTo() uint64 {
@@ -1680,14 +1689,15 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x03due\x18\x02 \x01(\bR\x03due\x12#\n" +
 	"\roverdue_nanos\x18\x03 \x01(\x03R\foverdueNanos\x12#\n" +
 	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\x12\x15\n" +
-	"\x05floor\x18\x82\x01 \x01(\x04R\x05floor\"\xc3\x01\n" +
+	"\x05floor\x18\x82\x01 \x01(\x04R\x05floor\"\xe8\x01\n" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +
 	"\x05alive\x18\x03 \x03(\x04R\x05alive\x12\x1d\n" +
 	"\n" +
 	"maybe_lost\x18x \x01(\bR\tmaybeLost\x12\x1b\n" +
-	"\tedited_at\x18y \x01(\x04R\beditedAt\x12\x1d\n" +
+	"\tedited_at\x18y \x01(\x04R\beditedAt\x12#\n" +
+	"\rwithout_panel\x18z \x01(\bR\fwithoutPanel\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18( \x01(\x04R\tforwardTo\"\x0f\n" +
 	"\rAccessRequest\"\n" +

@@ -400,6 +400,7 @@ func (m *RosterRequest) CloneVT() *RosterRequest {
 	r.Version = m.Version
 	r.MaybeLost = m.MaybeLost
 	r.EditedAt = m.EditedAt
+	r.WithoutPanel = m.WithoutPanel
 	r.ForwardTo = m.ForwardTo
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *roster.Node }); ok {
@@ -1166,6 +1167,9 @@ func (this *RosterRequest) EqualVT(that *RosterRequest) bool {
 		return false
 	}
 	if this.EditedAt != that.EditedAt {
+		return false
+	}
+	if this.WithoutPanel != that.WithoutPanel {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2471,6 +2475,18 @@ func (m *RosterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithoutPanel {
+		i--
+		if m.WithoutPanel {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.EditedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditedAt))
 		i--
@@ -3455,6 +3471,9 @@ func (m *RosterRequest) SizeVT() (n int) {
 	}
 	if m.EditedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EditedAt))
+	}
+	if m.WithoutPanel {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5950,6 +5969,26 @@ func (m *RosterRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutPanel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutPanel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9310,6 +9349,26 @@ func (m *RosterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutPanel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutPanel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

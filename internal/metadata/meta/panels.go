@@ -94,7 +94,7 @@ func (s *Server) movePanels(ctx context.Context, led []*timeline.Point) {
 
 // movePanel makes one change, or ends one that has begun. No change is called off, so it begins only if a quorum of each side answers.
 func (s *Server) movePanel(ctx context.Context, group uint32, known *roster.Roster) {
-	ctx, cancel := s.rt.WithTimeout(ctx, reconcileTimeout)
+	ctx, cancel := s.rt.WithTimeout(ctx, longestCall)
 	defer cancel()
 	if panel, cell := s.host.Panel(group), known.CellOf(group); panel != nil && !witness.IsJoint(panel) && known.PlannedPanel(cell) != nil {
 		joint, answers := witness.Enter(panel, cell, known.PlannedPanel(cell)), newOutcome()

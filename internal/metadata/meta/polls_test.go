@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
@@ -86,4 +87,30 @@ func TestOneFailedCallLeavesNoStoreUntold(t *testing.T) {
 		restartMachines(c, allMetas, backup)
 		c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
 	})
+}
+
+// A save takes longer than a call to a store that is not known to be slow. Requests may be shed, but none times out.
+func TestStoresWithVerySlowDisksOnlySlowTheClusterDown(t *testing.T) {
+	t.Parallel()
+	for _, fsync := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond} {
+		rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 6, Stores: 4}, func(c *rig.Cluster) {
+			c.Must(c.Append("default/old", []byte("x")))
+			for _, name := range storeNames(4) {
+				c.Disks[name].ShortestSync, c.Disks[name].LongestSync = fsync*9/10, fsync*11/10
+			}
+			end, appends := c.Runtime.Elapsed()+90*time.Second, 0
+			task.Each(c.Runtime, 36, 36, func(i int) {
+				for ; c.Runtime.Elapsed() < end; c.Sleep(time.Duration(c.Runtime.Random()%500) * time.Millisecond) {
+					var err error
+					if i%6 == 0 {
+						_, err = c.Files.Stat(context.Background(), "default/old")
+					} else if err = c.Append(fmt.Sprint("default/f", i), []byte("x")); err == nil {
+						appends++
+					}
+					c.Check(err == nil || errors.Is(err, flow.ErrOverloaded), "with fsyncs of %v: %v", fsync, err)
+				}
+			})
+			c.Check(appends >= 30*int(90*time.Second/(8*fsync)), "with fsyncs of %v, only %d appends were made", fsync, appends)
+		})
+	}
 }

@@ -32,7 +32,12 @@ type publishedRoster struct {
 	deltas *rosterDeltas
 	// lentEdit is the last edit that this replica has seen the panel save, without leading.
 	lentEdit atomic.Uint64
+	// lastEdit is the last that this replica has applied, or nil.
+	lastEdit atomic.Pointer[loggedEdit]
 }
+
+// loggedEdit is a roster's EditedAt, and a log index at or after that edit.
+type loggedEdit struct{ version, index uint64 }
 
 // load may return nil.
 func (p *publishedRoster) load() *rosterDeltas {
@@ -58,6 +63,7 @@ func (p *publishedRoster) forget() {
 	defer p.mu.Unlock()
 	p.deltas = nil
 	p.lentEdit.Store(0)
+	p.lastEdit.Store(nil)
 }
 
 // rosterFor returns what a heartbeat or a read of the roster may be told. That may be nil for a routine heartbeat.
@@ -113,9 +119,10 @@ func (s *Server) publish(ctx context.Context, applied *roster.Roster, wait time.
 
 // knowsWitnessed reports whether a roster has no other edits than one which has waited for the panel already.
 func (s *Server) knowsWitnessed(r *roster.Roster) bool {
-	published := s.published.load()
+	published, last := s.published.load(), s.published.lastEdit.Load()
 	return r.EditedAt != 0 && (published != nil && r.EditedAt == published.EditedAt ||
-		r.EditedAt == s.published.lentEdit.Load() || r.EditedAt == s.client.CachedRoster().GetEditedAt())
+		r.EditedAt == s.published.lentEdit.Load() || r.EditedAt == s.client.CachedRoster().GetEditedAt() ||
+		last != nil && r.EditedAt == last.version && s.host.WasWitnessed(roster.RootGroup, last.index))
 }
 
 // releaseProofs makes the second commit of a rotation, in case its gateway has not.
@@ -160,7 +167,7 @@ func (s *Server) tellBeforeLoan(ctx context.Context, w *contact, points []*timel
 			update.Checked = own
 		}
 		// A store that is ahead is told too, since only this answer waits for its fsync.
-		seen, err = s.tell(ctx, w.name, &timeline.Updates{Updates: []*timeline.Update{update}, Urgent: true})
+		seen, err = s.tell(ctx, w, []*timeline.Update{update})
 	}
 	if own := seen.Of(roster.RootGroup); err == nil && own != nil && precedes(update.Latest, own) && !seen.Unsaved {
 		return []witness.Verdict{witness.Agrees}

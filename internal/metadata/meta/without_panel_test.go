@@ -31,7 +31,6 @@ func TestTheRootGroupAdmitsNodesWithoutItsPanelButMakesNoEdit(t *testing.T) {
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		c.Must(c.Append("default/saved", []byte("saved")))
 		changeRosterTo(c, putRules("kept"))
-		c.Sleep(witnessWindow)
 		forEachNode(allStores[:2], c.CutPower)
 		_, err := c.Meta.ChangeRoster(context.Background(), putRules("refused"))
 		c.Check(err != nil, "an edit was acknowledged")

@@ -12,6 +12,13 @@ func (g *group) witnessedIndex() uint64 {
 	return 0
 }
 
+// WasWitnessed reports whether this node's replica knows from its log that the panel has saved an entry, which is from after the first panel.
+func (h *Host) WasWitnessed(group uint32, index uint64) (witnessed bool) {
+	g := h.group(group)
+	g.do(func() { witnessed = index+uint64(len(g.applied.UnwitnessedTerms)) <= g.applied.Index })
+	return witnessed
+}
+
 // keepUnwitnessed notes the entry at the state's index, and forgets those that it says were witnessed.
 // It may share its lists with an earlier state, whose part of them it leaves alone.
 func (s *State) keepUnwitnessed(data []byte) {
