@@ -25,7 +25,7 @@ It is answered after the fsync. Only committed and applied points are sent.
 | answer any query | Raft's read index; *and* a quorum, asked after the query came, has points that the leader holds; *and* every change in the view is acknowledged as above. If the quorum changed meanwhile, ask again |
 | elect a shard's leader, with a confirmed majority of votes | Before the votes count, a quorum has points that the candidate holds. The root group skips this |
 | elect any leader otherwise (a restart) | All stores are asked. A quorum answers, no store at all has a point that the candidate lacks, the marks agree, and no other group is outdated. The leader begins a timeline |
-| no quorum for three seconds | The request fails as unknown. A shard's leader steps down. The root's stays, records nodes, and refuses edits and reads of the roster |
+| no quorum for five seconds, or twenty while only its disks are slow | The request fails as unknown. A shard's leader steps down. The root's stays, records nodes, and refuses edits and reads of the roster |
 | any store has a point that a leader lacks | That node's groups step down, and elect as after a restart |
 | change the panel | The leader sees a plan that differs, and a majority of it answers. It commits `{members: plan, former: old}`. Once that entry is acknowledged (by both), it commits `{members: plan}`. One change at a time, and none is called off |
 | tell the others | Each second a leader tells a few stores that lag, members or not |
@@ -60,6 +60,9 @@ It is answered after the fsync. Only committed and applied points are sent.
 - I let the root group's leader stay whatever happened. If only that one node is cut off from the stores, no key can be checked although two others could serve. Shards were also handed back to it again and again.
 - A recovery first named any store that answers. With three read-only disks among six, it named those again. A store now says whether its last save worked.
   That test also showed that such a store never learned of a new timeline, as its answer was an error, and so could not be copied from.
+- One second for each call was harmless while a request could go on without an answer. With fsyncs of 1.2 s on all stores, 5 appends of 96 succeeded. A store that still answers questions now gets ten seconds.
+  The same run showed that a store which is never idle missed its retries. With fsyncs of 0.6 s, 30 writers now make about 870 appends in 90 s, where they made 1,436 without waiting for the witnesses.
+- The root group admitted nodes without its panel, but `quarry node add` first read the roster, which needed it. The simulated tests start their stores directly, and missed that.
 
 ## What remains
 

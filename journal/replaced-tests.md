@@ -917,6 +917,7 @@ Elsewhere:
 |---|---|
 | `TestStatusAndFsckFollowACopyCount`, `TestTheSweepKeepsTheLastCopyOfALiveSlab`, `TestADiskWhoseWritesHangIsStillASource`, `TestAStoreThatWasGivenUpIsStillASource` | All groups must wait, and then the operator names new panels |
 | `TestADeadWritersSlabKeepsAStoppedShardsBytes`, `TestADeadWritersSlabIsRepairedBeforeItsLeaseLapses`, `TestCompressedFilesMoveAwayFromALostFrame` | A dead store returns with an empty disk before the read |
+| `TestEmptiedStoreIsRefilled`, `TestRolledBackStoreIsBroughtUpToDate`, `TestRotIsNeverServedAndIsRepaired`, `TestCopiesThatCannotBeOpenedAreReplaced` | The same, on real processes. The third also does so while its reads are to meet the rot, as they would otherwise be refused before |
 | `TestAReplacedCopyOutlivesARottenSuccessor`, "away and reported" | The report comes just before the last two stores stop |
 | `TestAStoreThatRestartsOutOfTouchKeepsRoomForItsStagedBytes` | Only the stores' questions to the shards are dropped, not all that they send |
 | `TestALostSlabKeepsNoOtherFromBeingRead` | Seven stores, not six, of which three die |
