@@ -100,7 +100,7 @@ func eachKindOfSlab(t *testing.T, script func(c *rig.Cluster, content []byte, re
 
 func TestAFileWithoutCopiesIsCalledLost(t *testing.T) {
 	eachKindOfSlab(t, func(c *rig.Cluster, content []byte, record *catalog.Slab) {
-		destroyCopies(c, record, 0, record.Code.FailuresTolerated()+1)
+		destroyCopies(c, record, 0, len(record.Copies)) // The repacker would save a stripe's remaining data fragments.
 		longer := append(bytes.Clone(content), "a later line"...)
 		c.Must(c.Append(forgedName, longer[len(content):]))
 		c.Must(c.Append("default/sound", content))
@@ -164,14 +164,22 @@ func TestNothingIsCalledLostWhileACopyMayReturn(t *testing.T) {
 	}
 }
 
-func TestNothingIsCalledLostBeforeTheRosterKnowsOfTheEmptyFolders(t *testing.T) {
+func TestNothingIsCalledLostBeforeTheRosterKnowsOfAnEmptyFolder(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
-		forgeable(c, entry.Tier_TIER_HOT)
+		_, record := forgeable(c, entry.Tier_TIER_HOT)
+		destroyCopies(c, record, 0, 3)
+		wantLost(c, forgedName)
 		m := mounts{c, map[string]rig.Folder{}, map[string]bool{}}
-		for _, name := range c.Stores(forgedName) {
-			m.cutOff(name)
+		c.Carry = func(_ context.Context, from string, _ rpc.Message) error {
+			if from == "store-1" {
+				return context.DeadlineExceeded
+			}
+			return nil
 		}
-		m.unmountUpTo(3)
+		m.unmountUpTo(1)
+		c.Sleep(100 * time.Millisecond)
+		known := c.Meta.Roster().Node("store-1")
+		c.Check(known.Serving() && !known.Emptied, "the roster has %v", known)
 		wantInDoubt(c, forgedName, "store-1")
 	})
 }
