@@ -941,3 +941,10 @@ These went with [the new dates and turns](order-of-requests.md). Nobody else has
 | `TestAPipelineBehindAnAnsweredWriteKeepsItsTail`, `TestAClientThatKeepsItsPipelineFullIsAnswered` (both marked) | Each is now a stated limit | Each client does what that limit asks: it closes only its half, or waits for its first answer |
 | `TestALongPipelinedUploadKeepsItsTail` | Its limits on the sending timed the disk | The same bytes and files. It fails if a file is missing, or none is stored for a minute. After the close that was 20 s; a lost file never comes, so the longer wait hides none |
 | `TestHLSUploadEqualsWhatFFmpegWritesToAFolder` | Not wrong | Renamed. It also has deletes, DASH and haproxy, and fails on a file too many |
+
+## Two tests of lost bytes
+
+Nobody else has checked these yet.
+
+- `TestNothingIsCalledLostBeforeTheRosterKnowsOfAnEmptyFolder` cut off all stores, which stops a panel. The cut also dropped their answers, so it did not test their refusal. It now silences only one store's own calls, and fails if that refusal is taken out.
+- `TestAFileWithoutCopiesIsCalledLost` destroyed three fragments of six, and demanded that fsck names the whole file. It named three quarters, which fits the repacker saving the fourth data fragment. It now destroys all six. Three of six are still tested by `TestAcceptingTheLossOfADeadStoreMakesItCertain`, but without the ranges.
