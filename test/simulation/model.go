@@ -165,8 +165,10 @@ func (s step) changed(old *file, in family) *file {
 		if f.ruled = (ruled{}); r.Expiry == nil {
 			f.ruled.life = cmp.Or(in.rules[f.creator.name].of(s.name), forEver())
 		}
-		if in.files[s.name] = nil; old != nil && slices.Contains(in.files[:], old) {
-			f.ruled = f.ruled.named(s.name, s.name, nil)
+		if names := in.namesOf(old); len(names) > 1 {
+			for _, name := range names {
+				f.ruled = f.ruled.named(s.name, name, in.rules[f.creator.name])
+			}
 		}
 	}
 	f.unseen = true

@@ -89,23 +89,27 @@ func (s step) outcomesOfRule(before family) (after []family) {
 	return after
 }
 
+// namesOf returns a file's names in the order in which they came. Where two rules lengthen a life at once, the origin is the last that does.
+func (f family) namesOf(subject *file) (names []int) {
+	for name := range f.files {
+		if subject != nil && f.files[name] == subject {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b int) int { return cmp.Compare(subject.namedAs[a], subject.namedAs[b]) })
+	return names
+}
+
 func (r *ruling) applied(f family, old *file) *file {
 	if old.ruled == (ruled{}) {
 		return old
 	}
-	var names []int
-	for name := range f.files {
-		if f.files[name] == old {
-			names = append(names, name)
-		}
-	}
+	names := f.namesOf(old)
 	changed := *old
 	if r.existing && (r.narrow == life{} || !slices.Contains(names, 0)) {
 		changed.ruled = ruled{life: r.wide}
 		return &changed
 	}
-	// Where two rules lengthen a life at once, the origin is the last that does, in the order in which the names came.
-	slices.SortFunc(names, func(a, b int) int { return cmp.Compare(old.namedAs[a], old.namedAs[b]) })
 	if origin := old.ruled.origin - 1; origin >= 0 {
 		names = append(names, origin)
 	}

@@ -65,16 +65,23 @@ func (c *LifetimeChange) matters() bool {
 	return c != nil && (c.Existing || !c.Before.EqualVT(c.After))
 }
 
-// RuledNames returns the names whose rules may keep a file. A guest link gives its bucket no say.
-func (e *Entry) RuledNames() (names []string) {
+// RuledNames are the names whose rules may keep a file. A guest link gives its bucket no say.
+type RuledNames struct {
+	// All begins with those that the file has in its bucket, and may end with the one whose rule gave its expiry.
+	All []string
+	own int
+}
+
+// RuledNames returns none if a request has set the expiry.
+func (e *Entry) RuledNames() RuledNames {
 	if e.ExpirySource == ExpirySource_EXPIRY_SOURCE_REQUEST {
-		return nil
+		return RuledNames{}
 	}
-	names = e.ownNames()
-	if e.RuledAs != "" && !slices.Contains(names, e.RuledAs) {
-		names = append(names, e.RuledAs)
+	own := e.ownNames()
+	if e.RuledAs != "" && !slices.Contains(own, e.RuledAs) {
+		return RuledNames{append(own, e.RuledAs), len(own)}
 	}
-	return names
+	return RuledNames{own, len(own)}
 }
 
 func (e *Entry) ownNames() (names []string) {
@@ -91,19 +98,26 @@ func (e *Entry) SetExpiry(expiry *Expiry, source ExpirySource) {
 	e.Expiry, e.ExpirySource, e.RuledAs = expiry, source, ""
 }
 
-// Follow applies one change of rules, given as what it means for each of RuledNames, and reports whether it concerns the file.
+// Follow applies one change of rules, given as what it means for each of the names, and reports whether it concerns the file.
 // The entry must be settled, and as it was when the change was made. Then the result is the same whenever it is worked out.
-func (e *Entry) Follow(changes map[string]*LifetimeChange) bool {
-	names := slices.DeleteFunc(e.RuledNames(), func(name string) bool { return !changes[name].matters() })
-	if len(names) == 0 || e.ExpiresAt() <= changes[names[0]].At {
+func (e *Entry) Follow(names RuledNames, changes []*LifetimeChange) bool {
+	if len(changes) > names.own && names.All[names.own] != e.RuledAs { // An earlier change has ended that name's say.
+		changes = changes[:names.own]
+	}
+	first := slices.IndexFunc(changes, (*LifetimeChange).matters)
+	if first < 0 || e.ExpirySource == ExpirySource_EXPIRY_SOURCE_REQUEST || e.ExpiresAt() <= changes[first].At {
 		return false
 	}
-	if own := e.ownNames(); len(own) > 0 && !slices.ContainsFunc(own, func(name string) bool { return !changes[name].GetExisting() }) {
-		names = own
-		e.SetExpiry(changes[own[0]].After.forFile(), ExpirySource_EXPIRY_SOURCE_RULES)
+	if own := changes[:names.own]; len(own) > 0 && !slices.ContainsFunc(own, func(c *LifetimeChange) bool { return !c.GetExisting() }) {
+		changes = own
+		e.SetExpiry(own[0].After.forFile(), ExpirySource_EXPIRY_SOURCE_RULES)
 	}
-	for _, name := range names {
-		e.lengthen(name, changes[name].After)
+	var applied []*LifetimeChange // Hundreds of names may share one.
+	for i, c := range changes {
+		if !slices.Contains(applied, c) && c.matters() {
+			applied = append(applied, c)
+			e.lengthen(names.All[i], c.After)
+		}
 	}
 	return true
 }
@@ -127,6 +141,13 @@ func (e *Entry) SettleExpiry(rules *RuleSet, name string) {
 	e.rememberRule(name)
 }
 
+// SettleIfLinked goes before a put under one of the file's names, or the loss of one. Only an older release leaves a linked file unsettled.
+func (e *Entry) SettleIfLinked(rules *RuleSet) {
+	if len(e.Links) > 1 {
+		e.Settle(rules.DefaultExpiry)
+	}
+}
+
 func (e *Entry) rememberRule(name string) {
 	if e.ExpirySource == ExpirySource_EXPIRY_SOURCE_RULES && e.Expiry != nil {
 		e.RuledAs = cmp.Or(e.RuledAs, name)
@@ -143,10 +164,15 @@ func (e *Entry) ReplaceExpiry(name string, expiry *Expiry, source ExpirySource) 
 	e.rememberRule(name)
 }
 
-// ComeUnder keeps a file for as long as the rule of a new name says, if there is one.
-func (e *Entry) ComeUnder(rules *RuleSet, link *Link) {
-	if rule := rules.deciding(link.Name, (*Rule).TTL); rule != nil && !link.Guest && e.ExpirySource == ExpirySource_EXPIRY_SOURCE_RULES {
-		e.lengthen(link.Name, rule.Expiry)
+// ComeUnder keeps a file for as long as the rule of each of its names says. A name without a rule has no say.
+func (e *Entry) ComeUnder(rules *RuleSet) {
+	if e.ExpirySource != ExpirySource_EXPIRY_SOURCE_RULES {
+		return
+	}
+	for _, name := range e.ownNames() {
+		if rule := rules.deciding(name, (*Rule).TTL); rule != nil {
+			e.lengthen(name, rule.Expiry)
+		}
 	}
 }
 

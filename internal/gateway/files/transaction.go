@@ -38,7 +38,7 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 	decide.FollowsRules, decide.DatesFile, decide.StandsIn = true, true, w.route.lost != nil
 	var replaced *catalog.Info
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
-		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination}
+		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination, FollowsRules: true}
 		times = w.term.Times(entry.ShardOf(held.Pointer.File))
 		freeze.BeganAt, freeze.AwaitedAt, freeze.HeardAt, freeze.Age, freeze.Timing = times.BeganAt, times.AwaitedAt, times.HeardAt, times.Age, times.Timing
 		if t.KeepsSource {

@@ -81,12 +81,12 @@ func (v *View) walkExtents(q *Audit, a *Answer, visit func(*entry.Entry, *entry.
 		}
 		return a.More
 	}
-	v.r.Scan(entrySpace.key(q.GetFile()), entrySpace.end(), func(key, value []byte) bool {
-		e, from := decode[entry.Entry](key, value), int64(0)
+	v.scanEntries(q.GetFile(), func(e *entry.Entry) bool {
+		from := int64(0)
 		if e.Id == q.GetFile() {
 			from = q.GetOffset()
 		}
-		if v.rules.follow(e); full(e.Id, from) || e.ExpiresAt() <= v.summary.Now {
+		if full(e.Id, from) || e.ExpiresAt() <= v.summary.Now {
 			return !a.More
 		}
 		v.pages.scanExtents(e, from, entry.MaxSize, func(x *entry.Extent) bool {

@@ -126,6 +126,9 @@ func (s *Shard) raiseVersion(e *entry.Entry) {
 // alter makes the next version of a file, and returns the offset at which an append went.
 func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 	s.raiseVersion(e)
+	if c.FollowsRules {
+		e.SettleIfLinked(s.rules.current())
+	}
 	switch c.Verb {
 	case Verb_VERB_APPEND:
 		offset = e.Size
@@ -138,6 +141,9 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		s.layouts.empty(e)
 		e.CreatedAt, e.CreatedDoubt, e.Horizon, e.Ingested = s.summary.Now, s.doubt(), 0, false
 		e.ReplaceExpiry(c.Target.Name, s.rules.expiryOf(c, c.Target.Name), c.expirySource())
+		if c.FollowsRules {
+			e.ComeUnder(s.rules.current())
+		}
 		markRewritten(e, 0)
 		s.write(e, 0, c)
 	case Verb_VERB_OVERWRITE:

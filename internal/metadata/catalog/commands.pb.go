@@ -1297,6 +1297,8 @@ type Change struct {
 	CheckedFor uint64 `protobuf:"varint,160,opt,name=checked_for,json=checkedFor,proto3" json:"checked_for,omitempty"`
 	// The request names the expiry, so no rule is to change that. Changes from before protocol 7 lack this.
 	OwnExpiry bool `protobuf:"varint,30,opt,name=own_expiry,json=ownExpiry,proto3" json:"own_expiry,omitempty"`
+	// A put or a delete leaves the file under the rules of all its names. Changes from before protocol 7 lack this.
+	FollowsRules bool `protobuf:"varint,31,opt,name=follows_rules,json=followsRules,proto3" json:"follows_rules,omitempty"`
 	// The append has ingested log records.
 	Ingested bool `protobuf:"varint,50,opt,name=ingested,proto3" json:"ingested,omitempty"`
 	// Unless it is zero, the shard's rule set must have a lower revision: the sender has chosen the name by a bucket's settings.
@@ -1527,6 +1529,13 @@ func (x *Change) GetCheckedFor() uint64 {
 func (x *Change) GetOwnExpiry() bool {
 	if x != nil {
 		return x.OwnExpiry
+	}
+	return false
+}
+
+func (x *Change) GetFollowsRules() bool {
+	if x != nil {
+		return x.FollowsRules
 	}
 	return false
 }
@@ -2109,6 +2118,8 @@ type Freeze struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Pointer     *Pointer               `protobuf:"bytes,2,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	// As in a Change that deletes the name.
+	FollowsRules bool `protobuf:"varint,31,opt,name=follows_rules,json=followsRules,proto3" json:"follows_rules,omitempty"`
 	// The destination, and the times as in a Change.
 	Name      string `protobuf:"bytes,70,opt,name=name,proto3" json:"name,omitempty"`
 	AwaitedAt int64  `protobuf:"varint,71,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
@@ -2165,6 +2176,13 @@ func (x *Freeze) GetPointer() *Pointer {
 		return x.Pointer
 	}
 	return nil
+}
+
+func (x *Freeze) GetFollowsRules() bool {
+	if x != nil {
+		return x.FollowsRules
+	}
+	return false
 }
 
 func (x *Freeze) GetName() string {
@@ -4494,7 +4512,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xa4\b\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xc9\b\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -4532,7 +4550,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vchecked_for\x18\xa0\x01 \x01(\x04R\n" +
 	"checkedFor\x12\x1d\n" +
 	"\n" +
-	"own_expiry\x18\x1e \x01(\bR\townExpiry\x12\x1a\n" +
+	"own_expiry\x18\x1e \x01(\bR\townExpiry\x12#\n" +
+	"\rfollows_rules\x18\x1f \x01(\bR\ffollowsRules\x12\x1a\n" +
 	"\bingested\x182 \x01(\bR\bingested\x12\x1f\n" +
 	"\vrules_below\x183 \x01(\x04R\n" +
 	"rulesBelow\"\xde\x01\n" +
@@ -4583,10 +4602,11 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x10\n" +
 	"\x03age\x18y \x01(\x03R\x03age\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xe2\x02\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x87\x03\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
-	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x12\n" +
+	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12#\n" +
+	"\rfollows_rules\x18\x1f \x01(\bR\ffollowsRules\x12\x12\n" +
 	"\x04name\x18F \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"awaited_at\x18G \x01(\x03R\tawaitedAt\x12\x19\n" +

@@ -560,6 +560,7 @@ func (m *Change) CloneVT() *Change {
 	r.Timing = m.Timing.CloneVT()
 	r.CheckedFor = m.CheckedFor
 	r.OwnExpiry = m.OwnExpiry
+	r.FollowsRules = m.FollowsRules
 	r.Ingested = m.Ingested
 	r.RulesBelow = m.RulesBelow
 	if rhs := m.Key; rhs != nil {
@@ -786,6 +787,7 @@ func (m *Freeze) CloneVT() *Freeze {
 	r := new(Freeze)
 	r.Transaction = m.Transaction
 	r.Pointer = m.Pointer.CloneVT()
+	r.FollowsRules = m.FollowsRules
 	r.Name = m.Name
 	r.AwaitedAt = m.AwaitedAt
 	r.BeganAt = m.BeganAt
@@ -2761,6 +2763,9 @@ func (this *Change) EqualVT(that *Change) bool {
 	if this.OwnExpiry != that.OwnExpiry {
 		return false
 	}
+	if this.FollowsRules != that.FollowsRules {
+		return false
+	}
 	if this.SizedEtag != that.SizedEtag {
 		return false
 	}
@@ -3034,6 +3039,9 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 		return false
 	}
 	if !this.Pointer.EqualVT(that.Pointer) {
+		return false
+	}
+	if this.FollowsRules != that.FollowsRules {
 		return false
 	}
 	if this.Name != that.Name {
@@ -5396,6 +5404,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.FollowsRules {
+		i--
+		if m.FollowsRules {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.OwnExpiry {
 		i--
 		if m.OwnExpiry {
@@ -6184,6 +6204,18 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.FollowsRules {
+		i--
+		if m.FollowsRules {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Pointer != nil {
 		size, err := m.Pointer.MarshalToSizedBufferVT(dAtA[:i])
@@ -9035,6 +9067,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.OwnExpiry {
 		n += 3
 	}
+	if m.FollowsRules {
+		n += 3
+	}
 	if m.SizedEtag {
 		n += 3
 	}
@@ -9274,6 +9309,9 @@ func (m *Freeze) SizeVT() (n int) {
 	if m.Pointer != nil {
 		l = m.Pointer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FollowsRules {
+		n += 3
 	}
 	l = len(m.Name)
 	if l > 0 {
@@ -12753,6 +12791,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OwnExpiry = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsRules = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SizedEtag", wireType)
@@ -14204,6 +14262,26 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsRules = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
@@ -21914,6 +21992,26 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OwnExpiry = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsRules = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SizedEtag", wireType)
@@ -23369,6 +23467,26 @@ func (m *Freeze) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsRules = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)

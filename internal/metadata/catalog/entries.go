@@ -47,6 +47,15 @@ func (t *entryTable) scan(after uint64, visit func(*entry.Entry) bool) {
 	visitUnflushed(math.MaxUint64)
 }
 
+// scanEntries visits the entries from a file on, as get would return them, until visit returns false.
+func (v *View) scanEntries(from uint64, visit func(*entry.Entry) bool) {
+	v.r.Scan(entrySpace.key(from), entrySpace.end(), func(key, value []byte) bool {
+		e := decode[entry.Entry](key, value)
+		v.rules.follow(e)
+		return visit(e)
+	})
+}
+
 // put notes a new or changed entry; nil deletes it.
 func (t *entryTable) put(file uint64, e *entry.Entry) { t.records.put(file, e) }
 

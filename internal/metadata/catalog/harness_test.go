@@ -131,7 +131,7 @@ func (h *harness) prepare(e *entry.Entry, extents []*entry.Extent, into *Slab) *
 func (h *harness) transact(t *Transaction, assembly *Assembly) *Result {
 	pointer := h.do(&Command_Lock{&Lock{Transaction: t.Id, Name: t.Destination}}).Pointer
 	decide := &Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: pointer.GetGeneration(), Assembly: assembly, FollowsRules: true}
-	if pointer != nil && h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer}}).Outcome == Outcome_OUTCOME_DONE {
+	if pointer != nil && h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer, FollowsRules: true}}).Outcome == Outcome_OUTCOME_DONE {
 		decide.Replaced = pointer
 	}
 	result := h.do(&Command_Decide{decide})

@@ -13,12 +13,11 @@ import (
 // remoteLinks returns a page of the links whose bindings should be in other shards, but for those that have a stand-in.
 func (v *View) remoteLinks(q *Page) *Answer {
 	a, visited, bytes := &Answer{}, 0, 0
-	v.r.Scan(entrySpace.key(q.GetAfter()+1), entrySpace.end(), func(key, value []byte) bool {
+	v.scanEntries(q.GetAfter()+1, func(e *entry.Entry) bool {
 		if a.More = visited >= MaxPage || bytes >= maxLayoutBytes; a.More {
 			return false
 		}
-		e := decode[entry.Entry](key, value)
-		a.LastId, visited, bytes = e.Id, visited+len(e.Links), bytes+len(value)
+		a.LastId, visited, bytes = e.Id, visited+len(e.Links), bytes+e.SizeVT()
 		for _, link := range e.Links {
 			if entry.ShardOfName(link.Name, v.Shards) != v.Shard && e.ExpiresAt() > v.summary.Now && !hasStandIn(e, link) {
 				a.RemoteLinks = append(a.RemoteLinks, &Target{Name: link.Name, Pointer: &Pointer{File: e.Id, Generation: link.Generation}})

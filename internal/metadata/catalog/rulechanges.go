@@ -1,11 +1,12 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
-	"maps"
+	"iter"
 	"slices"
+	"sort"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
 )
@@ -78,26 +79,24 @@ func (t *ruleTable) follow(e *entry.Entry) (concerned bool) {
 	if !t.behindRules(e) {
 		return false
 	}
-	byNumber := map[uint64]map[string]*entry.LifetimeChange{}
-	for _, name := range e.RuledNames() {
-		t.scanLifetimeChanges(name, e.FollowedChange, func(change *entry.LifetimeChange) {
-			if byNumber[change.Number] == nil {
-				byNumber[change.Number] = map[string]*entry.LifetimeChange{}
+	names := e.RuledNames()
+	pending := t.pendingChanges(names.All, e.FollowedChange)
+	if concerned = len(pending) > 0 && e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_UNSETTLED; concerned {
+		first := make([]*entry.LifetimeChange, len(names.All))
+		for changes := range byNumber(pending, len(first)) {
+			for i := range first {
+				first[i] = cmp.Or(first[i], changes[i])
 			}
-			byNumber[change.Number][name] = change // The longest prefix comes last.
-		})
-	}
-	numbers := slices.Sorted(maps.Keys(byNumber))
-	if concerned = len(numbers) > 0 && e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_UNSETTLED; concerned {
+		}
 		e.Settle(func(name string) *entry.Expiry {
-			if i := slices.IndexFunc(numbers, func(number uint64) bool { return byNumber[number][name] != nil }); i >= 0 {
-				return byNumber[numbers[i]][name].Before
+			if change := first[slices.Index(names.All, name)]; change != nil {
+				return change.Before
 			}
 			return t.current().DefaultExpiry(name)
 		})
 	}
-	for _, number := range numbers {
-		concerned = e.Follow(byNumber[number]) || concerned
+	for changes := range byNumber(pending, len(names.All)) {
+		concerned = e.Follow(names, changes) || concerned
 	}
 	e.FollowedChange = t.summary.RuleChanges
 	return concerned
@@ -107,25 +106,63 @@ func (c *core) behindRules(e *entry.Entry) bool {
 	return c.summary.RuleWalk != nil && e != nil && e.FollowedChange < c.summary.RuleChanges
 }
 
-// scanLifetimeChanges visits the changes with numbers beyond one whose prefixes include a name.
-func (c *core) scanLifetimeChanges(name string, after uint64, visit func(*entry.LifetimeChange)) {
-	first := c.summary.RuleWalk.Pass
+// pendingChange is a record, with the indexes of the names that its prefix includes.
+type pendingChange struct {
+	*entry.LifetimeChange
+	names []int
+}
+
+// pendingChanges returns the changes of some names with numbers beyond one, by number and then by the length of the prefix.
+// It reads no record twice, however many names there are.
+func (c *core) pendingChanges(names []string, after uint64) (pending []pendingChange) {
+	if len(names) == 0 {
+		return nil
+	}
+	sorted := make([]int, len(names))
+	for i := range sorted {
+		sorted[i] = i
+	}
+	slices.SortFunc(sorted, func(a, b int) int { return strings.Compare(names[a], names[b]) })
+	first, prefixAt := c.summary.RuleWalk.Pass, len(lifetimeChangeKey(0, ""))
 	c.r.SkipScan(lifetimeChangeSpace.key(first), lifetimeChangeSpace.key(first+2), func(key, value []byte) ([]byte, bool) {
 		c.charge(1)
 		pass, length := number(key, 0), number(key, 1)
-		if length > uint64(len(name)) {
-			return lifetimeChangeSpace.key(pass + 1), true
-		}
-		prefix := lifetimeChangeKey(pass, name[:length])
-		switch wanted := binary.BigEndian.AppendUint64(prefix, after+1); {
-		case bytes.Compare(key, wanted) < 0:
-			return wanted, true
-		case !bytes.HasPrefix(key, prefix):
+		prefix := string(key[prefixAt:][:length])
+		rest := sorted[sort.Search(len(sorted), func(i int) bool { return names[sorted[i]] >= prefix }):]
+		included := rest[:sort.Search(len(rest), func(i int) bool { return !strings.HasPrefix(names[rest[i]], prefix) })]
+		switch {
+		case len(rest) == 0:
 			return lifetimeChangeSpace.key(pass, length+1), true
+		case len(included) == 0:
+			next := names[rest[0]]
+			return append(lifetimeChangeSpace.key(pass, length), next[:min(len(next), len(prefix))]...), true
+		case binary.BigEndian.Uint64(key[prefixAt+len(prefix):]) <= after:
+			return binary.BigEndian.AppendUint64(lifetimeChangeKey(pass, prefix), after+1), true
 		}
-		visit(decode[entry.LifetimeChange](key, value))
+		pending = append(pending, pendingChange{decode[entry.LifetimeChange](key, value), included})
 		return nil, true
 	})
+	slices.SortStableFunc(pending, func(a, b pendingChange) int { return cmp.Compare(a.Number, b.Number) })
+	return pending
+}
+
+// byNumber yields what each change of rules means for each of so many names. It reuses its slice.
+func byNumber(pending []pendingChange, names int) iter.Seq[[]*entry.LifetimeChange] {
+	return func(yield func([]*entry.LifetimeChange) bool) {
+		changes := make([]*entry.LifetimeChange, names)
+		for i, p := range pending {
+			for _, name := range p.names {
+				changes[name] = p.LifetimeChange // The longest prefix comes last.
+			}
+			if i+1 < len(pending) && pending[i+1].Number == p.Number {
+				continue
+			}
+			if !yield(changes) {
+				return
+			}
+			clear(changes)
+		}
+	}
 }
 
 // awaitsWalk reports whether a change of rules has moved a file's expiry, and coverExpiry has yet to follow.

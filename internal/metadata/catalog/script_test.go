@@ -194,7 +194,7 @@ func (s *script) playChange(verb Verb, name string, o options) string {
 		Tier: entry.Tier(entry.Tier_value["TIER_"+strings.ToUpper(cmp.Or(o["tier"], "cold"))]),
 	}
 	if _, old := o["old"]; !old { // As in a log from before protocol 7.
-		c.OwnExpiry = o["ttl"] != "" || verb == Verb_VERB_SET_EXPIRY
+		c.OwnExpiry, c.FollowsRules = o["ttl"] != "" || verb == Verb_VERB_SET_EXPIRY, true
 	}
 	_, c.Ingested = o["ingested"]
 	if length := o.number("bytes"); length > 0 {
