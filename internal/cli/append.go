@@ -17,7 +17,7 @@ func (a *app) appendCommand() *cobra.Command {
 		Use:   "append NAME [LOCAL]",
 		Short: "Add to the end of a file, from a local file or a pipe",
 		Long: `Add to the end of a file, creating it if it is missing. The expiry flags count
-only then.
+only then, but "--ttl none" also makes a file permanent that would expire.
 
 A local file of up to 64 MiB is one atomic append. A pipe is appended as it
 flows, in whole lines where it has them, so that several can feed one file.
@@ -66,7 +66,7 @@ kept in the file that --unstored names. The exit code is then 9.`,
 					losses.kept.keepLinesApart()
 				}
 			}
-			s := &stream{expiry: expiry, losses: losses, size: size}
+			s := &stream{expiry: expiry, losses: losses, size: size, unkept: map[string]error{}}
 			return a.appendStream(cmd, source, s, func() error {
 				if split {
 					return s.splitInto(args[0])
@@ -91,7 +91,9 @@ func (a *app) appendWhole(cmd *cobra.Command, file client.File, source io.Reader
 	if bar.finish(); err != nil {
 		return err
 	}
-	warnIfStillExpiring(cmd, expiry, file, appended.Info)
+	if err := keepIfAsked(cmd.Context(), expiry, file, &appended.Info); err != nil {
+		return err
+	}
 	return a.print(cmd, appended, nil)
 }
 

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -46,8 +48,8 @@ type stream struct {
 	// stopped is why nothing more is sent. What is still read is reported as not stored.
 	stopped  error
 	printErr error
-	// warned is set once a file has been named whose expiry the flags could not change.
-	warned bool
+	// unkept names the files that "--ttl none" could not make permanent.
+	unkept map[string]error
 }
 
 // appendStream runs work on a stream, which handles the signals from the start.
@@ -81,7 +83,7 @@ func (s *stream) run(send func([]byte), finish func()) error {
 	if s.input.local && !s.input.exhausted {
 		s.stopped = cmp.Or(s.stopped, readErr, errInterrupted)
 	}
-	return errors.Join(s.losses.verdict(s.stopped, s.input.exhausted), readErr, s.printErr)
+	return errors.Join(s.losses.verdict(s.stopped, s.input.exhausted), readErr, s.printErr, errors.Join(slices.Collect(maps.Values(s.unkept))...))
 }
 
 // handleSignals ends the input at the first signal, and gives up at the second.
@@ -126,8 +128,12 @@ func (s *stream) ship(appends []client.Append) []client.Shipped {
 		appends[i].Options = []client.WriteOption{client.WithExpiry(s.expiry)}
 	}
 	results := s.shipper.AppendAll(ctx, appends)
-	for i, result := range results {
-		s.warned = s.warned || warnIfStillExpiring(s.cmd, s.expiry, appends[i].File, result.Info)
+	for i, sent := range appends {
+		if err := keepIfAsked(ctx, s.expiry, sent.File, &results[i].Info); err != nil {
+			s.unkept[results[i].FileID] = err
+		} else {
+			delete(s.unkept, results[i].FileID)
+		}
 	}
 	if announced && !gaveUp && ctx.Err() == nil {
 		s.cmd.PrintErrln("quarry: the cluster answers again")

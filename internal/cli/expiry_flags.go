@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,11 +61,15 @@ func (f *expiryFlags) expiry() (client.Expiry, error) {
 	return client.AfterCreation(ttl), nil
 }
 
-// warnIfStillExpiring says so if an append with "--ttl none" has met a file that expires, and reports whether it did.
-func warnIfStillExpiring(cmd *cobra.Command, asked client.Expiry, file client.File, info client.Info) bool {
-	if asked != client.Never() || info.Expires.IsZero() {
-		return false
+// keepIfAsked makes a file permanent that an append with "--ttl none" has found expiring. The append itself sets only a new file's expiry.
+func keepIfAsked(ctx context.Context, asked client.Expiry, file client.File, appended *client.Info) error {
+	if asked != client.Never() || appended.Expires.IsZero() {
+		return nil
 	}
-	cmd.PrintErrf("quarry: %s still expires %s, as --ttl counts only for a new file: \"quarry expire\" can keep it\n", file, formatTime(info.Expires))
-	return true
+	if _, err := file.SetExpiry(ctx, asked, client.IfFileID(appended.FileID)); err != nil {
+		// It is not wrapped, as its exit code could tell a script to append again.
+		return fmt.Errorf(`the data is stored, but %s may still expire %s, so keep it with "quarry expire": %s`, file, formatTime(appended.Expires), err.Error())
+	}
+	appended.Expires = time.Time{}
+	return nil
 }
