@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
@@ -72,7 +71,6 @@ func (s *Service) Open(ctx context.Context, name string, part Range) (*Reader, e
 }
 
 func (f *fetcher) open(ctx context.Context, target *catalog.Target, part Range, ask asker) (*Reader, error) {
-	var missed []uint64
 	for attempt := 0; ; attempt++ {
 		v, err := f.finder.find(ctx, &catalog.FileQuery{Target: target, Limit: catalog.MaxPage, From: part.From, To: part.To}, ask)
 		if err != nil {
@@ -86,15 +84,9 @@ func (f *fetcher) open(ctx context.Context, target *catalog.Target, part Range, 
 			return r, nil
 		}
 		r.Close()
-		unread, _ := errors.AsType[*chunks.ReadError](err)
-		if unread == nil || !errors.Is(err, chunks.ErrGone) && !errors.Is(err, chunks.ErrLost) || attempt == maxRestarts {
+		if !errors.Is(err, chunks.ErrGone) || attempt == maxRestarts {
 			return nil, err
 		}
-		// A repack may just have moved the bytes. They are lost only if a newer layout needs the same slab.
-		if slab := unread.Slabs[0]; slices.Contains(missed, slab) && (errors.Is(err, chunks.ErrLost) || f.chunks.Inquire(ctx, slab).Vanished()) {
-			return nil, chunks.LostIn(slab)
-		}
-		missed = append(missed, unread.Slabs[0])
 	}
 }
 

@@ -46,6 +46,7 @@ func (r *Reader) fetchAhead() error {
 			break
 		}
 		buffer := f.buffers.Get(int(min(length, r.Range.To-r.offset)))
+		from := r.offset
 		data, parts, err := r.nextWindow(*buffer)
 		if err != nil {
 			return err
@@ -56,7 +57,7 @@ func (r *Reader) fetchAhead() error {
 		}
 		wait := reserve(f.rt.Elapsed(), len(data))
 		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(f.rt, func() ([]byte, error) {
-			return data, f.fetch(r.ctx, parts, len(data), wait)
+			return data, r.judgeLoss(Range{from, from + int64(len(data))}, f.fetch(r.ctx, parts, len(data), wait))
 		})})
 	}
 	return nil

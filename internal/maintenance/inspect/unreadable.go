@@ -91,7 +91,7 @@ func (c *check) nameUnreadable(ctx context.Context, after uint64) (*Unreadable, 
 	return &n.page, ctx.Err()
 }
 
-// visitPage asks twice for a page that uses troubled slabs, as all of those may be too many for one query.
+// visitPage asks again for a page that uses troubled slabs, as all of those may be too many for one query.
 func (n *naming) visitPage(ctx context.Context, shard uint32, cursor *catalog.Audit) (next *catalog.Audit, _ error) {
 	answer, err := n.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Audit{Audit: cursor}})
 	again := &catalog.Audit{File: cursor.File, Offset: cursor.Offset, WithOwners: true}
@@ -100,27 +100,42 @@ func (n *naming) visitPage(ctx context.Context, shard uint32, cursor *catalog.Au
 			again.Slabs = append(again.Slabs, use.Slab)
 		}
 	}
-	if slices.Sort(again.Slabs); len(again.Slabs) > 0 {
-		answer, err = n.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Audit{Audit: again}})
+	if slices.Sort(again.Slabs); len(again.Slabs) == 0 {
+		return answer.GetNextAudit(), err
+	}
+	owners := &catalog.Query{Kind: &catalog.Query_Audit{Audit: again}}
+	answer, err = n.Meta.Ask(ctx, shard, owners)
+	fates, hurt := map[chunks.Place]chunks.Fate{}, false
+	fateOf := func(x *entry.Extent) chunks.Fate {
+		fate, known := fates[chunks.PlaceOf(x)]
+		if !known {
+			fate = n.fateOf(ctx, x)
+			fates[chunks.PlaceOf(x)] = fate
+		}
+		return fate
 	}
 	for _, owner := range answer.GetOwners() {
 		for _, x := range owner.Extents {
-			if n.page.Next == "" {
-				n.visit(ctx, owner, x)
+			hurt = fateOf(x) != chunks.Intact || hurt
+		}
+	}
+	if hurt { // Only the files that need those bytes still are named.
+		answer, err = n.Meta.Ask(ctx, shard, owners)
+	}
+	for _, owner := range answer.GetOwners() {
+		for _, x := range owner.Extents {
+			if fate := fateOf(x); fate != chunks.Intact && n.page.Next == "" {
+				n.name(owner, x, fate)
 			}
 		}
 	}
 	return answer.GetNextAudit(), err
 }
 
-func (n *naming) visit(ctx context.Context, owner *catalog.Owner, x *entry.Extent) {
+func (n *naming) name(owner *catalog.Owner, x *entry.Extent, fate chunks.Fate) {
 	last := &UnreadableFile{}
 	if len(n.page.Files) > 0 {
 		last = &n.page.Files[len(n.page.Files)-1]
-	}
-	fate := n.fateOf(ctx, x)
-	if fate == chunks.Intact {
-		return
 	}
 	if id := strconv.FormatUint(owner.File, 10); last.FileID != id {
 		if len(n.page.Files) == unreadablePageFiles || n.nameBytes >= unreadablePageNameBytes {

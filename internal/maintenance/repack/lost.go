@@ -15,21 +15,12 @@ const (
 	rememberedLost = 1 << 17
 )
 
-type extentPlace struct {
-	slab                 uint64
-	offset, skip, length int64
-}
-
-func placeOf(x *entry.Extent) extentPlace {
-	return extentPlace{x.Chunk.Slab, x.Chunk.Offset, x.Skip, x.Length}
-}
-
 // noteLost remembers the extents of which a read has lost every byte. It reports whether the read has missed no others.
 func (r *Repacker) noteLost(extents Range, unread *chunks.ReadError) (only bool) {
 	only = true
 	for _, x := range extents {
 		if !unread.MayReturn(x.Chunk) && len(unread.Filled(x)) == 0 {
-			r.lostAt.Add(placeOf(x), r.rt.Elapsed())
+			r.lostAt.Add(chunks.PlaceOf(x), r.rt.Elapsed())
 		} else if unread.Missed(x.Chunk) {
 			only = false
 		}
@@ -38,6 +29,6 @@ func (r *Repacker) noteLost(extents Range, unread *chunks.ReadError) (only bool)
 }
 
 func (r *Repacker) latelyLost(x *entry.Extent) bool {
-	at, known := r.lostAt.Peek(placeOf(x))
+	at, known := r.lostAt.Peek(chunks.PlaceOf(x))
 	return known && r.rt.Elapsed()-at < lostPause
 }

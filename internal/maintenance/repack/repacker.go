@@ -46,12 +46,12 @@ type Repacker struct {
 	slabWriters slabWriters
 	buffers     rpc.BufferPool
 	// lostAt holds when extents were last found lost.
-	lostAt *lru.Cache[extentPlace, time.Duration]
+	lostAt *lru.Cache[chunks.Place, time.Duration]
 }
 
 // New returns a Repacker that writes under the session's leases.
 func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, logger *slog.Logger) *Repacker {
-	lostAt, _ := lru.New[extentPlace, time.Duration](rememberedLost) // It fails only for a size of zero.
+	lostAt, _ := lru.New[chunks.Place, time.Duration](rememberedLost) // It fails only for a size of zero.
 	return &Repacker{
 		lostAt: lostAt,
 		rt:     rt, meta: metadata, session: session, chunks: data, logger: logger,

@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/storage/placement"
 )
 
@@ -60,8 +61,9 @@ func (r *Repacker) fileFrom(ctx context.Context, info *catalog.Info, done *progr
 		j, err := r.window(ctx, shard, &catalog.FileQuery{Target: byID(info.File), From: done.from, To: info.Size}, planned, done.hotAfter)
 		done.touched = done.touched || j != nil && j.swapped()
 		done.uncertain = done.uncertain || j != nil && j.uncertain()
-		// If a store has gone meanwhile, the next plan has a narrower code.
-		if err != nil && (j == nil || setbacks == mostSetbacks || j.code <= placement.RepackCode(r.meta.Roster())) {
+		// If a store has gone meanwhile, the next plan has a narrower code. Lost bytes count only if the next one needs them too.
+		unconfirmed := errors.Is(err, chunks.ErrLost) && planned == nil
+		if err != nil && (j == nil || setbacks == mostSetbacks || !unconfirmed && j.code <= placement.RepackCode(r.meta.Roster())) {
 			return err
 		}
 		done.waits = done.waits || j.plan.Waits

@@ -28,6 +28,17 @@ const (
 	Lost
 )
 
+// Place identifies the stored bytes of an extent.
+type Place struct {
+	slab                 uint64
+	offset, skip, length int64
+}
+
+// PlaceOf returns an extent's Place.
+func PlaceOf(x *entry.Extent) Place {
+	return Place{x.GetChunk().GetSlab(), x.GetChunk().GetOffset(), x.Skip, x.Length}
+}
+
 // Inquest is the knowledge that a slab has no copies but those that its record lists. A nil one finds every fate Unknown.
 type Inquest struct {
 	client *Client
