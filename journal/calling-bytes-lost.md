@@ -18,6 +18,9 @@ A read error is no proof either, as a loose cable gives the same.
 **A wrong guess.** Marks seemed enough. But once the real disks are back no store is marked, while what was written meanwhile lies under the mounts. So a store notes `strayed`
 with its identity, and only the operator ends that. To tell the real disk from a folder whose mark was deleted while the store was stopped, a marked folder is put two generations ahead.
 
+**Another wrong guess.** Only a read's first window asked whether the file still needed the bytes. A later window, which a copy or a search reports, did not, nor did fsck or a requested repack.
+So they called a file lost that a repack or a put had made whole meanwhile. Now each looks at the layout again after the stores have answered.
+
 **The status code** is 410. Any 5xx would be repeated by S3's SDKs, and a 404 would tell a sync tool that the file was deleted.
 
 **Not done:** sending a window's bytes up to the first lost one. A short file would then get a 200 and a broken connection in place of a clear error.

@@ -50,7 +50,15 @@ A stopped shard cannot take a change, so the call gets 503. When the shard is ba
 Dating it back would revive files that a running, but lagging shard had called gone.
 
 A file's first load applies each pending change of its prefixes. From 4,000 records on, a shard has gateways leave changes in the roster, and that refuses a bucket's next ones at 32 KiB.
-The worst case that this leaves, a file of 256 names under thousands of changes, was not measured.
+The first version read each record once for each name. Now one scan serves all names, and names that share a record follow it once.
+
+| `BenchmarkLoadUnderManyChanges`, 4,000 changes, one run each on three overloaded cores | at first | now |
+|---|---|---|
+| one name | 24 ms | 8 ms |
+| 256 names of 1,000 bytes | 9.2 s | 28 ms |
+
+That is still paid once for each file, so a batch of a thousand files under such a backlog holds its shard for seconds. It takes an admin who changes one
+prefix's lifetime thousands of times within one walk. Merging such records is not simple, as each file may have died between any two of them.
 
 ## Settings that S3 cannot see
 
@@ -58,3 +66,12 @@ A lifecycle cannot say "never". Showing such a rule without an action would make
 without reading would still drop it. So it is hidden, and the root group keeps it as it applies the put. Reading and merging in the gateway would give a repeat of the call another fingerprint.
 
 `?expiry` without an anchor still counts from the creation, as documented. `quarry expire` sends the new anchor `same`.
+
+## What a tester found
+
+- **A put went by one name alone.** After `ln tmp/x audit/x`, a put of `tmp/x` made the file expire although `audit/` said never. So did a rename that turned a guest name into one of the
+  file's own. The simulation's model had the same mistake. Now every put, link and rename brings a file under the rules of all its names.
+- **An older file with two names** stopped following rules if it lost the name that had given its expiry. It is now settled before that. One that lost it before the upgrade keeps its expiry.
+- **A recovery's search for lost names** read the stored expiries, and so passed over files that a rule had just kept. All scans of a view now follow the rules.
+- **`quarry append --ttl none`** only warned of a file that would expire. It now makes that file permanent, by a second request. The header of an append still counts only for a new file, because
+  programs send it with each append and may rely on that. So does any other `--ttl`: a client cannot lengthen a life without the risk of shortening one that was set just before.
