@@ -71,7 +71,7 @@ func TestARootGroupThatResumesFromMemoryBringsNoRevokedKeyBack(t *testing.T) {
 		c.Sleep(witnessWindow)
 		lost := c.Meta.Roster().Apply(&roster.Command{Kind: &roster.Command_RevokeKey{RevokeKey: "revoked"}})
 		hearOfLostRoster(c, lost)
-		cutMetasFromStores(c)
+		forEachNode(allStores, c.Isolate)
 		c.Until("later versions", time.Minute, func() bool { return c.Assembled("repacker-1").Meta.Roster().Version > lost.Version })
 		c.Sleep(10 * time.Second)
 		c.Check(!c.Meta.Roster().HasKey("revoked"), "the gateway has the key again")
