@@ -21,6 +21,9 @@ with its identity, and only the operator ends that. To tell the real disk from a
 **Another wrong guess.** Only a read's first window asked whether the file still needed the bytes. A later window, which a copy or a search reports, did not, nor did fsck or a requested repack.
 So they called a file lost that a repack or a put had made whole meanwhile. Now each looks at the layout again after the stores have answered.
 
+**A read began its inquest only once a store had said "missing".** If all the copies lay on stores that were removed with `--accept-loss`, none was left to say so. fsck called the file lost, while each
+read waited 20 s and got 503. A removed store now counts as having given that answer.
+
 **The status code** is 410. Any 5xx would be repeated by S3's SDKs, and a 404 would tell a sync tool that the file was deleted.
 
 **Not done:** sending a window's bytes up to the first lost one. A short file would then get a 200 and a broken connection in place of a clear error.

@@ -7,9 +7,11 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/storage/store"
@@ -57,5 +59,29 @@ func TestFsckDoesNotNameAFileThatWasMendedWhileItAskedTheStores(t *testing.T) {
 		found := unreadableFiles(c)
 		c.Check(bytes.Equal(c.Read(forgedName), content), "the mended file is wrong")
 		c.Check(len(found.Files) == 1 && found.Files[0].Lost && slices.Equal(found.Files[0].Names, []string{hurt}), "fsck found %+v", found)
+	})
+}
+
+// No store is left that could say that its copy is missing.
+func TestAFileWhoseStoresWereAllGivenUpIsCalledLost(t *testing.T) {
+	eachKindOfSlab(t, func(c *rig.Cluster, content []byte, record *catalog.Slab) {
+		ctx, dead := context.Background(), record.Stores()[:record.Code.FailuresTolerated()+1]
+		for _, name := range dead {
+			c.CutPower(name)
+		}
+		c.Sleep(20 * time.Second)
+		for _, name := range dead {
+			c.Must(c.Operator().Drain(ctx, name))
+			wantInDoubt(c, forgedName, name)
+			c.Must(c.Operator().RemoveAcceptingLoss(ctx, name))
+		}
+		ranges, lost := wantLost(c, forgedName), len(content)
+		if record.Code.Striped() && len(chunksOfFile(c, forgedName)) > 1 { // The data fragment that is left has been rescued.
+			lost = len(content) / record.Code.Needed() * len(dead)
+			c.Check(readsAs(c, forgedName, content, lost, len(content)), "the rescued bytes cannot be read")
+		}
+		c.Check(slices.Equal(ranges, []inspect.ByteRange{{Length: int64(lost)}}), "the ranges are %v", ranges)
+		c.Must(c.Write(catalog.Verb_VERB_DELETE, forgedName, 0, nil))
+		c.Until("health", 10*time.Minute, c.Healthy)
 	})
 }

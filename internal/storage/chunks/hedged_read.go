@@ -44,8 +44,17 @@ func (s *spanList) add(offset, length int64) int64 {
 func (c *Client) ask(ctx context.Context, q hedgedRead, held *catalog.Copy) {
 	c.rt.Go(func() {
 		request := &store.ReadRequest{Id: &store.CopyID{Slab: q.slab, Copy: held.Id}, Offsets: q.offsets, Lengths: q.lengths}
-		pooled, err := c.stores.ReadPooled(ctx, c.address(held.Store), request)
+		pooled, err := c.readOn(ctx, held.Store, request)
 		q.replies <- reply{held.Store, pooled, err}
 		q.arrived <- struct{}{}
 	})
+}
+
+// readOn reads from a store. Records still list one that was removed with a loss, but its copies are missing for good.
+func (c *Client) readOn(ctx context.Context, name string, request *store.ReadRequest) (*store.PooledBuffer, error) {
+	address := c.address(name)
+	if address == "" && c.meta.Roster().Gone(name) {
+		return &store.PooledBuffer{}, store.ErrMissing
+	}
+	return c.stores.ReadPooled(ctx, address, request)
 }

@@ -149,11 +149,8 @@ func (q *Inquest) readAllCopies(ctx context.Context, frame Part) Fate {
 	blocks, certain := make([][]byte, len(q.copies)), make([]bool, len(q.copies))
 	task.Each(c.rt, len(q.copies), len(q.copies), func(i int) {
 		held := q.copies[i]
-		if certain[i] = c.meta.Roster().Gone(held.Store); certain[i] {
-			return
-		}
 		request := &store.ReadRequest{Id: &store.CopyID{Slab: q.slab, Copy: held.Id}, Offsets: []int64{offset}, Lengths: []int64{length}, Conclusive: true}
-		answer, err := c.stores.ReadPooled(ctx, c.address(held.Store), request)
+		answer, err := c.readOn(ctx, held.Store, request)
 		defer answer.Release()
 		blocks[i], certain[i] = slices.Clone(answer.Frames), err == nil || errors.Is(err, store.ErrMissing)
 	})
