@@ -55,8 +55,8 @@ func requiredBy(re *syntax.Regexp) required {
 	case syntax.OpLiteral:
 		for _, r := range re.Rune {
 			cases := []rune{r}
-			for other := unicode.SimpleFold(r); re.Flags&syntax.FoldCase != 0 && other != r; other = unicode.SimpleFold(other) {
-				cases = append(cases, other)
+			if re.Flags&syntax.FoldCase != 0 {
+				cases = casesOf(r)
 			}
 			parts = append(parts, oneOfRunes(cases))
 		}

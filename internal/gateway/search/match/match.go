@@ -1,5 +1,5 @@
 // Package match finds the lines of a text that a regular expression matches. It answers as package regexp
-// would for each line, but asks that only about lines which have a literal that every match needs.
+// would for each line, but looks only at lines which have a literal that every match needs, and at those with a DFA if it can.
 package match
 
 import (
@@ -14,10 +14,15 @@ import (
 // These bound the work for each byte of text.
 const maxPatternBytes, maxInstructions = 4 << 10, 5000
 
+// Looking for passesPerDFA literals takes about as long as running a DFA.
+const passesPerDFA = 16
+
 // Pattern may be used by many goroutines at once.
 type Pattern struct {
-	expression *regexp.Regexp
 	required
+	// Unless the literals are exact, dfa decides. If it is nil, expression does.
+	dfa        *dfa
+	expression *regexp.Regexp
 }
 
 // Compile takes the syntax of RE2.
@@ -32,9 +37,15 @@ func Compile(pattern string) (*Pattern, error) {
 	if instructions(parsed) > maxInstructions {
 		return nil, fmt.Errorf("a pattern has at most %d parts once its repetitions are written out", maxInstructions)
 	}
-	p := &Pattern{}
-	if r := requiredBy(parsed.Simplify()); r.filters() {
+	p, simplified := &Pattern{}, parsed.Simplify()
+	if r := requiredBy(simplified); r.filters() {
 		p.required = r
+	}
+	if !p.exact || len(p.literals) > passesPerDFA {
+		p.dfa = newDFA(simplified)
+	}
+	if p.dfa != nil && len(p.literals) > passesPerDFA {
+		p.required = required{}
 	}
 	p.expression, err = regexp.Compile(pattern)
 	return p, err
@@ -73,12 +84,19 @@ func (p *Pattern) Lines(ctx context.Context, text []byte) iter.Seq[Line] {
 			if rest := bytes.IndexByte(text[hit:], '\n'); rest >= 0 {
 				line.Text, line.To = bytes.TrimSuffix(text[line.From:hit+rest], []byte("\r")), hit+rest+1
 			}
-			if (p.exact || p.expression.Match(line.Text)) && !yield(line) {
+			if (p.exact || p.matches(line.Text)) && !yield(line) {
 				return
 			}
 			from = line.To
 		}
 	}
+}
+
+func (p *Pattern) matches(line []byte) bool {
+	if p.dfa == nil {
+		return p.expression.Match(line)
+	}
+	return p.dfa.matchesAtEnd(p.dfa.run(p.dfa.start, line))
 }
 
 // firstHit returns a place in the first line that may match, or the text's length.

@@ -95,11 +95,22 @@ func TestUsualPatternsHaveFilters(t *testing.T) {
 }
 
 func TestAStreamMatchesAcrossItsBuffers(t *testing.T) {
-	p, _ := Compile("needle")
-	for before := StreamBytes - 8; before <= StreamBytes; before++ {
-		if !p.MatchesStream(strings.NewReader(strings.Repeat("x", before) + "needle" + strings.Repeat("x", StreamBytes))) {
-			t.Errorf("no match behind %d bytes", before)
+	for _, pattern := range []string{"n€dle", `n€\w+e`, `n€.{40}x`, `[n€].{20}x`} {
+		p, _ := Compile(pattern)
+		for before := streamBytes - 8; before <= streamBytes; before++ {
+			if !p.MatchesStream(strings.NewReader(strings.Repeat("x", before) + "n€dle" + strings.Repeat("x", streamBytes))) {
+				t.Errorf("%q does not match behind %d bytes", pattern, before)
+			}
 		}
+	}
+}
+
+func TestAPatternWithTooLargeADFAStillMatches(t *testing.T) {
+	for pattern, fits := range map[string]bool{`a.{30}b`: false, `\pL{900}`: false, `(^|\PL)(\d{1,3}\.){3}\d+\b`: true} {
+		if p, _ := Compile(pattern); (p.dfa != nil) != fits {
+			t.Errorf("%q: want a DFA: %v", pattern, fits)
+		}
+		agree(t, t, pattern, "10.0.0.7\nab\n"+strings.Repeat("a", 900)+"b")
 	}
 }
 

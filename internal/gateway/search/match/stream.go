@@ -6,20 +6,42 @@ import (
 	"unicode/utf8"
 )
 
-// StreamBytes is the memory that MatchesStream needs.
-const StreamBytes = 128 << 10
+const streamBytes = 128 << 10
 
 // MatchesStream is for one line that is too long to hold. It takes an error for the line's end, and may stop reading before that.
 func (p *Pattern) MatchesStream(line io.Reader) bool {
-	in := bufio.NewReaderSize(line, StreamBytes)
-	if !p.exact {
-		return p.expression.MatchReader(in)
+	in := bufio.NewReaderSize(line, streamBytes)
+	switch {
+	case p.exact:
+		return p.hasLiteral(in)
+	case p.dfa != nil:
+		return p.dfa.matchesStream(in)
 	}
+	return p.expression.MatchReader(in)
+}
+
+func (p *Pattern) hasLiteral(in *bufio.Reader) bool {
 	for {
-		text, err := in.Peek(StreamBytes)
+		text, err := in.Peek(streamBytes)
 		if found := firstHit(appendProbes(nil, p.literals, text), text, 0) < len(text); found || err != nil {
 			return found
 		}
-		_, _ = in.Discard(StreamBytes - maxInstructions*utf8.UTFMax) // It keeps more than any literal, and cannot fail.
+		_, _ = in.Discard(streamBytes - maxInstructions*utf8.UTFMax) // It keeps more than any literal, and cannot fail.
 	}
+}
+
+func (d *dfa) matchesStream(in *bufio.Reader) bool {
+	for state := d.start; state != matched; {
+		text, err := in.Peek(streamBytes)
+		if err != nil {
+			return d.matchesAtEnd(d.run(state, text))
+		}
+		whole := len(text) - utf8.UTFMax
+		for utf8.FullRune(text[whole:]) { // A character that the buffer cuts waits for its rest.
+			whole++
+		}
+		state = d.run(state, text[:whole])
+		_, _ = in.Discard(whole) // It cannot fail.
+	}
+	return true
 }
