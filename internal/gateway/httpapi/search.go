@@ -57,7 +57,7 @@ func (x *exchange) searchQuery() (q search.Query, err error) {
 	if key != "" {
 		return q, invalid("?grep takes a bucket; give the start of the keys as prefix")
 	}
-	q = search.Query{Bucket: bucket, Prefix: x.query.Get("prefix"), Pattern: x.query.Get("grep")}
+	q = search.Query{Bucket: bucket, Prefix: x.query.Get("prefix"), Pattern: x.query.Get("grep"), Encode: appendMatch}
 	if q.Limit, err = x.number("limit", math.MaxInt64); err != nil {
 		return q, err
 	}

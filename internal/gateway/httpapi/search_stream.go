@@ -48,10 +48,8 @@ func (s *matchStream) Begin() error {
 	return s.flush()
 }
 
-func (s *matchStream) Match(m search.Match) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	record, _ := jsontext.AppendQuote(append(s.pending, `{"key":`...), m.Key) // A key is UTF-8.
+func appendMatch(record []byte, m search.Match) []byte {
+	record, _ = jsontext.AppendQuote(append(record, `{"key":`...), m.Key) // A key is UTF-8.
 	record = strconv.AppendInt(append(record, `,"offset":`...), m.Offset, 10)
 	record, notUTF8 := jsontext.AppendQuote(append(record, `,"line":`...), m.Line)
 	if notUTF8 != nil {
@@ -60,7 +58,13 @@ func (s *matchStream) Match(m search.Match) error {
 	if m.Length > int64(len(m.Line)) {
 		record = strconv.AppendInt(append(record, `,"truncated":true,"length":`...), m.Length, 10)
 	}
-	if s.pending, s.nextCheckpoint = append(record, "}\n"...), (time.Time{}); len(s.pending) >= matchBatchBytes {
+	return append(record, "}\n"...)
+}
+
+func (s *matchStream) Match(record []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pending, s.nextCheckpoint = append(s.pending, record...), (time.Time{}); len(s.pending) >= matchBatchBytes {
 		return s.flush()
 	}
 	return s.err

@@ -16,14 +16,15 @@ const (
 	windowBytes, edgeBytes = 1 << 20, 16 << 10
 	// scanBytes hold an unfinished line and a window.
 	scanBytes = MaxLineBytes + windowBytes
-	// A scan pauses when it has found so many lines, or bytes.
-	mostFound, foundBytes = 8 << 10, 1 << 20
-	bytesPerFound         = 32
+	// A scan pauses when it has found so many lines, or as many bytes as it has room for.
+	mostFound, bytesPerFound = 16 << 10, 32
+	// A longer line than longestEncoded is kept as it is, since encoding may multiply its bytes by encodingGrowth.
+	longestEncoded, encodingGrowth = 64 << 10, 8
 
 	byteOrderMark = "\ufeff"
 )
 
-// found is a matching line, whose first bytes are lines[from:to] of its scanner.
+// found is a matching line, whose record or first bytes are lines[from:to] of its scanner.
 type found struct {
 	offset, length int64
 	from, to       int
@@ -33,6 +34,8 @@ type found struct {
 type scanner struct {
 	pattern *match.Pattern
 	text    io.Reader
+	key     string
+	encode  Encoder
 	// lastStart is the greatest offset at which a line may begin. amidLine is set until the first one has begun.
 	lastStart int64
 	amidLine  bool
@@ -91,7 +94,14 @@ func (s *scanner) scan(ctx context.Context) (ended bool, err error) {
 	}
 }
 
-func (s *scanner) full() bool { return len(s.found) >= s.most || len(s.lines) >= foundBytes }
+func (s *scanner) record(f found) []byte {
+	if f.length <= longestEncoded {
+		return s.lines[f.from:f.to]
+	}
+	return s.encode(nil, Match{s.key, f.offset, s.lines[f.from:f.to], f.length})
+}
+
+func (s *scanner) full() bool { return len(s.found) >= s.most || len(s.lines) >= len(s.room)+edgeBytes }
 
 func (s *scanner) skip(count int) { s.unread, s.offset = s.unread[count:], s.offset+int64(count) }
 
@@ -113,9 +123,13 @@ func (s *scanner) scanLines(ctx context.Context, text []byte) {
 	}
 	searched := 0
 	for line := range s.pattern.Lines(ctx, text) {
-		from := len(s.lines)
-		s.lines = append(s.lines, line.Text[:min(len(line.Text), MaxLineBytes)]...)
-		s.found = append(s.found, found{s.offset + int64(line.From), int64(len(line.Text)), from, len(s.lines)})
+		from, m := len(s.lines), Match{s.key, s.offset + int64(line.From), line.Text, int64(len(line.Text))}
+		if m.Length <= longestEncoded {
+			s.lines = s.encode(s.lines, m)
+		} else {
+			s.lines = append(s.lines, m.Line[:min(m.Length, MaxLineBytes)]...)
+		}
+		s.found = append(s.found, found{m.Offset, m.Length, from, len(s.lines)})
 		if searched = line.To; s.full() {
 			break
 		}

@@ -43,6 +43,7 @@ func (c trial) scan(t *testing.T) (got []result, err error) {
 	for from := 0; from < len(c.text) && err == nil; from += c.segmentBytes {
 		rest := strings.NewReader(c.text[from:])
 		s := scanner{pattern: pattern, room: make([]byte, min(scanBytes, rest.Len()+2)), offset: int64(from), lastStart: int64(from + c.segmentBytes), amidLine: from > 0, most: c.most}
+		s.encode = func(out []byte, m Match) []byte { return append(out, m.Line...) }
 		s.text = readerFunc(func(buffer []byte) (int, error) {
 			if rest.Len() == 0 {
 				return 0, cmp.Or(c.failure, io.EOF)
@@ -52,7 +53,7 @@ func (c trial) scan(t *testing.T) (got []result, err error) {
 		for ended := false; !ended && err == nil; {
 			ended, err = s.scan(t.Context())
 			for _, f := range s.found {
-				got = append(got, result{f.offset, f.length, string(s.lines[f.from:f.to])})
+				got = append(got, result{f.offset, f.length, string(s.record(f))})
 			}
 		}
 	}

@@ -72,7 +72,11 @@ type Query struct {
 	After                   Cursor
 	// These are the most matches to report. Those of a file are counted across cursors.
 	Limit, LimitPerFile int64
+	Encode              Encoder
 }
+
+// Encoder appends the record of a match. Segments call it at once, since one core could not encode all that they find.
+type Encoder func([]byte, Match) []byte
 
 // Match is a matching line.
 type Match struct {
@@ -87,8 +91,8 @@ type Match struct {
 type Sink interface {
 	// Begin is called first, once the query has proved valid.
 	Begin() error
-	// Match must not keep the line.
-	Match(Match) error
+	// Match must not keep the record.
+	Match(record []byte) error
 	// Passed says that the matches so far are exactly those before a cursor.
 	Passed(Cursor) error
 }
@@ -101,18 +105,17 @@ type search struct {
 	pattern *match.Pattern
 	sources sources
 	// cutting is the file from which the next segment comes, and queue has the segments that have been started.
-	cutting  *source
-	queue    []*segment
-	width    int
+	cutting *source
+	queue   []*segment
+	width   int
+	// cutBytes is the length of new segments.
+	cutBytes int64
 	borrowed flow.Claim
 }
 
 // Search reports whether it came to the end. If not, with or without an error, it can go on from the last cursor that it passed.
 func (s *Service) Search(ctx context.Context, q Query, sink Sink) (done bool, err error) {
-	pattern, err := match.Compile(q.Pattern)
 	switch {
-	case err != nil:
-		return false, fmt.Errorf("%w: %w", files.ErrInvalid, err)
 	case min(q.Limit, q.LimitPerFile) < 1:
 		return false, fmt.Errorf("%w: a limit is at least 1", files.ErrInvalid)
 	case q.Period.Since > q.Period.Until:
@@ -126,8 +129,12 @@ func (s *Service) Search(ctx context.Context, q Query, sink Sink) (done bool, er
 		return false, err
 	}
 	defer permit.Release()
+	pattern, err := match.Compile(q.Pattern)
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", files.ErrInvalid, err)
+	}
 	ctx, cancel := context.WithCancel(ctx)
-	r := &search{Service: s, Query: q, ctx: ctx, pattern: pattern, width: firstSegments, borrowed: s.aheadMemory.Claim(key)}
+	r := &search{Service: s, Query: q, ctx: ctx, pattern: pattern, width: firstSegments, cutBytes: segmentBytes, borrowed: s.aheadMemory.Claim(key)}
 	defer r.close()
 	defer cancel()
 	if err := r.sources.begin(r); err != nil {
@@ -150,6 +157,7 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		if err := keyring.From(r.ctx).Check(r.ctx); err != nil {
 			return false, err
 		}
+		r.adaptTo(s)
 		found, passed := s.found, s.passed
 		if most := max(0, min(left, r.LimitPerFile-s.source.reported)); int64(len(found)) > most {
 			found, passed, ended, failure = found[:most], found[most].offset, false, nil
@@ -157,7 +165,7 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		left, s.source.reported = left-int64(len(found)), s.source.reported+int64(len(found))
 		enough := s.source.reported >= r.LimitPerFile
 		for _, f := range found {
-			if err := sink.Match(Match{s.source.key, f.offset, s.lines[f.from:f.to], f.length}); err != nil {
+			if err := sink.Match(s.record(f)); err != nil {
 				return false, err
 			}
 		}
@@ -180,6 +188,15 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		}
 	}
 	return len(r.queue) == 0 && r.cutting == nil && r.sources.exhausted(), nil
+}
+
+// adaptTo cuts shorter segments where many lines match. One that is full waits for its turn, and so they would run one by one.
+func (r *search) adaptTo(s *segment) {
+	if scanned := s.offset - s.from; s.full() && scanned < r.cutBytes {
+		r.cutBytes = max(r.cutBytes/2, windowBytes)
+	} else if len(s.lines) < scanBytes/4 && len(s.found) < mostFound/4 {
+		r.cutBytes = min(r.cutBytes*2, segmentBytes)
+	}
 }
 
 // startSegments fills the queue as far as there is memory. Beside many writes it stays short, or other reads would wait behind it.

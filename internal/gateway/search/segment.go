@@ -15,8 +15,8 @@ type segment struct {
 	// scanning tells whether the segment has ended. Until it does tell, the fields below are its own.
 	scanning *task.Future[bool]
 	scanner
-	core   core
-	buffer *[]byte
+	core               core
+	buffer, lineBuffer *[]byte
 }
 
 // bufferBytes leaves room to find the end of a short file.
@@ -29,7 +29,7 @@ func (s *segment) bufferBytes() int64 {
 
 func (s *segment) memoryBytes() int64 {
 	text := s.bufferBytes()
-	bytes := 16<<10 + text + min(text, foundBytes+MaxLineBytes) + min(text, mostFound)*bytesPerFound
+	bytes := 32<<10 + 2*text + min(encodingGrowth*text, MaxLineBytes) + min(text, mostFound)*bytesPerFound
 	if s.source.format != nil {
 		bytes += s.source.format.memoryBytes + min(s.source.size, windowBytes)
 	}
@@ -45,6 +45,8 @@ func (s *segment) start() {
 		defer s.core.leave(s.search)
 		if s.buffer == nil {
 			s.buffer = s.search.buffers.Get(int(s.bufferBytes()))
+			s.lineBuffer = s.search.buffers.Get(len(*s.buffer))
+			s.lines, s.key, s.encode = *s.lineBuffer, s.source.key, s.search.Encode
 			s.pattern, s.room, s.offset, s.lastStart = s.search.pattern, *s.buffer, s.from, s.to
 			s.most = int(min(s.search.Limit, s.search.LimitPerFile, mostFound))
 			// Only the segment before can tell whether a line begins right at the edge, so that line is its own.
@@ -63,6 +65,7 @@ func (s *segment) close() {
 	_, _ = s.scanning.Result() // It has been reported, or is not wanted.
 	if s.buffer != nil {
 		s.search.buffers.Put(s.buffer)
+		s.search.buffers.Put(s.lineBuffer)
 	}
 	if s.last {
 		s.source.Close()

@@ -47,7 +47,7 @@ func (s *source) cursor(offset int64) Cursor {
 func (s *source) nextSegment(r *search) *segment {
 	next := &segment{search: r, source: s, from: s.cutTo, to: s.to}
 	if s.format == nil {
-		next.to = min(s.to, s.cutTo-s.cutTo%segmentBytes+segmentBytes)
+		next.to = min(s.to, s.cutTo-s.cutTo%r.cutBytes+r.cutBytes)
 	}
 	next.last = next.to == s.to
 	return next
