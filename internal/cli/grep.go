@@ -93,7 +93,7 @@ func (g *grep) run(cmd *cobra.Command, args []string) (err error) {
 		}
 		switch err := cmp.Or(g.endFile(), out.flush()); {
 		case out.troubles > 0:
-			return fmt.Errorf("%s could not be searched to the end", formatCount(out.troubles, "file"))
+			return fmt.Errorf("%s could not be searched to the end; the last was %w", formatCount(out.troubles, "file"), out.trouble)
 		case g.inFile > 0 || err != nil:
 			return err
 		}

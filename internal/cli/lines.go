@@ -27,8 +27,9 @@ type linePrinter struct {
 	cmd      *cobra.Command
 	bucket   string
 	terminal bool
-	// troubles counts the files that were reported.
+	// troubles counts the files that were reported, of which trouble was the last.
 	troubles int64
+	trouble  error
 
 	mu  sync.Mutex
 	out *bufio.Writer
@@ -51,7 +52,7 @@ func newLinePrinter(cmd *cobra.Command, bucket string) *linePrinter {
 func (p *linePrinter) each(lines iter.Seq2[client.Line, error], show func(client.Line) error) error {
 	for line, err := range lines {
 		if trouble, ok := errors.AsType[*client.FileError](err); ok {
-			p.troubles++
+			p.troubles, p.trouble = p.troubles+1, trouble
 			err = p.warn(trouble.Key, trouble.Err.Error())
 		} else if err == nil {
 			err = show(line)

@@ -231,3 +231,18 @@ func TestABadSearchIsRefused(t *testing.T) {
 	}
 	file.Gateway.Do(t, "GET", "/v1/files/no-such-bucket/?grep=a", nil).WantError(t, 404, "no_such_bucket")
 }
+
+// Each of these would run for days, and a gateway has room for far fewer.
+func TestASearchEndsWhenItsClientLeaves(t *testing.T) {
+	file, _ := begin(t)
+	file.Put([]byte("a\n"))
+	file.Post("?truncate=1000000000000000")
+	defer file.Delete()
+	for range 100 {
+		response, err := file.Gateway.Open(t.Context(), "GET", testcluster.FilePath("")+"?grep=a.b&prefix="+file.Key, nil)
+		if err != nil || response.StatusCode != http.StatusOK {
+			t.Fatalf("a search gets %v and %v", response, err)
+		}
+		_ = response.Body.Close()
+	}
+}

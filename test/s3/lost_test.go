@@ -65,7 +65,7 @@ func TestEveryInterfaceCallsLostBytesLost(t *testing.T) {
 			_, err = io.Copy(io.Discard, follower)
 		}
 		equal(t, fmt.Sprintf("whether a follower's %q is the loss", err), errors.Is(err, client.ErrDataLost), true)
-		for _, command := range [][]string{{"cat", name}, {"get", name, t.TempDir() + "/file"}, {"tail", "-f", "--from", "0", name}} {
+		for _, command := range [][]string{{"cat", name}, {"get", name, t.TempDir() + "/file"}, {"tail", "-f", "--from", "0", name}, {"grep", "line", name}} {
 			_, _, code := cluster.Run(t, command...)
 			equal(t, fmt.Sprint("the exit code of ", command), code, 10)
 		}
