@@ -29,6 +29,7 @@ import (
 // Config holds the services behind the API.
 type Config struct {
 	Files     *files.Service
+	Searches  *search.Service
 	Buckets   *buckets.Service
 	Repacker  *repack.Repacker
 	Inspector inspect.Inspector
@@ -44,14 +45,12 @@ const statusesAtOnce, fscksAtOnce = 64, 4
 type handler struct {
 	Config
 	statuses, fscks *flow.Limit
-	searches        *search.Service
 }
 
 // New returns the handler of everything under /v1/.
 func New(c Config) http.Handler {
 	return &handler{
-		Config: c, searches: search.NewService(task.System(), c.Files),
-		statuses: flow.NewSemaphore(task.System(), statusesAtOnce), fscks: flow.NewSemaphore(task.System(), fscksAtOnce),
+		Config: c, statuses: flow.NewSemaphore(task.System(), statusesAtOnce), fscks: flow.NewSemaphore(task.System(), fscksAtOnce),
 	}
 }
 

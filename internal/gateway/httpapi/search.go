@@ -35,7 +35,7 @@ func (x *exchange) search() error {
 	}
 	out := &matchStream{x: x, cursor: query.After, checkpoints: x.query.Has("checkpoints")}
 	defer out.stop()
-	done, err := x.searches.Search(x.ctx, query, out)
+	done, err := x.Searches.Search(x.ctx, query, out)
 	switch {
 	case !x.answering:
 		return err

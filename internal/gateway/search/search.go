@@ -65,6 +65,13 @@ func NewService(rt task.Runtime, f *files.Service) *Service {
 	}
 }
 
+// Limits visits the limits by name, for metrics.
+func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
+	visit("searches", s.searches)
+	visit("search_memory", s.aheadMemory)
+	visit("search_cores", s.cores)
+}
+
 // Query says what to look for, and where.
 type Query struct {
 	Bucket, Prefix, Pattern string
