@@ -104,6 +104,7 @@ func (o *operator) retry(work func(members.Operator, context.Context) error) {
 		}
 		o.sleep(time.Second)
 		o.replaceLostStores()
+		o.recoverIfMostOfAPanelIsLost()
 		if o.world.Elapsed() > o.end+2*time.Minute {
 			_ = o.resumeIfStranded()
 		}
