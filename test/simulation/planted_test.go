@@ -174,6 +174,15 @@ func plantedBugs() []plantedBug {
 		{"stores forget what they have witnessed", wrongAnswer + `|` + wrongFolders, []edit{
 			{"storage/store/witness.go", "if w.saved[file] >= changes {", "if w.saved[file] >= changes || true {"},
 		}},
+		{"no pause grows", `a storm`, []edit{
+			{"base/task/wait.go", "b.last = min(max(2*b.last, b.First), b.Longest)", "b.last = b.First"},
+		}},
+		{"a store spins while it is out of touch", `a storm`, []edit{
+			{"maintenance/reclaim/orphans.go", "if !s.Meta.InTouch() {", "for !s.Meta.InTouch() && task.Sleep(ctx, s.Runtime, time.Millisecond) {"},
+		}},
+		{"every store sweeps without end", `a storm`, []edit{
+			{"maintenance/reclaim/orphans.go", "if errors.Is(err, errMoreOrphans) {", "for task.Sleep(ctx, s.Runtime, 30*time.Millisecond) { _, _ = s.round(ctx)"},
+		}},
 		{"stripes left short", `lack a fragment`, []edit{
 			{"maintenance/repair/restripe.go", "s.shortLeft = mostShortRestripes", ""},
 		}},

@@ -67,6 +67,7 @@ func (e *endpoint) Call(ctx context.Context, target string, route rpc.Route, req
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	e.process.worked(route.Name)
 	if !listening {
 		task.Sleep(ctx, e.process, n.Conditions.LongestDelay)
 		return fmt.Errorf("call %s: %w", target, rpc.ErrNotSent)

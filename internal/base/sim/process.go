@@ -132,6 +132,12 @@ func (p *Process) Resume() {
 // SetSkew makes the wall clock jump, to stand this far ahead of true time.
 func (p *Process) SetSkew(skew time.Duration) { p.skew = skew }
 
+func (p *Process) worked(route string) {
+	if p.world.Worked != nil && !p.dead {
+		p.world.Worked(p.name, route)
+	}
+}
+
 func (p *Process) mustLive() {
 	if p.dead {
 		panic(killed{})

@@ -29,6 +29,9 @@ func Epoch() time.Time { return time.Date(2030, time.January, 1, 0, 0, 0, 0, tim
 // World is one run. It and all that it hands out may be used only by its own
 // tasks, or before and after Run. Different worlds share nothing.
 type World struct {
+	// Worked, if set, hears of each step of a process, with an empty route, and of each call that it attempts. It must not wait.
+	Worked func(process, route string)
+
 	random    *rand.Rand
 	now       time.Duration
 	timers    timers
@@ -91,6 +94,7 @@ func (w *World) step() {
 		return
 	}
 	w.steps++
+	process.worked("")
 	w.Note(c.task<<40 ^ uint64(w.now))
 	w.current = c
 	c.resume()
