@@ -23,7 +23,7 @@ A write that keeps losing [steadies its names](often-replaced-name-starves-its-l
 
 **Cost.** None beyond that of steadying.
 
-**What remains.** The test still bounds a time, so a machine that is slow enough fails it. On real processes the fix's gain was too small to show in these runs, each with the test's load and ten dead racks, and a sleep in every `fdatasync`:
+**What remained.** The test still bounded a time, so a machine that was slow enough failed it. On real processes the fix's gain was too small to show in these runs, each with the test's load and ten dead racks, and a sleep in every `fdatasync`:
 
 | the sleep | the median append | racks that a write waited out, before | with the fix |
 |---|---|---|---|
@@ -32,3 +32,24 @@ A write that keeps losing [steadies its names](often-replaced-name-starves-its-l
 
 The last of these four ran before the previous shards were asked at once. No other promise was broken in them, and a few were never put to the test.
 Without the sleep, with its folders in memory and at a load average of 100 to 240, the test passed twice before the fix and once with it. The median append took 30 to 45 ms there, and the slowest write beside a dead rack 1.2 s.
+
+## Closed: the check failed without a fault too
+
+The missing experiment was a control. The test's cluster and load went through five "faults" of 20 s in which nothing was done, and then through six real ones: a rack dead, cut off and paused, twice each.
+
+| the sleep in each `fdatasync` | median append | slowest write with no fault | "keeps serving" broken, with no fault | with one |
+|---|---|---|---|---|
+| 30 to 90 ms | 0.55 s | 15 s | 0 of 5 | 1 of 6 |
+| 80 to 240 ms | 1.5 s | 50 s | **5 of 5** | 3 of 6 |
+
+So the check judged the machine's speed, which it claimed not to. The slowest write takes about 30 times the median append at either speed, and not only renames do:
+
+- The test's client gives an attempt 5 s, and the next 10 s. A rename that needs more starts over twice, and has then used up the 15 s.
+- It sends the appends of a batch that timed out one after another, and dates them all from the batch.
+- Plain appends took 15.6 s beside a paused rack: two timeouts, and half a second. By the client's code, it avoids each gateway at which anything has timed out, and picks any once it avoids all. So it can go back to the paused one.
+
+A bearable fault now lasts as long as 100 appends took just before it, if that is more than 20 s. Nothing changes while an append takes under 200 ms.
+The rule, the load and the client are as they were. Holding the fault until the early writes have ended was rejected: a write that waits out a dead peer's timeout would then pass on a fast machine too.
+
+With 30 to 90 ms the whole test then passed, in one run, with faults of about 55 s. With 80 to 240 ms it has not been run to its end.
+That an append takes about nine fsyncs' time under this load is the product's cost, and is unchanged.

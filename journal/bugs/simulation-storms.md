@@ -150,3 +150,36 @@ Three changes of the third attempt were built again, as they only leave out waki
 Together that is 3 % of a usual window, but under 1 % of the limit. **The bug stays open.** If seed 15 passes now, that is because it has another history.
 
 On 600f2af the marked seeds again no longer showed it. Of 160 new seeds from 41200000 one did (41200151, with 120,067 steps for 894 requests), and was added.
+
+## Closed: the check measured load
+
+Four attempts had looked for a loop, and found load. One sum with a fixed ceiling cannot tell the two apart, because the cluster's size and the requests are both drawn, and both cost steps.
+So each second of 500 seeds of `TestReshaping` was counted by node and by route, and the same with loops planted. The busiest half minutes, in thousands of steps:
+
+| meta nodes, shards | under 150 requests | up to 400 | up to 800 | more |
+|---|--:|--:|--:|--:|
+| 3, 1 | 35 | 55 | 51 | 74 |
+| 4, 2 | 59 | 64 | 99 | 96 |
+| 6, 3 | 69 | 91 | **138** | **130** |
+
+A loop looks different: it is one node that does one thing. No sound gateway proposed over 2,000 times in a window, and one that repeats its calls every 10 ms did so up to 24,000 times.
+So `check_storms.go` has four budgets, each with a part for every request: a meta node's steps, another node's steps, one node's calls on one route, and the cluster's steps.
+The last grows with the replicas. It is lower than the old limit for a small, quiet cluster (69,200 at the least), and higher for a large or busy one.
+
+Both checks judged the same histories. The budgets were chosen on the first set, and the second is new seeds on a later commit, with panels:
+
+| planted | of 60 seeds: old | new | old alone | of 40 more: old | new | old alone |
+|---|--:|--:|--:|--:|--:|--:|
+| a call to a group repeated every 10 ms | 10 | 13 | 1 | 6 | 7 | 1 |
+| no pause of any retry grows | 21 | 27 | 0 | 10 | 13 | 0 |
+| a store looks every millisecond while it is out of touch | 4 | 6 | 0 | 5 | 8 | 1 |
+| every store sweeps each 30 ms | 41 | 49 | 1 | 36 | 40 | 0 |
+| a slab writer backs off for 5 ms | 3 | 3 | 0 | 0 | 0 | 0 |
+
+**The new check catches each loop as often or more often, but not in every seed in which the old one did.** Of the four seeds that only the old one failed, two show plain load, with about 1,090 requests and no route above its usual count.
+The other two are real misses, at 90 % and just under 100 % of a budget. A sixth plant, a failed vetting poll repeated at once, was no loop, as the poll has a pause of its own. The old check failed two of its seeds, again for load.
+Three of the loops are now among the planted bugs.
+
+Without a plant, 500 seeds of `TestReshaping`, 250 of `TestSeeds` and 80 of `TestWrongMetadata` used at most 73 % of any budget. The old check failed two of them.
+Of 400 new seeds of `TestReshaping` with panels, the new check failed two, and was right: while a panel lacked its quorum, each poll of an empty member asked the whole panel again, 200 calls a second for 14 requests.
+A refill that is refused now waits a second. After that all default seeds passed, and none used 80 % of a budget.

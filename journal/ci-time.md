@@ -1,0 +1,18 @@
+# The time of CI
+
+**The problem.** `.ci/run` took 27 minutes on 32 cores, one stage after another: 14 under the race detector, 10 for the long tests. The machine was mostly idle meanwhile,
+as real clusters wait for real leases, and a simulated one has one thread.
+
+| change | why it is as strict |
+|---|---|
+| Tests on `test/rig`, and those on `raftgroup`'s `play`, skip themselves under the race detector | A world's tasks are coroutines, and each switch between them orders their memory. Only two worlds can race, on a package's variable. `test/simulation` still runs its seeds side by side under the detector for that |
+| After `make test`, only the packages that `-short` shortens run again | The Makefile finds them by searching their tests for `testing.Short` and for rapid, which makes fewer checks under `-short`. A helper package that asked for itself would escape this search |
+| Four tracks run side by side, from 24 cores and 60 GiB on | Two have real processes. The other two only compute, and run at a low priority. The old `make test-long` ran all of these packages at once, at one priority |
+| All packages are compiled once, first | Otherwise each track would compile them for itself |
+
+The test of a meta node's memory still runs alone, at the end, because its floods would starve the others.
+
+Not done: more fault drills at once, and the clusters' folders in memory. The first risks starving the two long trials, and the second would take the real fsyncs out of the fault tests.
+
+Two faults of the tests came to light. A background job, or one under `nohup`, starts with a signal ignored, and the commands that the tests signal inherited that.
+`testcluster` now catches such a signal, which resets it for its children. And a cluster that found no free range of ports would have failed, where it now waits.
