@@ -55,6 +55,19 @@ At first one goroutine encoded all records. Its CPU seconds for the 600 MB bound
 The second row also has segments that shrink while they come back full, since a paused segment goes on only in its turn. That was not measured by itself.
 The total CPU rose by up to a tenth.
 
+## Beside appends
+
+At first only matching counted against the limit of cores, since reading seemed to be waiting. But reading decompresses, and a few writes hardly throttle it.
+Now a segment keeps its core while it reads, if the gateway is taking any small writes. With 300 appends a second for 10 s, on the same two cores:
+
+| | append p50, ms | p99 | search, MB/s |
+|---|---|---|---|
+| no search | 2.3 | 5.6 | |
+| only matching takes a core (one run) | 30 | 92 | 519 |
+| reading too (two runs) | 13, 14 | 35, 43 | 395, 371 |
+
+The rest that a core takes beside many writes was not measured by itself, as two cores cannot carry that many.
+
 ## Many small files
 
 20,000 files of 4 KB took 5 s, and 0.39 ms of CPU each: about 0.18 in the meta nodes, 0.15 in the gateway and 0.06 in the stores. The gateway's profile is flat.

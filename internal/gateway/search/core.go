@@ -11,20 +11,25 @@ import (
 const (
 	// Beside halvingWrites small writes a second, a core that searches rests for as long as it has worked.
 	halvingWrites = 2500
+	// A shorter read than heavyReadBytes is mostly waiting.
+	heavyReadBytes = 128 << 10
 	// Shorter rests than leastRest are saved up, since no timer is that exact.
 	leastRest, longestRest = time.Millisecond, 5 * time.Second
 )
 
 func (s *Service) restPerWork() float64 { return float64(s.files.WritesPerSecond()) / halvingWrites }
 
-// core is the right to compute. A segment gives it up whenever it waits for bytes, so keys take turns window by window.
+// core is the right to compute. A segment gives it up before each read, so keys take turns window by window.
 type core struct {
 	claim       flow.Claim
 	since, owed time.Duration
 }
 
+// take may be called again. Work counts from the last call.
 func (c *core) take(r *search) (err error) {
-	c.claim, err = r.cores.Acquire(r.ctx, keyring.From(r.ctx).FlowKey(), 1)
+	if c.claim.Held() == 0 {
+		c.claim, err = r.cores.Acquire(r.ctx, keyring.From(r.ctx).FlowKey(), 1)
+	}
 	c.since = r.rt.Elapsed()
 	return err
 }

@@ -106,7 +106,12 @@ func (s *segment) openStored(offset int64) io.Reader {
 		if offset >= s.source.size {
 			return 0, io.EOF
 		}
-		s.core.leave(s.search)
+		// Reading decompresses, which is most of the work. Beside writes, that too must leave some cores free.
+		if s.core.leave(s.search); len(buffer) >= heavyReadBytes && s.search.restPerWork() > 0 {
+			if err := s.core.take(s.search); err != nil {
+				return 0, err
+			}
+		}
 		count, err := section.Read(buffer)
 		offset += int64(count)
 		return count, cmp.Or(s.source.ctx.Err(), s.core.take(s.search), err)
