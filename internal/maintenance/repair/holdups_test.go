@@ -30,8 +30,9 @@ func TestADiskWhoseWritesHangIsStillASource(t *testing.T) {
 		}
 		c.CutPower("store-2")
 		c.CutPower("store-3")
+		deadline := c.Runtime.Elapsed() + 10*time.Minute
 		c.NameNewPanels()
-		c.Until("the repair", 10*time.Minute, func() bool { return countOn(c, "store-4")+countOn(c, "store-5")+countOn(c, "store-6") == 3 })
+		c.Until("the repair", deadline-c.Runtime.Elapsed(), func() bool { return countOn(c, "store-4")+countOn(c, "store-5")+countOn(c, "store-6") == 3 })
 	})
 }
 

@@ -99,8 +99,9 @@ func TestAStoreThatWasGivenUpIsStillASource(t *testing.T) {
 				return syscall.EROFS
 			}
 		}
+		deadline := c.Runtime.Elapsed() + 5*time.Minute
 		c.NameNewPanels()
-		c.Until("the copies to leave the read-only disks", 5*time.Minute, func() bool {
+		c.Until("the copies to leave the read-only disks", deadline-c.Runtime.Elapsed(), func() bool {
 			return countOn(c, "store-1")+countOn(c, "store-2")+countOn(c, "store-3") == 0
 		})
 		c.Check(isSound(c, records(c)[0]), "the new copies are not sound")
