@@ -109,7 +109,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/raftgroup/group.go", "g.recoveryState = Unconfirmed", "g.recoveryState = Confirmed"},
 			// The marks and the stores would still stop it.
 			{"metadata/raftgroup/walowner.go", "if !o.mark(o.host.marks.raise) {", "if false {"},
-			{"metadata/raftgroup/election.go", "e.witnessed && !g.witnessesAllow()", "false"},
+			{"metadata/raftgroup/witnesses.go", "return objection.Kind == timeline.Objection_OBJECTION_NONE", "return objection.Kind != timeline.Objection_OBJECTION_TOO_FEW_STORES"},
 		}},
 		{"one clock trusted", wrongAnswer, []edit{
 			{"metadata/raftgroup/clocks.go", "time.Duration(own-reached).Abs() <= clockTolerance", "true"},
@@ -160,7 +160,7 @@ func plantedBugs() []plantedBug {
 			{"storage/slab/index.go", "known && old.length == h.length", "known"},
 		}},
 		{"outdated metadata is elected", wrongAnswer + `|` + wrongFolders, []edit{
-			{"metadata/raftgroup/election.go", "e.witnessed && !g.witnessesAllow()", "false"},
+			{"metadata/raftgroup/witnesses.go", "return objection.Kind == timeline.Objection_OBJECTION_NONE", "return objection.Kind != timeline.Objection_OBJECTION_TOO_FEW_STORES"},
 		}},
 		{"an idle group starts from a backup", wrongFolders, []edit{
 			{"metadata/raftgroup/witnesses.go", "if len(t.Outdated) > 0 {", "if false {"},
