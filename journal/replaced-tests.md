@@ -961,3 +961,24 @@ Nobody else has checked these yet.
 | The simulation's operator | It repeated for ever the drain of a store that was lost before it joined (seed 57 of `TestReshaping` on 0723eab5) | It takes "no such node" as an answer, for such a store alone |
 | The simulation's model of times | It took equal bounds on a file's creation and modification for equal times. Two unanswered appends that were sent in one instant were committed 2.6 ms apart | It notes whether one change did both |
 | Tests on `test/rig`, and most of `raftgroup`'s simulated ones, under the race detector | [It sees nothing there](ci-time.md) | They skip themselves under it. CI runs their short and their long form without it |
+
+## A second model's review: panels, clocks, the rename's time, lost+found and the admin token
+
+The reviewer wrote none of these changes. It read every difference in their tests since 01c5657, and planted faults to see whether the replacements still fail. No seed was changed, and no check of safety was dropped.
+
+| tests | verdict |
+|---|---|
+| Those that demanded service without most stores, in `metadata/meta` | **Accepted.** With one store as a quorum, all nine that were tried fail. So do all four with reads that ask nobody, and both with marks that never rise |
+| The unnoticed rollbacks, on `forgetfulStores` | **Accepted.** With counters that do not skip ahead, nine of eleven fail. The other two passed with that fault on 01c5657 as well |
+| `TestAHungMinorityOfThePanelHoldsUpNothingAndAMajorityEverything` | **Tightened.** It passed with writes that wait for no panel: `wantRefusal` reads first, and the leader has stepped down when the write comes. Now a write comes first once, and the fault is caught |
+| `TestADiskWhoseWritesHangIsStillASource`, `TestAStoreThatWasGivenUpIsStillASource` | **Loosened by up to 80 s, and restored.** Their limits began only after the recovery. They count from the fault again |
+| The simulation's planted bug "outdated metadata is elected" (not listed above) | **Broken, and planted anew.** It also skipped the first panel, so none of 3,000 seeds founded a cluster. Now only the objections are ignored, and the first seed catches it. Four other planted bugs of rollbacks were still caught |
+| The simulated operator's recovery (not listed above) | **Accepted.** It recovers when most of a panel is lost, where it took half of all stores. It may still lose nothing |
+| `TestAGatewayStopsMetaNodesThatResumeFromMemoryOutOfTheStoresReach`, `TestStoresThatDieInTurnAreNotExcusedWhileAShardIsDown` (not listed above) | Only renamed |
+| The three deleted tests of gateways as witnesses | **Accepted.** The field and the route that they used are gone |
+| The rest of the table "Elsewhere" | **Accepted,** by reading. Each restores a quorum without restoring a copy, or has one store more, and its checks of bytes are unchanged |
+| The three of suspensions | **Accepted, though weaker by design:** bounds where they had the exact time. The true time must lie within them, the slack is the same 200 ms, and each file's expiry is now checked too |
+| The setbacks, and the waking leader | **Accepted.** The second is stricter |
+| "repack unseen", the versions' test, and `dateByName` in `test/upgrade` (not listed above) | **Accepted.** The first and the last still demand one exact time. The versions' test compares it under all names |
+| `TestARecoveryOfOneShardLeavesNoFileWithoutAName` | **Accepted.** It is stricter: the old one allowed the file to vanish |
+| The two of `admin_token` | **Accepted.** The thief's token must still get 401, and now after the first run |
