@@ -977,6 +977,7 @@ The reviewer wrote none of these changes. It read every difference in their test
 | `TestAGatewayStopsMetaNodesThatResumeFromMemoryOutOfTheStoresReach`, `TestStoresThatDieInTurnAreNotExcusedWhileAShardIsDown` (not listed above) | Only renamed |
 | The three deleted tests of gateways as witnesses | **Accepted.** The field and the route that they used are gone |
 | The rest of the table "Elsewhere" | **Accepted,** by reading. Each restores a quorum without restoring a copy, or has one store more, and its checks of bytes are unchanged |
+| `TestAReplacedCopyOutlivesARottenSuccessor`, `TestAReplacedCopyOutlivesListedOnesThatAreLostAfterTheirCheck` | Their author found what this review had missed: with the shard stopped, no copy could be deleted, so they proved nothing. **The repair is accepted,** by reading. Other tests were not searched for this |
 | The three of suspensions | **Accepted, though weaker by design:** bounds where they had the exact time. The true time must lie within them, the slack is the same 200 ms, and each file's expiry is now checked too |
 | The setbacks, and the waking leader | **Accepted.** The second is stricter |
 | "repack unseen", the versions' test, and `dateByName` in `test/upgrade` (not listed above) | **Accepted.** The first and the last still demand one exact time. The versions' test compares it under all names |
