@@ -918,7 +918,8 @@ Elsewhere:
 | `TestStatusAndFsckFollowACopyCount`, `TestTheSweepKeepsTheLastCopyOfALiveSlab`, `TestADiskWhoseWritesHangIsStillASource`, `TestAStoreThatWasGivenUpIsStillASource` | All groups must wait, and then the operator names new panels |
 | `TestADeadWritersSlabKeepsAStoppedShardsBytes`, `TestADeadWritersSlabIsRepairedBeforeItsLeaseLapses`, `TestCompressedFilesMoveAwayFromALostFrame` | A dead store returns with an empty disk before the read |
 | `TestEmptiedStoreIsRefilled`, `TestRolledBackStoreIsBroughtUpToDate`, `TestRotIsNeverServedAndIsRepaired`, `TestCopiesThatCannotBeOpenedAreReplaced` | The same, on real processes. The third also does so while its reads are to meet the rot, as they would otherwise be refused before |
-| `TestAReplacedCopyOutlivesARottenSuccessor`, "away and reported" | The report comes just before the last two stores stop |
+| `TestAReplacedCopyOutlivesARottenSuccessor`, both cases "away" | The report comes just before the last two stores stop, and the operator names new panels |
+| `TestAReplacedCopyOutlivesListedOnesThatAreLostAfterTheirCheck` | It has a second case, in which the emptied stores return at once, so that the shard runs on |
 | `TestAStoreThatRestartsOutOfTouchKeepsRoomForItsStagedBytes` | Only the stores' questions to the shards are dropped, not all that they send |
 | `TestALostSlabKeepsNoOtherFromBeingRead` | Seven stores, not six, of which three die |
 | `TestAWriteThatLacksRacksDoesNotBlameTheMetadata` | Its four stores die in turn |

@@ -15,6 +15,11 @@ import (
 
 // One slab has proved sound at once. Its listed copies are lost while the sweep still waits for the check of another.
 func TestAReplacedCopyOutlivesListedOnesThatAreLostAfterTheirCheck(t *testing.T) {
+	t.Run("the shard stops without them", func(t *testing.T) { loseListedCopiesAfterTheirCheck(t, time.Minute) })
+	t.Run("they stay as witnesses", func(t *testing.T) { loseListedCopiesAfterTheirCheck(t, 0) })
+}
+
+func loseListedCopiesAfterTheirCheck(t *testing.T, outage time.Duration) {
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
 		ctx, content := context.Background(), incompressibleBytes(2<<20)
 		c.Must(c.Repacker.Pause(ctx))
@@ -46,7 +51,7 @@ func TestAReplacedCopyOutlivesListedOnesThatAreLostAfterTheirCheck(t *testing.T)
 			c.CutPower(name)
 			c.Wipe(name)
 		}
-		c.Sleep(time.Minute)
+		c.Sleep(outage)
 		for _, name := range slow.Stores() {
 			c.Start(name)
 		}

@@ -64,6 +64,10 @@ func TestAReplacedCopyOutlivesARottenSuccessor(t *testing.T) {
 				}
 				c.Sleep(time.Minute)
 				c.Start("store-1")
+				if name[:4] == "away" { // Or the store would keep the copy only for want of a shard to ask.
+					c.Sleep(time.Second)
+					c.NameNewPanels()
+				}
 				c.Sleep(5 * time.Minute)
 				kept := slices.Contains(c.Copies("store-1"), old)
 				if name[:4] == "away" {
