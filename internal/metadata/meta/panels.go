@@ -69,6 +69,14 @@ func (s *Server) planPanels(ctx context.Context, stores map[string]*informed, no
 			}
 			return stores[store.Name].fitness(notedAt)
 		}))
+		if len(best) < len(members) { // No member that answers is to lose its seat to one that may only be restarting.
+			best = witness.Choose(members, current.PanelCandidates(func(store *roster.Node) witness.Fitness {
+				if slices.Contains(best, store.Name) {
+					return min(stores[store.Name].fitness(notedAt), witness.Leaving)
+				}
+				return stores[store.Name].fitness(notedAt)
+			}))
+		}
 		if !slices.Equal(best, current.PlannedPanel(cell)) {
 			s.proposeUnwitnessed(ctx, &roster.Command{Kind: &roster.Command_PlanPanel{PlanPanel: &roster.PanelPlan{Cell: cell, Members: best}}})
 		}
