@@ -34,8 +34,9 @@ Under TLS a proxy cannot send its request until the paused gateway has shaken ha
 | All writes of an address to a name take turns | On paper: a hot file behind a proxy would get one append for each commit |
 | **They take turns if either is not awaited, or both are the first on their connections and not both appends** | Chosen. 3,000 one-off appends landed in order, at 500 a second |
 
-The cost, from single runs of 3 s on four cores of a busy machine: 32 clients that put one name, each time on a new connection, made 1,100 puts where they had made 1,995.
-Appends on new connections stayed at 3,300.
+The cost, from single runs of 3 s on four cores of a busy machine: 32 clients that put one name, each time on a new connection, made 1,100 puts where they had made 1,995. A later run made 258, as they now get one for each commit.
+Appends on new connections stayed at 3,300. At first each write looked at all earlier ones of its address. In one starved run of the append flood the operator's request then timed out.
+That cause was not proved, but the work grew with the square of the flood, so it is now bounded.
 
 Real ffmpeg 5.1 copied a minute of video in segments of a second, and deleted the old ones. Each wrong guess left deleted segments behind:
 
@@ -44,6 +45,7 @@ Real ffmpeg 5.1 copied a minute of video in segments of a second, and deleted th
 | A connection is a pipeline once a request is found behind another | persistent DASH: 1 of 3 runs wrong, then 0 of 10 | The backlog can begin while a put commits. So it is one after any write that was not awaited |
 | ffmpeg's one-off requests have `Connection: close` | behind haproxy with one thread: 6 of 10 wrong, then 0 of 16 | Its other headers must count too. Only then does a delete wait for a connection that is still silent |
 | Holding ffmpeg's first four answers does a proxy no harm | persistent, behind haproxy, at 20 times real time: 6 of 6 wrong, then 0 of 6 | The proxy waited for them, and the deletes passed the puts inside it |
+| A client's kernel holds bytes back only if 32 KiB lie unread, and for 20 ms at most | on starved cores, 2 of 22 persistent runs wrong, then 0 of 135 | Probably TCP reopens its window late. A delete now waits for 8 MiB more of a busy pipeline, or until that has been silent for 250 ms |
 
 Directly, all 60 runs of HLS and DASH were then right, and all 24 of one-off requests behind nginx with `proxy_ignore_client_abort`. Behind haproxy with four threads and at full speed,
 21 of 24 stayed wrong. One thread or a pace of 50 ms a segment ends that, so haproxy seems to mix up its connections itself.
@@ -53,8 +55,8 @@ Directly, all 60 runs of HLS and DASH were then right, and all 24 of one-off req
 | | before | after |
 |---|---|---|
 | lines that date a request (`base/sender`, `base/tcp`, `age.go`, `pulse.go`, `records.go`) | 668 | 595 |
-| lines for turns | 269, for one verb of one API | 485, for all |
-| the whole family, with held answers, terms and the shard's part | 2,496 | 2,629 |
+| lines for turns | 269, for one verb of one API | 508, for all |
+| the whole family, with held answers, terms and the shard's part | 2,496 | 2,652 |
 | dates kept for a request | 8 | 3 |
 | methods of a `Sender` | 6 | 3 |
 | calls to the kernel to date 2,000 appends on 50 kept connections | 4,080 | 68 |

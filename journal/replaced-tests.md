@@ -941,6 +941,7 @@ These went with [the new dates and turns](order-of-requests.md). Nobody else has
 | `TestASlowWayBackDropsNoAbandonedPutForAnEarlierOne`, `TestAPipelineOfExpiringPutsKeepsItsTailAcrossAnExpiry` (both marked) | The contract refuses the request without an answer | The same stories demand the refusal, and that the acknowledged write stands |
 | `TestAPipelineBehindAnAnsweredWriteKeepsItsTail`, `TestAClientThatKeepsItsPipelineFullIsAnswered` (both marked) | Each is now a stated limit | Each client does what that limit asks: it closes only its half, or waits for its first answer |
 | `TestALongPipelinedUploadKeepsItsTail` | Its limits on the sending timed the disk | The same bytes and files. It fails if a file is missing, or none is stored for a minute. After the close that was 20 s; a lost file never comes, so the longer wait hides none |
+| `TestADeleteWaitsForItsPutInAnotherConnectionsPipeline`, as first written | It failed 4 of 60 starved runs on an early file. Its client had probably been so slow that it looked like one that waits | Each connection begins with two writes in one packet. The checks are the same |
 | `TestHLSUploadEqualsWhatFFmpegWritesToAFolder` | Not wrong | Renamed. It also has deletes, DASH and haproxy, and fails on a file too many |
 
 ## Two tests of lost bytes

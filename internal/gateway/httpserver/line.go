@@ -40,6 +40,8 @@ type line struct {
 
 	mu    sync.Mutex
 	turns list.List
+	// yielding counts the turns that are waiting for a pipeline.
+	yielding int
 	// pipelines are the sessions that have been sent a write without waiting for an answer, each with its key.
 	pipelines map[*session]flow.Key
 }
@@ -51,9 +53,9 @@ type turn struct {
 	first   bool
 	// The following are set once it is declared.
 	Write
-	declared, lastOnItsConnection bool
-	key                           flow.Key
-	offset                        int64
+	declared, mayBeginPipeline bool
+	key                        flow.Key
+	offset                     int64
 	// unawaited is set once its client is known not to wait for the answer.
 	unawaited bool
 	// behind has, for each pipeline, the offset up to which its requests go first.
