@@ -13,13 +13,16 @@ import (
 	"slices"
 )
 
-// History is a whole record. Each list but Keys is in the order of its beginnings.
+// History is a whole record. Ops, Faults, Audits and Calls are in the order of their beginnings.
 type History struct {
 	Ops    []*Op
 	Faults []Fault
 	Audits []Audit
 	Keys   []Key
 	Calls  []Call
+
+	Shipments    []Shipment
+	ShippedFiles []ShippedFile
 }
 
 // Fault is something done to the cluster at Start and undone by End.
@@ -74,6 +77,9 @@ type Event struct {
 	Audit *Audit `json:",omitzero"`
 	Key   *Key   `json:",omitzero"`
 	Call  *Call  `json:",omitzero"`
+
+	Shipment    *Shipment    `json:",omitzero"`
+	ShippedFile *ShippedFile `json:",omitzero"`
 }
 
 // Load reads history files and merges them. There can be several, because the
@@ -116,6 +122,10 @@ func (h *History) load(path string) error {
 			h.Keys = append(h.Keys, *event.Key)
 		case event.Call != nil:
 			h.Calls = append(h.Calls, *event.Call)
+		case event.Shipment != nil:
+			h.Shipments = append(h.Shipments, *event.Shipment)
+		case event.ShippedFile != nil:
+			h.ShippedFiles = append(h.ShippedFiles, *event.ShippedFile)
 		}
 	}
 }

@@ -42,6 +42,8 @@ var promises = []promise{
 	{"follow", follow},
 	{"listing", listing},
 	{"errors", documentedErrors},
+	{"lines kept", linesKept},
+	{"lines once", linesOnce},
 }
 
 // widePromises are put to the test only by the wide workload, on a cluster

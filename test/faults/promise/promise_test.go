@@ -71,6 +71,12 @@ var forgeries = []forgery{
 	{"a follower sent away", func(s *story) { s.op["follow"].Answer.Body.FollowEnd = "deleted" }, []string{"follow"}},
 	{"a listing out of order", func(s *story) { slices.Reverse(s.op["list"].Answer.Listed) }, []string{"listing"}},
 	{"a name missing from a listing", func(s *story) { s.op["list"].Answer.Listed = s.op["list"].Answer.Listed[:1] }, []string{"linearizable"}},
+	{"lines that were lost", func(s *story) { s.ShippedFiles[0].Runs = s.ShippedFiles[0].Runs[1:] }, []string{"lines kept"}},
+	{"half of a request's lines", func(s *story) { s.ShippedFiles[0].Runs[0].Lines-- }, []string{"lines kept"}},
+	{"a torn line", func(s *story) { s.ShippedFiles[0].Torn = "{" }, []string{"lines kept"}},
+	{"a record dropped in silence", func(s *story) { s.Shipments[0].Rejected = 0 }, []string{"lines kept"}},
+	{"a retry that was stored again", func(s *story) { s.Shipments[1].Once = true }, []string{"lines once"}},
+	{"one attempt that was stored twice", func(s *story) { s.Shipments[1].Attempts = 1 }, []string{"lines once"}},
 	{"an unknown code", func(s *story) { s.op["failed condition"].Answer.Code = "oops" }, []string{"errors"}},
 	{"a refused write that happened", answersLike("overwrite", "failed condition"), []string{"linearizable"}},
 }

@@ -94,6 +94,7 @@ func (s *story) tellOfTheBasics() {
 	s.tellOfATTL()
 	version, content := s.version, s.content
 	s.tellOfALog()
+	s.tellOfShippers()
 	s.family, s.version, s.content = "ttl", version, content
 	s.readBack("a")
 	s.tellOfNames()

@@ -39,6 +39,7 @@ func (w *Workload) settle(ctx context.Context, limit time.Duration, well func(hi
 	reading, stop := context.WithTimeout(ctx, promise.HealingLimit)
 	defer stop()
 	w.readBack(reading)
+	w.readBackShipped(reading)
 }
 
 func (w *Workload) auditUnderLoad(ctx context.Context) {

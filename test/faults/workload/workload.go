@@ -54,8 +54,9 @@ type Workload struct {
 	run      string
 	lastID   atomic.Uint64
 
-	mutex    sync.Mutex
-	finished []string // families
+	mutex        sync.Mutex
+	finished     []string // families
+	shippedFiles []string
 }
 
 // New prepares a run.
@@ -79,6 +80,7 @@ type scenario struct {
 // Run keeps up the load until ctx is done, and returns once each write under
 // way has its answer.
 func (w *Workload) Run(ctx context.Context) {
+	defer w.startShippers(ctx).Wait()
 	w.play(ctx, []scenario{
 		{"scramble", scramble}, {"scramble", scramble}, {"scramble", scramble}, {"scramble", scramble},
 		{"log", busyLog}, {"log", busyLog}, {"contest", contestedRepack},
@@ -90,7 +92,7 @@ func (w *Workload) Run(ctx context.Context) {
 // RunWide is Run with more of the contract: both doors, batches, bytes that do
 // not compress, the cold tier, buckets, their rules, keys and very long files.
 func (w *Workload) RunWide(ctx context.Context) {
-	var group sync.WaitGroup
+	group := w.startShippers(ctx)
 	for lane := range uint64(2 * w.options.Scale) {
 		group.Go(func() { w.newClient(1<<32+lane, "").revisitCold(ctx) })
 		group.Go(func() { w.newClient(2<<32+lane, "").useKeys(ctx) })
