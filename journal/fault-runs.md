@@ -1008,3 +1008,39 @@ e3ffada has the product of ccc43f8.
 - Of the 123 original reproductions on f4f2700, 122 passed. restart-waits-for-dead-stores still shows.
 - `.ci/run` on 80d5cc1 passed in a fresh clone, in 26 minutes. Only documents have changed since.
 - **The check on 80d5cc1, seed 56949: all 11 parts held,** with 254 faults and 5.87 million appends. With three stores of five empty, 364 files could not be read, which it does not judge.
+
+## A tester of rules and lost bytes, from bd77124 on
+
+The promises: no file expires by a rule that no longer says so, goes early or comes back; an own expiry stays; only `--existing` shortens a life; no chunk is short-lived;
+no bytes are called lost that may return, and a certain loss is named at once; no removal gives up a last copy without `--accept-loss`.
+
+**Under load.** 16 real processes shared three busy cores, on tmpfs. Two admins changed lifetimes of 4 s to never from the command line, while twelve clients wrote through both APIs
+(puts, appends, batches, copies, uploads in parts), linked, renamed, repacked, moved to the cold tier and read, and fsck ran throughout. Nodes were paused and killed one at a time, and stores drained,
+unmounted and rolled back. Each read's bytes, expiry or 404 was checked against the rules' history. With every fifth change hidden from it, that checker found thousands of wrong answers.
+Links and renames stayed within their prefix.
+
+| seed | product | faults | changes of rules | files | reads | result |
+|---|---|---|---|---|---|---|
+| 7101 | bd77124 | 4 | 329 | 5,564 | 31,058 | no wrong answer, but the run **FAILED**: a paused meta node died as the tester's shell ended, and no fault followed |
+| 7102 | with 9743ef1's fix | 36 | 418 | 9,161 | 51,523 | passed |
+| 7103 | 2521598 | 32 | 355 | 5,939 | 34,460 | passed |
+
+**Scripts on real processes.**
+
+- 37 checks on files of 01c5657 after kill -9, with awscli, boto3 and the command line. Four **FAILED** on bd77124, all on [files with several names](files-follow-rules.md#what-a-tester-found). All passed on 2bf317b.
+- Three stores of seven ran on empty folders, or had theirs moved away while they ran. Nothing was called lost, and all bytes came back. The first try of the former ended on an error in the tester's script.
+- Three stores of seven were killed. A plain removal waited. After `--accept-loss` the run **FAILED**, twice: reads [still waited and got 503](calling-bytes-lost.md). It passed on 2521598.
+
+**Simulations.**
+
+| product | first seed | passed | **FAILED** |
+|---|---|---|---|
+| bd77124 | 83100000 | 600 `TestSeeds`, 150 `TestWrongMetadata`, 30 `TestOutages`, 149 `TestReshaping`, 99 `TestGivenUpHistory` | `TestReshaping` 83100062, `TestGivenUpHistory` 83100051 |
+| with 9743ef1's fix | 83200000 | 60 `TestSeeds` | a first run, on a mistake in the tester's change of the model |
+| e90ee08 with 0a3235c | 83300000 | 300 `TestSeeds`, 99 `TestReshaping` | `TestReshaping` 83300077 |
+| 2bf317b | 83400000 | 60 `TestGivenUpHistory`. The four planted bugs of rules were caught | |
+
+- In 83100062 most of a panel was lost for good, and the simulated operator never named a new one. Once it did, the seed failed on a slow answer, which 6bf5065 has mended. With both changes the same seed passes on bd77124.
+- In 83100051 a panel of five shrank to three. It kept a store that had been dead for 15 s, and dropped a sound one. So the next failure stopped a cluster with three stores of five alive.
+  A panel that shrinks now keeps those that answer, and with that the same seed passes on bd77124.
+- 83300077 exceeded the limit on steps by 73 of 120,000. It looks like [the open storms](bugs/simulation-storms.md), and was not traced.

@@ -846,7 +846,7 @@ the file's life is short by the pause.
 
 ## Nine tests of the timers and removals of marked folders
 
-They are in `internal/maintenance/repair`, and were wrong once [only the operator vouched for a folder](who-vouches-for-a-folder.md). Every check of a file's bytes is unchanged. Nobody else has checked these yet.
+They are in `internal/maintenance/repair`, and were wrong once [only the operator vouched for a folder](who-vouches-for-a-folder.md). Every check of a file's bytes is unchanged.
 
 | test | demanded | demands now |
 |---|---|---|
@@ -885,7 +885,7 @@ Its check that the object is unchanged stays.
 
 ## Four tests of rules and lifecycles
 
-They were wrong once [a change of one setting left the others alone](files-follow-rules.md). Nobody else has checked these yet.
+They were wrong once [a change of one setting left the others alone](files-follow-rules.md).
 
 | test | demanded | demands now |
 |---|---|---|
@@ -927,7 +927,7 @@ Elsewhere:
 
 ## `TestStatusAndFsckFollowACopyCount`
 
-It compared fsck's whole report with one of counts alone. The report now [names the unreadable file](calling-bytes-lost.md) too, so the test demands the same counts and that one file. Nobody else has checked this yet.
+It compared fsck's whole report with one of counts alone. The report now [names the unreadable file](calling-bytes-lost.md) too, so the test demands the same counts and that one file.
 
 ## The order of requests
 
@@ -945,8 +945,6 @@ These went with [the new dates and turns](order-of-requests.md). Nobody else has
 | `TestHLSUploadEqualsWhatFFmpegWritesToAFolder` | Not wrong | Renamed. It also has deletes, DASH and haproxy, and fails on a file too many |
 
 ## Two tests of lost bytes
-
-Nobody else has checked these yet.
 
 - `TestNothingIsCalledLostBeforeTheRosterKnowsOfAnEmptyFolder` cut off all stores, which stops a panel. The cut also dropped their answers, so it did not test their refusal. It now silences only one store's own calls, and fails if that refusal is taken out.
 - `TestAFileWithoutCopiesIsCalledLost` destroyed three fragments of six, and demanded that fsck names the whole file. It named three quarters, which fits the repacker saving the fourth data fragment. It now destroys all six. Three of six are still tested by `TestAcceptingTheLossOfADeadStoreMakesItCertain`, but without the ranges.
@@ -985,3 +983,23 @@ The reviewer wrote none of these changes. It read every difference in their test
 | "repack unseen", the versions' test, and `dateByName` in `test/upgrade` (not listed above) | **Accepted.** The first and the last still demand one exact time. The versions' test compares it under all names |
 | `TestARecoveryOfOneShardLeavesNoFileWithoutAName` | **Accepted.** It is stricter: the old one allowed the file to vanish |
 | The two of `admin_token` | **Accepted.** The thief's token must still get 401, and now after the first run |
+
+## A second model's review: rules, marked folders and lost bytes
+
+It read the changes since 01c5657 of these tests and of the simulation. None changes a seed, or raises a limit.
+
+| tests | verdict |
+|---|---|
+| Four of rules and lifecycles | As strict, or stricter |
+| Seven of the nine entries on marked folders | Right under the new contract, and as strict. Each keeps its checks of bytes and its times, and most now demand a refusal or a lasting mark too |
+| `TestOldFilesOutliveStoresThatRanOnBackups`, and "three new stores" | **Weaker:** the test itself now copies the slabs back. Neither ever passed, and the guarantees state the limit. They show that the runbook works, and not that the loss has ended |
+| `TestStatusAndFsckFollowACopyCount` | As strict |
+| `TestNothingIsCalledLostBeforeTheRosterKnowsOfAnEmptyFolder` | Stricter: it first shows that the file would be called lost otherwise |
+| `TestAFileWithoutCopiesIsCalledLost` | The old one was wrong: the layout shows the fourth fragment in a new slab. But the new one is **weaker**, as no test checked the ranges of a stripe that is partly lost. `TestAFileWhoseStoresWereAllGivenUpIsCalledLost` now does |
+| The simulation's model and `check_linearizable.go`, which were not listed | They add rules, and judge all other files as before. `check_reads.go` is stricter |
+
+The reviewer made three changes of its own, which nobody else has checked yet:
+
+- The simulation's model let a put under one name end the longer rule of another, as the product did. It now demands the longer life.
+- `rules.txtar` demanded a warning from `append --ttl none`. It now demands that the file is permanent, and that another `--ttl` leaves it so.
+- The simulated operator also names new panels while it repeats a command, and not only while it adds a node. The conditions for that, and all checks, are unchanged.
