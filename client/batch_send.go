@@ -23,8 +23,12 @@ func (c *Client) sendBatch(ctx context.Context, entries []*batchEntry) (gaveUp e
 	for {
 		var undecided []*batchEntry
 		var failure error
-		count := max(fitting(entries, int(c.batchBytes.Load())), 1)
-		for i, attempt := range c.attemptBatch(ctx, entries[:count]) {
+		count := max(fitting(entries, int(min(c.batchBytes.Load(), c.batchCeiling.Load()))), 1)
+		attempts := c.attemptBatch(ctx, entries[:count])
+		if attempts == nil {
+			continue
+		}
+		for i, attempt := range attempts {
 			e := entries[i]
 			if attempt.err == nil && e.doubt.olderThan(keyLifetime, c.now()) {
 				attempt.err = errKeyTooOld // The program stood still, perhaps before this repeat had left.
@@ -74,6 +78,7 @@ type batchResult struct {
 }
 
 // attemptBatch returns each entry's outcome, and describes those that succeeded.
+// It returns nil if they must go in smaller requests: by default nginx takes only 1 MiB.
 func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outcome {
 	encoded := make([][]byte, len(entries))
 	var oldest doubt
@@ -88,6 +93,11 @@ func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outc
 		doubt: oldest, stalls: entries[0].stalls,
 	}
 	gateway, began, whole := c.pickAndAttempt(ctx, r)
+	if refusal, refused := errors.AsType[*Error](whole.err); refused && refusal.Status == http.StatusRequestEntityTooLarge && len(entries) > 1 && !whole.inDoubt {
+		c.batchCeiling.Store(min(c.batchCeiling.Load(), int64(len(body)/2)))
+		whole.report(gateway, time.Since(began))
+		return nil
+	}
 	var results []batchResult
 	if whole.err == nil {
 		c.paceBatches(int64(len(body)), c.now().Sub(sending))

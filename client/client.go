@@ -64,8 +64,8 @@ type Client struct {
 	retrySlots chan struct{}
 	// now tells how old an idempotency key is.
 	now func() time.Time
-	// batchBytes is how much of a batch goes into one request.
-	batchBytes *atomic.Int64
+	// batchBytes is how much of a batch goes into one request. It never passes batchCeiling, which a proxy's refusal lowers.
+	batchBytes, batchCeiling *atomic.Int64
 	// bodyStalled is set if the watchdog has ended the last attempt that had a body. A Shipper's repeats are requests of their own.
 	bodyStalled *atomic.Bool
 }
@@ -91,8 +91,9 @@ func New(cluster Cluster, options Options) (*Client, error) {
 		}
 	}
 	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries), now: time.Now}
-	c.batchBytes, c.bodyStalled = new(atomic.Int64), new(atomic.Bool)
+	c.batchBytes, c.batchCeiling, c.bodyStalled = new(atomic.Int64), new(atomic.Int64), new(atomic.Bool)
 	c.batchBytes.Store(maxBatchBytes)
+	c.batchCeiling.Store(maxBatchBytes)
 	for _, gateway := range cluster.Gateways {
 		parsed, err := url.Parse(gateway)
 		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {

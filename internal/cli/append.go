@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
@@ -107,15 +109,21 @@ func (s *stream) appendTo(name string) error {
 	if err != nil {
 		return err
 	}
-	sent := false
+	sent, mostBytes := false, maxPortionBytes
 	send := func(data []byte) {
-		sent = true
-		result := s.ship([]client.Append{{File: file, Data: data}})[0]
-		s.losses.record(data, result)
-		if result.Err != nil {
-			s.stop(fmt.Errorf("%s: %w", file, result.Err))
-		} else {
-			s.show(result.Appended)
+		for len(data) > 0 || !sent {
+			piece := firstLines(data, mostBytes)
+			result := s.ship([]client.Append{{File: file, Data: piece}})[0]
+			if isTooLarge(result.Err) && lineLength(piece) < len(piece) {
+				mostBytes = len(piece) / 2
+				continue
+			}
+			sent, data = true, data[len(piece):]
+			if s.losses.record(piece, result); result.Err != nil {
+				s.stop(fmt.Errorf("%s: %w", file, result.Err))
+			} else {
+				s.show(result.Appended)
+			}
 		}
 	}
 	return s.run(send, func() {
@@ -123,4 +131,10 @@ func (s *stream) appendTo(name string) error {
 			send(nil) // Even nothing creates the file, or finds that it cannot be.
 		}
 	})
+}
+
+// isTooLarge reports whether a proxy has refused an append for its size, and no earlier attempt may have landed.
+func isTooLarge(err error) bool {
+	refusal, refused := errors.AsType[*client.Error](err)
+	return refused && refusal.Status == http.StatusRequestEntityTooLarge && !errors.Is(err, client.ErrUnknownOutcome)
 }

@@ -18,6 +18,9 @@ var (
 	errLongLine = fmt.Errorf("it is longer than %s", formatBytes(maxPortionBytes))
 )
 
+// maxShareBytes bounds the lines that are joined for one file. With its headers, that append is within nginx's default limit of 1 MiB.
+const maxShareBytes = 1000 << 10
+
 // splitter appends each line of a stream to the file that its key names.
 type splitter struct {
 	*stream
@@ -79,6 +82,14 @@ func lineLength(text []byte) int {
 	return len(text)
 }
 
+// firstLines returns as many lines as fit into mostBytes, and at least one.
+func firstLines(text []byte, mostBytes int) []byte {
+	if len(text) <= mostBytes {
+		return text
+	}
+	return text[:max(bytes.LastIndexByte(text[:mostBytes], '\n')+1, lineLength(text))]
+}
+
 func (s *splitter) skip(piece []byte) {
 	s.losses.record(piece, failed(errLongLine))
 	s.skipping = !bytes.HasSuffix(piece, []byte("\n"))
@@ -88,13 +99,16 @@ func failed(err error) client.Shipped {
 	return client.Shipped{AppendResult: client.AppendResult{Err: err}}
 }
 
-// send makes one append to each file that the lines name, and reports on the lines in their order.
+// send appends to each file that the lines name, and reports on the lines in their order.
 func (s *splitter) send(lines []byte) {
 	var appends []client.Append
-	places := map[client.File]int{}
+	places, taken := map[client.File]int{}, 0
 	for line := range bytes.Lines(lines) {
 		file, text, err := s.parse(line)
-		if err != nil {
+		if place, seen := places[file]; seen && len(appends[place].Data)+len(text) > maxShareBytes {
+			break
+		}
+		if taken += len(line); err != nil {
 			continue
 		}
 		if _, seen := places[file]; !seen {
@@ -110,7 +124,10 @@ func (s *splitter) send(lines []byte) {
 			s.stop(result.Err)
 		}
 	}
-	s.report(lines, func(file client.File) client.Shipped { return results[places[file]] })
+	s.report(lines[:taken], func(file client.File) client.Shipped { return results[places[file]] })
+	if taken < len(lines) {
+		s.send(lines[taken:])
+	}
 }
 
 // report records the lines in runs that met the same fate.

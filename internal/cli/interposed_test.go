@@ -23,6 +23,16 @@ import (
 // interpose returns a cluster.json whose requests reach the shared cluster only after before has seen them, with their numbers.
 func interpose(t *testing.T, before func(number int64)) (path string, direct *client.Client) {
 	t.Helper()
+	var requests atomic.Int64
+	return behindProxy(t, func(http.ResponseWriter, *http.Request) bool {
+		before(requests.Add(1))
+		return true
+	})
+}
+
+// behindProxy returns a cluster.json whose requests reach the shared cluster if they pass.
+func behindProxy(t *testing.T, passes func(http.ResponseWriter, *http.Request) bool) (path string, direct *client.Client) {
+	t.Helper()
 	cluster, err := client.LoadCluster(filepath.Join(shared.Get(t).Dir, "cluster.json"))
 	check(t, err)
 	direct, err = client.New(cluster, client.Options{})
@@ -30,10 +40,10 @@ func interpose(t *testing.T, before func(number int64)) (path string, direct *cl
 	t.Cleanup(direct.Close)
 	gateway, err := url.Parse(cluster.Gateways[0])
 	check(t, err)
-	var requests atomic.Int64
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		before(requests.Add(1))
-		httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(w, r)
+		if passes(w, r) {
+			httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(w, r)
+		}
 	}))
 	t.Cleanup(proxy.Close)
 	description, err := json.Marshal(map[string]any{"gateways": []string{proxy.URL}, "token": cluster.Token})
@@ -105,5 +115,39 @@ func TestASignalEndsAnAttemptThatWaitsForASlowLink(t *testing.T) {
 	began := time.Now()
 	if p.exits(9, "perhaps not stored"); time.Since(began) > time.Minute {
 		t.Errorf("it ended %v after the signal", time.Since(began))
+	}
+}
+
+// By default nginx takes bodies of up to 1 MiB.
+func TestAFastStreamGetsThroughAProxyThatLimitsBodies(t *testing.T) {
+	t.Parallel()
+	cluster, direct := behindProxy(t, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.ContentLength > 1<<20 {
+			_, _ = io.Copy(io.Discard, r.Body)
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+		}
+		return r.ContentLength <= 1<<20
+	})
+	for _, keys := range []int{0, 1, 20} { // With none, the stream is not split.
+		name, want := rand.Text(), map[string][]byte{}
+		var lines []byte
+		for i := range 6000 {
+			key, text := "", fmt.Sprintf("%1000d\n", i)
+			if keys > 0 {
+				key = fmt.Sprint(i % keys)
+				lines = append(lines, key+"\t"...)
+			}
+			lines, want[key] = append(lines, text...), append(want[key], text...)
+		}
+		p := start(t, cluster, "append", "default/"+name, fmt.Sprint("--split=", keys > 0), "--unstored", os.DevNull)
+		p.write(string(lines))
+		check(t, p.stdin.Close())
+		p.exits(0)
+		for key, text := range want {
+			cat := start(t, cluster, "cat", direct.File("default", name+key).String())
+			if cat.exits(0); cat.output() != string(text) {
+				t.Errorf("of %d keys, %q has %d bytes, want %d", keys, key, len(cat.output()), len(text))
+			}
+		}
 	}
 }
