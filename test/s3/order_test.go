@@ -5,8 +5,10 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,4 +70,23 @@ func TestARequestOnAnOpenConnectionUndoesNothingAfterAPause(t *testing.T) {
 		_, _ = must(http.ReadResponse(bufio.NewReader(conn), nil))(t).Body.Close(), conn.Close()
 		b.want(key, []byte("newer"))
 	}
+}
+
+// The pause leaves all requests of a connection with one wide date, so only their turns can order them.
+func TestABatchDeleteKeepsItsPlaceAmongWritesThatLayUnread(t *testing.T) {
+	t.Parallel()
+	b := newBucketIn(t, testcluster.Start(t, testcluster.Options{Gateways: 1}))
+	b.native("PUT", "kept", []byte("old"))
+	time.Sleep(400 * time.Millisecond)
+	b.cluster.Node("gateway-1").Pause(t)
+	conn := must(net.Dial("tcp", b.address(0)))(t)
+	defer conn.Close()
+	must(conn.Write(slices.Concat(b.wire("PUT", "gone", "x"), b.wireBatchDelete("gone"), b.wireBatchDelete("kept"), b.wire("PUT", "kept", "new"))))(t)
+	time.Sleep(400 * time.Millisecond)
+	must(conn.Write(b.wire("PUT", "last", "x")))(t)
+	_ = conn.(*net.TCPConn).CloseWrite()
+	b.cluster.Node("gateway-1").Resume(t)
+	_ = conn.SetDeadline(time.Now().Add(testcluster.Timeout))
+	must(io.Copy(io.Discard, conn))(t)
+	equal(t, "the objects", fmt.Sprintf("%d %s", b.native("GET", "gone", nil).Status, b.native("GET", "kept", nil).Body), "404 new")
 }

@@ -59,8 +59,9 @@ type turn struct {
 	// unawaited is set once its client is known not to wait for the answer.
 	unawaited bool
 	// behind has, for each pipeline, the offset up to which its requests go first.
-	behind  map[*session]int64
-	started time.Time
+	behind    map[*session]int64
+	wasBehind bool
+	started   time.Time
 	// whole is set once its body is in, and stalled if it is over and has stood still.
 	whole, stalled bool
 	changed        chan struct{}

@@ -72,6 +72,7 @@ func (x *exchange) deleteMany() error {
 	for i, object := range request.Object {
 		keys[i] = object.Key
 	}
+	httpserver.NameWrites(x.r, len(keys), func(i int) string { return x.bucket + "/" + keys[i] })
 	if err := x.Files.BindBatch(x.ctx, x.bucket, x.idempotencyKey(), keys...); err != nil {
 		return err
 	}
