@@ -21,6 +21,7 @@ func TestASettingIsRefusedOnlyIfItAsksForSomething(t *testing.T) {
 		wantIn(t, b.sendByHand("PUT", "a", "refused", "X-Amz-"+name+": "+values.asking), "<Header>x-amz-"+strings.ToLower(name)+"<")
 		equal(t, "a read", b.sendByHand("GET", "a", "", "X-Amz-"+name+": "+values.neutral), "200 OK"+name)
 	}
+	wantIn(t, b.sendByHand("GET", "a", "", "X-Ms-Original-Url: a", "X-Goog-User-Project: a"), "200 OK")
 	wantIn(t, b.sendByHand("GET", "?list-type=2&marker=&x-user=me", "", "X-Amz-Optional-Object-Attributes: RestoreStatus", `If-None-Match: "a"`), "<Key>a<")
 }
 
@@ -81,6 +82,12 @@ func TestAFeatureThatQuarryLacksIsOffAndCannotBeTurnedOn(t *testing.T) {
 		{"PUT", "?versioning", "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>", "200 OK"},
 		{"PUT", "?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>", "NotImplemented"},
 		{"PUT", "?logging", "<BucketLoggingStatus><LoggingEnabled/></BucketLoggingStatus>", "NotImplemented"},
+		{"PUT", "?requestPayment", "<RequestPaymentConfiguration><Payer>BucketOwner</Payer></RequestPaymentConfiguration>", "200 OK"},
+		{"PUT", "?requestPayment", "<RequestPaymentConfiguration><Payer>Requester</Payer></RequestPaymentConfiguration>", "NotImplemented"},
+		{"PUT", "?ownershipControls", "<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule></OwnershipControls>", "200 OK"},
+		{"PUT", "?publicAccessBlock", "<PublicAccessBlockConfiguration><BlockPublicAcls>true</BlockPublicAcls></PublicAccessBlockConfiguration>", "200 OK"},
+		{"PUT", "?cors", "<CORSConfiguration/>", "200 OK"},
+		{"PUT", "?cors", "<CORSConfiguration><CORSRule/></CORSConfiguration>", "NotImplemented"},
 		{"GET", "?policy", "", "NoSuchBucketPolicy"},
 		{"PUT", "?policy", "{}", "NotImplemented"},
 		{"GET", "?object-lock", "", "ObjectLockConfigurationNotFoundError"},

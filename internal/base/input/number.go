@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/big"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -23,6 +24,7 @@ var (
 // decimal reads the digits of every kind of number, exactly. Leading zeros mean nothing.
 func decimal(text string) (*big.Rat, error) {
 	whole, fraction, _ := strings.Cut(text, ".")
+	firstGroup := len(strings.TrimLeft(whole, "0"))
 	switch {
 	case strings.HasPrefix(text, "-"):
 		return nil, errors.New("it cannot be negative")
@@ -30,7 +32,7 @@ func decimal(text string) (*big.Rat, error) {
 		return nil, errors.New("a comma has two meanings; write thousands without one, and a fraction with a point")
 	case !decimalSpelling.MatchString(text):
 		return nil, errors.New("write it in decimal digits, without a sign, an exponent or separators")
-	case len(fraction) == 3 && strings.Trim(whole, "0") != "":
+	case len(fraction) == 3 && firstGroup > 0 && firstGroup <= 3:
 		short := strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
 		if short == text {
 			short += "0"
@@ -66,6 +68,9 @@ func read[T any](text, kind string, parse func(string) (T, error)) (T, error) {
 
 // Number reads a number that may have a fraction, and is not negative.
 func Number(text string) (float64, error) {
+	if whole, err := strconv.ParseUint(text, 10, 64); err == nil { // Each append with a TTL comes here.
+		return float64(whole), nil
+	}
 	return read(text, "a number", func(text string) (float64, error) {
 		exact, err := decimal(text)
 		if err != nil {

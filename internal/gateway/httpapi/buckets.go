@@ -80,7 +80,7 @@ func (r ruleJSON) flaw(all ruleList) string {
 	case r.Existing && (r.ttl() == 0 || r.Disabled):
 		return "existing goes with ttl_seconds, in a rule that is not disabled"
 	case r.TTLSeconds != nil && r.ttl() == 0 && !r.NeverExpires && slices.ContainsFunc(all, expiresMore):
-		return `ttl_seconds is 0: write "never_expires": true to keep the files, or leave it out for the wider rule's TTL`
+		return `ttl_seconds is 0 or null: write "never_expires": true to keep the files, or leave it out for the wider rule's TTL`
 	}
 	return ""
 }
@@ -123,8 +123,7 @@ func describeRule(rule *entry.Rule) ruleJSON {
 	return r
 }
 
-// UnmarshalJSON refuses a prefix that is null and a repeated setting, which encoding/json passes over. A
-// rule that has lost its prefix in that way would cover the whole bucket.
+// UnmarshalJSON takes a TTL of null for one of 0, as both look like never.
 func (r *ruleJSON) UnmarshalJSON(text []byte) error {
 	if len(text) > maxRuleBytes {
 		return fmt.Errorf("a rule has at most %d bytes", maxRuleBytes)
@@ -135,21 +134,14 @@ func (r *ruleJSON) UnmarshalJSON(text []byte) error {
 	if err := decoder.Decode((*settings)(r)); err != nil {
 		return err
 	}
-	// So the text is sound, and each of its names is followed by one token.
-	decoder = json.NewDecoder(bytes.NewReader(text))
-	_, _ = decoder.Token()
-	for seen := []string(nil); decoder.More(); {
-		token, _ := decoder.Token()
-		name := fmt.Sprint(token)
-		value, _ := decoder.Token()
-		if slices.ContainsFunc(seen, func(other string) bool { return strings.EqualFold(other, name) }) {
-			return fmt.Errorf("a rule has %s twice", name)
-		}
-		if seen = append(seen, name); value == nil && strings.EqualFold(name, "prefix") {
-			return errors.New(`a rule's prefix is null: for the whole bucket, write ""`)
-		}
+	var given struct {
+		TTL json.RawMessage `json:"ttl_seconds"`
 	}
-	return nil
+	err := json.Unmarshal(text, &given)
+	if string(given.TTL) == "null" {
+		r.TTLSeconds = new(uint32)
+	}
+	return err
 }
 
 func (x *exchange) putBucket() error {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/input"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -69,8 +70,10 @@ func (f fields) expiry() (expiry *entry.Expiry, err error) {
 	case ttl == "none":
 		return entry.Permanent(), nil
 	}
-	seconds, err := strconv.ParseFloat(ttl, 64)
-	if err != nil || strings.Trim(ttl, "0123456789.") != "" || seconds > entry.MaxTTL.Seconds() {
+	seconds, err := input.Number(ttl)
+	if err != nil {
+		return nil, invalid("Quarry-TTL must be none, or seconds: %.300v", err)
+	} else if seconds > entry.MaxTTL.Seconds() {
 		return nil, invalid("Quarry-TTL must be none, or seconds up to a hundred years, not %.80q", ttl)
 	}
 	whole, fraction := math.Modf(seconds)

@@ -30,13 +30,17 @@ func decodeStrictly(text []byte, value any) error {
 	return checkValue(json.NewDecoder(bytes.NewReader(text)), "it")
 }
 
-// checkValue refuses a null, and a name that an object has twice in any case. The text has
+// nullable are the fields in which a null, as most encoders write for one that is not set, can only mean that.
+// In any other it may mean "none", where leaving the field out means "all" or "as before".
+var nullable = []string{"name", "ttl_seconds", "ttl_anchor", "cold_after_seconds", "abort_after_seconds", "never_expires", "never_cold", "disabled", "existing", "spare"}
+
+// checkValue refuses any other null, and a name that an object has twice in any case. The text has
 // been decoded into a struct, which bounds its depth and the names of an object.
 func checkValue(decoder *json.Decoder, name string) error {
 	first, err := decoder.Token()
 	if err != nil {
 		return err
-	} else if first == nil {
+	} else if first == nil && !slices.Contains(nullable, strings.Trim(name, `"`)) {
 		return fmt.Errorf("%s is null: give a value, or leave it out", name)
 	} else if _, nests := first.(json.Delim); !nests {
 		return nil

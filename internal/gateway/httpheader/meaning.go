@@ -14,7 +14,13 @@ var meaningful = []string{
 	"quarry-", "x-quarry-", "x-idempotency-key", "if-", "range", "content-range",
 	"x-http-method-override", "x-http-method", "x-method-override",
 	// S3 and the stores of other clouds.
-	"x-amz-", "x-goog-", "x-ms-", "x-oss-", "x-cos-", "x-obs-", "x-tos-", "x-bce-", "x-bz-", "x-emc-", "x-rgw-",
+	"x-amz-", "x-oss-", "x-cos-", "x-obs-", "x-tos-", "x-bce-", "x-bz-", "x-emc-", "x-rgw-",
+	// Google and Microsoft use their prefixes for all products, proxies too. So only the families of their stores count.
+	"x-goog-if-", "x-goog-copy-source", "x-goog-copy-source-", "x-goog-meta-", "x-goog-metadata-directive", "x-goog-hash", "x-goog-content-",
+	"x-goog-acl", "x-goog-encryption-", "x-goog-resumable", "x-goog-upload-", "x-goog-storage-class", "x-goog-custom-time", "x-goog-object-", "x-goog-bucket-",
+	"x-ms-if-", "x-ms-blob-", "x-ms-file-", "x-ms-copy-", "x-ms-source-", "x-ms-rename-source", "x-ms-range", "x-ms-write", "x-ms-page-write",
+	"x-ms-type", "x-ms-lease-", "x-ms-meta-", "x-ms-tags", "x-ms-properties", "x-ms-content-", "x-ms-structured-", "x-ms-encryption-", "x-ms-expiry-",
+	"x-ms-immutability-", "x-ms-legal-hold", "x-ms-access-tier", "x-ms-delete-", "x-ms-acl", "x-ms-permissions",
 	// Swift and Artifactory.
 	"x-copy-from", "x-delete-at", "x-delete-after", "x-object-", "x-symlink-", "x-checksum", "x-checksum-",
 	// WebDAV, and uploads that can be resumed.
@@ -24,9 +30,7 @@ var meaningful = []string{
 // incidental are those among them that only say who sends a request, or how it travels. Proxies and tracers add many.
 var incidental = []string{
 	"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-id", "x-amz-id-2", "x-amz-cf-",
-	"x-goog-date", "x-goog-api-", "x-goog-iap-", "x-goog-authenticated-user-",
-	"x-ms-date", "x-ms-version", "x-ms-useragent", "x-ms-client-", "x-ms-request-", "x-ms-correlation-", "x-ms-token-", "x-ms-proxy",
-	"x-ms-workflow-", "x-ms-tracking-id", "x-ms-action-tracking-id", "x-ms-execution-location", "x-ms-activity-",
+	"x-amz-sns-", "x-amz-firehose-",
 }
 
 // Owner is the account that owns everything, as Quarry has keys but no accounts.
@@ -68,6 +72,7 @@ var neutral = []struct {
 
 // Asks reports whether a request with this header asks for something else than it would without.
 func Asks(name string, values []string) bool {
+	name = strings.ReplaceAll(name, "_", "-") // As a name is spelt where it comes from a variable.
 	isName := func(pattern string) bool { return Fits(name, pattern) }
 	if !slices.ContainsFunc(meaningful, isName) || slices.ContainsFunc(incidental, isName) {
 		return false

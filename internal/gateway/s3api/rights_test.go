@@ -71,7 +71,7 @@ func settingAttempts() (all []attempt) {
 		{route: "get_setting", request: "GET /one/file?", needs: "read:one"}:        "tagging acl legal-hold retention",
 		{route: "put_setting", request: "PUT /one/file?", needs: "write:one"}:       "tagging acl legal-hold",
 		{route: "delete_setting", request: "DELETE /one/file?", needs: "write:one"}: "tagging",
-		{route: "put_setting", request: "PUT /one?", needs: "admin:one"}:            "acl versioning accelerate logging notification tagging",
+		{route: "put_setting", request: "PUT /one?", needs: "admin:one"}:            "acl versioning accelerate logging notification tagging cors requestPayment publicAccessBlock ownershipControls",
 		{route: "delete_setting", request: "DELETE /one?", needs: "admin:one"}:      "tagging policy cors website encryption replication publicAccessBlock ownershipControls",
 		{route: "get_setting", request: "GET /one?", needs: "any:one"}: "acl location versioning accelerate logging notification requestPayment tagging " +
 			"policy policyStatus cors website encryption replication publicAccessBlock ownershipControls object-lock",

@@ -35,16 +35,16 @@ var absentSettings = []absentSetting{
 	{level: onBucket, parameter: "accelerate", root: "AccelerateConfiguration", checkPut: checkStatus("Suspended")},
 	{level: onBucket, parameter: "logging", root: "BucketLoggingStatus", checkPut: checkStatus("")},
 	{level: onBucket, parameter: "notification", root: "NotificationConfiguration", checkPut: checkStatus("")},
-	{level: onBucket, parameter: "requestPayment", root: "RequestPaymentConfiguration", document: struct{ Payer string }{"BucketOwner"}},
+	{level: onBucket, parameter: "requestPayment", root: "RequestPaymentConfiguration", document: struct{ Payer string }{"BucketOwner"}, checkPut: checkStatus("")},
 	{level: onBucket, parameter: "tagging", missing: "NoSuchTagSet", checkPut: (*exchange).checkNoTags, deletable: true},
 	{level: onBucket, parameter: "policy", missing: "NoSuchBucketPolicy", deletable: true},
 	{level: onBucket, parameter: "policyStatus", missing: "NoSuchBucketPolicy"},
-	{level: onBucket, parameter: "cors", missing: "NoSuchCORSConfiguration", deletable: true},
+	{level: onBucket, parameter: "cors", missing: "NoSuchCORSConfiguration", checkPut: checkStatus(""), deletable: true},
 	{level: onBucket, parameter: "website", missing: "NoSuchWebsiteConfiguration", deletable: true},
 	{level: onBucket, parameter: "encryption", missing: "ServerSideEncryptionConfigurationNotFoundError", deletable: true},
 	{level: onBucket, parameter: "replication", missing: "ReplicationConfigurationNotFoundError", deletable: true},
-	{level: onBucket, parameter: "publicAccessBlock", missing: "NoSuchPublicAccessBlockConfiguration", deletable: true},
-	{level: onBucket, parameter: "ownershipControls", missing: "OwnershipControlsNotFoundError", deletable: true},
+	{level: onBucket, parameter: "publicAccessBlock", missing: "NoSuchPublicAccessBlockConfiguration", checkPut: checkForm[publicAccessBlock], deletable: true},
+	{level: onBucket, parameter: "ownershipControls", missing: "OwnershipControlsNotFoundError", checkPut: checkForm[ownershipControls], deletable: true},
 	{level: onBucket, parameter: "object-lock", missing: "ObjectLockConfigurationNotFoundError"},
 }
 
@@ -99,22 +99,32 @@ func (s absentSetting) delete(x *exchange) error {
 	return err
 }
 
-// checkStatus takes a document that has nothing but this status, or nothing at all.
+// checkStatus takes a document that has nothing but this status and other defaults.
 func checkStatus(off string) func(*exchange) error {
 	return func(x *exchange) error {
 		var setting struct {
-			Status, MfaDelete string
-			Unknown           unknown `xml:",any"`
+			Status, MfaDelete, Payer string
+			Unknown                  unknown `xml:",any"`
 		}
 		if err := x.readDocument(&setting); err != nil {
 			return err
 		}
-		if cmp.Or(setting.Status, off) != off || cmp.Or(setting.MfaDelete, "Disabled") != "Disabled" {
+		if cmp.Or(setting.Status, off) != off || cmp.Or(setting.MfaDelete, "Disabled") != "Disabled" || cmp.Or(setting.Payer, "BucketOwner") != "BucketOwner" {
 			return notImplemented("turning this setting on")
 		}
 		return setting.Unknown.refuse()
 	}
 }
+
+// Nothing is public, and everything has one owner. So whatever these two say holds already.
+type (
+	publicAccessBlock struct{ BlockPublicAcls, IgnorePublicAcls, BlockPublicPolicy, RestrictPublicBuckets bool }
+	ownershipControls struct {
+		Rule struct{ ObjectOwnership string }
+	}
+)
+
+func checkForm[Document any](x *exchange) error { return x.readDocument(new(Document)) }
 
 // noTags is a list of tags, which must be empty.
 type noTags struct {
