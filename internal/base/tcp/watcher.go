@@ -22,6 +22,8 @@ type Watcher struct {
 	ranAt  time.Time
 	pauses []Span
 	due    []*Inbox
+	// backlog is the wait of the first connection of the latest backlog.
+	backlog Span
 }
 
 func (w *Watcher) count(change int) {
@@ -31,6 +33,16 @@ func (w *Watcher) count(change int) {
 		w.ranAt = time.Now()
 		time.AfterFunc(tick, w.round)
 	}
+}
+
+// queue notes a connection that has just been accepted, and returns when its backlog began.
+func (w *Watcher) queue(connected time.Time) time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if connected.After(w.backlog.To) || connected.Before(w.backlog.From) {
+		w.backlog = Span{connected, time.Now()}
+	}
+	return w.backlog.From
 }
 
 // beat notes that the process runs. It also returns the end of its last pause.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -20,6 +21,23 @@ func TestARequestIsAsOldAsAHandshakeThatLayUnread(t *testing.T) {
 	go func() { _, _ = io.WriteString(tls.Client(plain, trusting(certified)), wholePut) }()
 	time.Sleep(cutLasts)
 	if age := <-serveHeadAges(t, tls.NewListener(l, certified.TLS)); age < cutLasts-sender.Simultaneous {
+		t.Errorf("its head is %v old", age)
+	}
+}
+
+// haproxy gives up a handshake after its "timeout connect", and connects again for the same request.
+func TestARequestIsAsOldAsAnEarlierTryOfItsHandshake(t *testing.T) {
+	certified := httptest.NewTLSServer(nil)
+	defer certified.Close()
+	l, firstTry := listen(t)
+	_ = firstTry.SetDeadline(time.Now().Add(2 * cutLasts))
+	_ = tls.Client(firstTry, trusting(certified)).Handshake()
+	_ = firstTry.(*net.TCPConn).SetLinger(0)
+	_ = firstTry.Close()
+	secondTry := (&site{t: t, address: l.Addr().String()}).dial()
+	go func() { _, _ = io.WriteString(tls.Client(secondTry.Conn, trusting(certified)), wholePut) }()
+	time.Sleep(cutLasts)
+	if age := <-serveHeadAges(t, tls.NewListener(l, certified.TLS)); age < 3*cutLasts-sender.Simultaneous {
 		t.Errorf("its head is %v old", age)
 	}
 }
