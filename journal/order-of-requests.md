@@ -75,3 +75,9 @@ After a pause, the second of two pipelined calls on one bucket may therefore be 
 No file was lost in the recorded failures: the test's own limits on its sending ran out. HTTP has pipelined writes carried out one after another, and a playlist must not come before its
 segment. So 6,000 files take 6,000 rounds of fsyncs, which was 11 to 15 s here. One MiB holds 70 files, so a minute for each MiB was a test that a commit takes under 0.85 s.
 A stalled disk fails that. The test now fails on a standstill or a missing file.
+
+## Two gaps that a tester found
+
+- **haproxy connects again.** Its `timeout connect` covers the TLS handshake, so in a longer pause the request came on a young connection, and undid later writes. A handshake that lay unread is now as old as the
+  oldest connection of its backlog. That may refuse a request which really came later in the pause. `option abortonclose` was tried instead, and still let 2 of 120 through.
+- **A batch had no names,** so it took its turn but neither followed a stamp nor left one. It now names its writes once its body is read. Ingest requests still do not.
