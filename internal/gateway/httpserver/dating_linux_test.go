@@ -42,6 +42,25 @@ func TestARequestIsAsOldAsAnEarlierTryOfItsHandshake(t *testing.T) {
 	}
 }
 
+// The end of the body found no room in the socket until the gateway read again. It must not date the request, for which no tombstone is old enough.
+func TestABodyThatLayUnreadForVeryLongIsNotDatedByItsEnd(t *testing.T) {
+	l, client := listen(t)
+	ages := make(chan time.Duration, 1)
+	serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		sessionOf(r).conn.age.staleAge = cutLasts
+		_, _ = io.WriteString(client, "a")
+		time.Sleep(2 * cutLasts)
+		_, _ = io.CopyN(io.Discard, r.Body, 1)
+		_, _ = io.WriteString(client, "b")
+		_, _ = io.Copy(io.Discard, r.Body)
+		ages <- sender.From(r.Context()).Ages().Last
+	}))
+	_, _ = io.WriteString(client, "PUT / HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\n")
+	if age := <-ages; age < 2*cutLasts-sender.Simultaneous {
+		t.Errorf("its end is %v old", age)
+	}
+}
+
 func TestAConnectionEndsAfterARequestThatLayUnreadForVeryLong(t *testing.T) {
 	l, client := listen(t)
 	serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
