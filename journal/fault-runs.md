@@ -1044,3 +1044,17 @@ Links and renames stayed within their prefix.
 - In 83100051 a panel of five shrank to three. It kept a store that had been dead for 15 s, and dropped a sound one. So the next failure stopped a cluster with three stores of five alive.
   A panel that shrinks now keeps those that answer, and with that the same seed passes on bd77124.
 - 83300077 exceeded the limit on steps by 73 of 120,000. It looks like [the open storms](bugs/simulation-storms.md), and was not traced.
+
+## The gateways behind proxies, from e90ee08 on
+
+A model that had not written the code ran these on four cores, at a load average of 180 to 760. Each went directly and through haproxy and nginx, with and without TLS, in both APIs.
+
+- 600 writes of 15 kinds lay in a paused gateway while their names were put or deleted through another. None undid that. Appends still land, as documented, and so can create a deleted name anew.
+- With TLS on the gateway too, the first run of 540 **FAILED** for 62. A second one, which showed all requests in the gateway's sockets and paused for 4.2 s at most, had none.
+  A pause of 8 s **FAILED** for 32 of 120, all through haproxy. That is [mended](order-of-requests.md#two-gaps-that-a-tester-found), and then none did.
+  One round of the first run failed through nginx. A starved nginx may have held those requests back, but that was not shown.
+- 17 writers and four slow uploads of 24 MiB shared one name through two gateways. None of 4,592 requests was refused as late.
+- Clients that close at once kept their order in 90 of 90 sequences directly, and through each proxy with the documented settings, unless haproxy ended TLS. It then passed only 43 of 150 requests to a mock.
+  With the proxies' defaults, about half of the sequences went wrong.
+- `TestWritesKeepTheirOrderIfTheirClientDoesNotWait` **FAILED** once, on a batch delete. That is mended too.
+- The tests of 01c5657's Go client passed against these nodes, and so did its API tests, but for the new `Last-Modified` of links and renames. So did 39 calls of its command line.

@@ -1003,3 +1003,25 @@ The reviewer made three changes of its own, which nobody else has checked yet:
 - The simulation's model let a put under one name end the longer rule of another, as the product did. It now demands the longer life.
 - `rules.txtar` demanded a warning from `append --ttl none`. It now demands that the file is permanent, and that another `--ttl` leaves it so.
 - The simulated operator also names new panels while it repeats a command, and not only while it adds a node. The conditions for that, and all checks, are unchanged.
+
+## A second model's review: the order of requests, HTTP and S3
+
+It read each changed or deleted test against 01c5657, and planted no faults. No seed was changed.
+
+| test | verdict |
+|---|---|
+| `age_test.go`, the case "held up by the window" | **A check of safety was dropped, and the behaviour with it.** After a pause of over ten minutes, a long body was dated by its end. Mended, with `TestABodyThatLayUnreadForVeryLongIsNotDatedByItsEnd` |
+| `pulse_test.go` | **Looser.** Behind the end of TLS, no late date was allowed for three lengths of pause. Now there is one length, and a quarter of slack |
+| `TestOnlyTheLatestWaitsDateTheEndOfALongBody`, `TestRequestsBehindTheEndOfTLSKeepTheirOrder` | No direct successor. The first one's sum is gone. The second is left to ffmpeg's tests over HTTPS |
+| `TestALongPipelinedUploadKeepsItsTail` | **Its timing is looser:** a minute for 20 s, and no limit on the whole. The workload and the check for loss are the same |
+| The one-off uploads that were passed | Slightly weaker. The row in which the newer one gets 503 is gone, and a stand-in now makes the refusal |
+| The four marked tests that became limits | Not as strict, and they cannot be: two expect the opposite, and two have a kinder client. None passed before. The guarantees state each limit |
+| `TestADeleteWaitsForItsPutInAnotherConnectionsPipeline` | **Its workload was eased after it failed,** for a cause that is only probable. Nothing tests a pipeline's very first files on starved cores now |
+| ffmpeg's uploads | Stricter. The floor of 7 files became 4, but the count must now be exact. haproxy runs with one thread, which is not its default |
+| Those that only ask a `Sender` differently, `TestWhatIsNotSupportedChangesNothing`, the three that followed a new form | As strict |
+| Not listed: `TestStoredPageRunsNoScript`, `TestWatchedBytesArriveWhole…` | Moved, not deleted |
+
+## Two tests that sent an expiry in vain
+
+Such a write now gets 400. `TestOnlyTheCreatingAppendSetsTheExpiry` demands that of its `PATCH`, and still that the file has no expiry.
+`TestFollowOutlastsChangesThatLeaveTheContent` sends the header only with `?expiry`. Nobody else has checked these yet.
