@@ -31,6 +31,7 @@ A log is a set of bits, as each entry has fixed ancestors. A round of calls is o
 |---|---|
 | `-DTERMS=3 -DCHANGES=0` | 8.0 million |
 | `-DTERMS=2 -DWRITES=1` | 24 million |
+| `-DTERMS=2 -DWRITES=1 -DROLLBACKS=1 -DCELLS`, which has all three designs at once | 17 million |
 | `-DTERMS=2 -DCHANGES=0 -DWIPES=1 -DROLLBACKS=1` | 3.3 million |
 
 **Not modelled:** a restarted replica that counts in full as soon as its mark and its panel vouch for it. That needs single replicas, and so belongs in `comeback.pml`.
