@@ -25,7 +25,8 @@ It does not care how much the panels overlap, so it also covers a panel that gro
 ## Making it small enough
 
 A log is a set of bits, as each entry has fixed ancestors. A round of calls is one step. Sorting the stores that are in the same panels cut the run with three terms from
-5.6 to 1.3 million states, and that with an election during a change from 8.7 to 5.2.
+5.6 to 1.3 million states, and that with an election during a change from 8.7 to 5.2. It also hid a counterexample, which CI noticed: of two forks of equal length, the leader
+then always met the older first, and kept it. A tie now goes to the later store. With all rules a tie stops the group, so the order decides nothing there.
 
 | run by hand, with `-DTAILS` | states, no error |
 |---|---|

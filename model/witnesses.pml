@@ -170,7 +170,7 @@ inline hearPanel() {
 #ifndef WITHOUT_SEALS
 			seal[k] = group.term;
 #endif
-			best = (TERM(kept[k]) > TERM(best) || TERM(kept[k]) == TERM(best) && COUNT(kept[k]) > COUNT(best) -> kept[k] : best)
+			best = (TERM(kept[k]) > TERM(best) || TERM(kept[k]) == TERM(best) && COUNT(kept[k]) >= COUNT(best) -> kept[k] : best)
 		:: else
 	fi END;
 #ifndef WITHOUT_STOPPING_AT_FORKS
