@@ -16,3 +16,5 @@ Not done: more fault drills at once, and the clusters' folders in memory. The fi
 
 Two faults of the tests came to light. A background job, or one under `nohup`, starts with a signal ignored, and the commands that the tests signal inherited that.
 `testcluster` now catches such a signal, which resets it for its children. And a cluster that found no free range of ports would have failed, where it now waits.
+
+**The new time has not been measured on a quiet machine.** The first whole run shared its 32 cores with other work, and got about a third of them. `make test` took 1,300 s of CPU there, and compiling 1,200 s.

@@ -956,7 +956,7 @@ Nobody else has checked these yet.
 | test | why it was wrong | now |
 |---|---|---|
 | The simulation's limit on steps, and the marked `TestBusyHistoriesStayWithinTheLimitOnSteps` | It took a large, busy cluster for a loop | Budgets for each node, each route and the cluster. They fail more seeds with planted loops, but miss two that the old limit caught: [the numbers](bugs/simulation-storms.md#closed-the-check-measured-load). The marked test is deleted, as its seeds have other histories |
-| The 20 s of a bearable fault in `TestPromisesHoldWhileTheClusterChanges` | On slow disks it [failed with no fault](bugs/contended-renames-wait-out-a-dead-rack.md#closed-the-check-failed-without-a-fault-too) | The same while an append takes under 200 ms. Beyond that the fault lasts as long as 100 appends |
+| The 20 s of a bearable fault in `TestPromisesHoldWhileTheClusterChanges` | On slow disks it [failed with no fault](bugs/contended-renames-wait-out-a-dead-rack.md#the-check-failed-without-a-fault-too) | The same while an append takes under 200 ms. Beyond that the fault lasts as long as 100 appends |
 | The same test left three emptied stores to a timer | Only the operator vouches now, so its first drain waited for ever | It vouches for them, once they have healed without that |
 | The simulation's operator | It repeated for ever the drain of a store that was lost before it joined (seed 57 of `TestReshaping` on 0723eab5) | It takes "no such node" as an answer, for such a store alone |
 | The simulation's model of times | It took equal bounds on a file's creation and modification for equal times. Two unanswered appends that were sent in one instant were committed 2.6 ms apart | It notes whether one change did both |

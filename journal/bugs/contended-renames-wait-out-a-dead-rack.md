@@ -33,7 +33,7 @@ A write that keeps losing [steadies its names](often-replaced-name-starves-its-l
 The last of these four ran before the previous shards were asked at once. No other promise was broken in them, and a few were never put to the test.
 Without the sleep, with its folders in memory and at a load average of 100 to 240, the test passed twice before the fix and once with it. The median append took 30 to 45 ms there, and the slowest write beside a dead rack 1.2 s.
 
-## Closed: the check failed without a fault too
+## The check failed without a fault too
 
 The missing experiment was a control. The test's cluster and load went through five "faults" of 20 s in which nothing was done, and then through six real ones: a rack dead, cut off and paused, twice each.
 
@@ -51,5 +51,7 @@ So the check judged the machine's speed, which it claimed not to. The slowest wr
 A bearable fault now lasts as long as 100 appends took just before it, if that is more than 20 s. Nothing changes while an append takes under 200 ms.
 The rule, the load and the client are as they were. Holding the fault until the early writes have ended was rejected: a write that waits out a dead peer's timeout would then pass on a fast machine too.
 
-With 30 to 90 ms the whole test then passed, in one run, with faults of about 55 s. With 80 to 240 ms it has not been run to its end.
+With 30 to 90 ms the whole test then passed, in one run, with faults of about 55 s.
+**With 80 to 240 ms it still FAILED,** in its one run, on a crowded machine. One write of 1,528 outlasted a cut of 135 s: a contended link, whose first five attempts timed out, and whose sixth took 9 s.
+The record does not say whether those five went to the gateway that was cut off, or kept losing races. Two promises were never put to the test, and no other was broken.
 That an append takes about nine fsyncs' time under this load is the product's cost, and is unchanged.

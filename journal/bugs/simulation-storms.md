@@ -183,3 +183,4 @@ Three of the loops are now among the planted bugs.
 Without a plant, 500 seeds of `TestReshaping`, 250 of `TestSeeds` and 80 of `TestWrongMetadata` used at most 73 % of any budget. The old check failed two of them.
 Of 400 new seeds of `TestReshaping` with panels, the new check failed two, and was right: while a panel lacked its quorum, each poll of an empty member asked the whole panel again, 200 calls a second for 14 requests.
 A refill that is refused now waits a second. After that all default seeds passed, and none used 80 % of a budget.
+Of 400 more seeds of `TestReshaping` none had a storm, and one used over 80 %. One **FAILED** for another cause: the root group waited for its panel for good, after two stores had been lost.
