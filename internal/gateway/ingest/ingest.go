@@ -6,7 +6,7 @@
 //	ingest.go                             recognizes retries
 //	store.go                              appends the lines
 //
-// journal/ingest.md has the reasons and the numbers.
+// journal/ingest.md has the reasons, and journal/ingest-speed.md the numbers.
 package ingest
 
 import (

@@ -1,0 +1,59 @@
+# What an ingested record costs
+
+**The aim:** a million NDJSON records of 300 bytes a second, 500 a request, settled, at 35 MB for each CPU second of all roles, or 60 if compressing before staging wins.
+Those are 8.6 and 5 µs a record.
+
+Unless it says otherwise, a figure is from one run on four cores of a Xeon whose other cores were overloaded. Latencies there say little, and CPU varies by a fifth.
+
+## The roofline
+
+| for each record, in one thread | MB/s | µs |
+|---|---|---|
+| checking the JSON, routing, copying | 300 | 1.0 |
+| SHA-256 of the body, to recognize a retry | 1,330 | 0.2 |
+| the repacker's zstd; its check | 207; 1,080 | 1.7 |
+| with compression before staging: zstd of 30 kB; its check; the repacker's decoding | 256; 1,140; 1,140 | 1.7 |
+
+So 2.9 µs are spent before a byte has moved, or 4.6 with compression. 60 MB a CPU second is out of reach while zstd runs twice.
+The benchmark's records compress 6.1 times in blocks of 30 kB, and 6.6 times in the repacker's. So the disk takes 3.5 bytes for each byte without compression before staging,
+which is 1 GB/s at the aim, and 0.95 with it. [It sustains about half a GB/s](large-records-and-the-disk.md).
+
+The first version took 24 µs at 80,000 records a second: gateway 5.4, meta 9.7, stores 6.2, repacker 2.9. The guess had been that bytes dominate. Rounds of Raft did.
+
+## A JSON reader of our own
+
+`jsontext` took a third of the gateway's CPU, much of it for its state machine around each name. The reader that replaced it has 200 lines, and is fuzzed against `encoding/json`.
+Strings are read and written eight bytes at a time. By itself this took the gateway from 5.4 to 4.5 µs. Other libraries were not measured.
+
+| `BenchmarkDecode`, MB/s of records as NDJSON | NDJSON | bulk | OTLP | its JSON | Loki | its JSON |
+|---|---|---|---|---|---|---|
+| before | 132, 137 | 104, 112 | 127, 134 | 35, 37 | 165, 172 | 113, 115 |
+| after | 300, 307 | 229, 237 | 179, 185 | 62, 69 | 214, 253 | 133, 159 |
+
+## Sharing rounds
+
+Each request made two rounds to the shards by itself, one for its note and one for its appends. Now ingest has a batcher of its own, with a pace, and notes ride on its rounds.
+At 80,000 a second that took meta and stores from 17.2 to 14.1 µs. The pace of 8 ms by itself, at 180,000 a second on tmpfs: from 6.6 and 6.1 µs to 4.1 and 5.7.
+
+But at a million a second, below, the median was 46 ms with half of the cores idle. A note waited for the pace and for its batch's stores, and then its appends did again.
+So notes now leave with the next commits of any batch, and the pace is 4 ms. The two were not measured apart.
+
+## Compressing before staging
+
+A chunk of any kind may have blocks, so this needed no new format. On 32 quiet cores of an EPYC, with `bench ingest --rate 1000000 --duration 25s`, three alternating runs and the pace of 8 ms:
+
+| | records a second | failed | p99, ms | MB a CPU second |
+|---|---|---|---|---|
+| plain | 684,000, 792,000, 700,000 | 16 to 22 % | 4,400, 4,500, 4,700 | 18.9, 25.2, 28.6 |
+| **compressed** | 993,000, 1,002,000, 1,001,000 | none | 74, 76, 76 | 29.5, 28.9, 31.4 |
+
+That is gateway 4.4 µs, meta 2.0, stores 1.4 and repacker 2.4. Where no disk limits, at 180,000 a second on tmpfs, it is a draw: the gateway takes 1.2 to 1.8 µs more, and the stores 1.1 to 1.6 less.
+
+Not built:
+
+- **The repacker could keep the staged frames** and save 1.4 µs. Hot logs would be 9 % larger for good, with eight times as many blocks in the metadata.
+- **S2 in place of zstd** ran at 756 MB/s for a ratio of 3.9. It would save about 1 µs, for 1.2 bytes of disk a byte, and needs a second codec in the chunk's record. It is the next thing to try.
+
+## The other protocols
+
+At 90,000 records a second on tmpfs, all roles took 18.7 µs a record through `_bulk`, 20.4 through Loki's protobuf and 20.8 through OTLP's. The gateway took 5.6, 5.9 and 6.4.
