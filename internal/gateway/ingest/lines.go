@@ -35,8 +35,10 @@ func decodeLines(b *batch, body []byte, mediaType string) error {
 	case first == nil || mediaType == "text/plain":
 	case start[0] == '[' && isArray(start, mediaType):
 		return decodeArray(b, start)
-	case mustBeJSON && len(rest) > 0 && checkJSON(first) != nil && checkJSON(text) == nil: // One value, on several lines.
-		b.addJSON(start)
+	case mustBeJSON && checkJSON(first) != nil && isSequence(text): // The values are indented, as jq writes them.
+		for in := readJSON(text); in.peek() != 0 && b.err == nil; {
+			b.addJSON(in.value())
+		}
 		return nil
 	}
 	for line := first; line != nil && b.err == nil; line, rest = cutLine(rest) {
@@ -59,6 +61,15 @@ func isArray(text []byte, mediaType string) bool {
 	}
 	inside := trimSpace(text[1:])
 	return checkJSON(text) == nil && (inside[0] == '{' || inside[0] == ']')
+}
+
+// isSequence reports whether a text is nothing but JSON values.
+func isSequence(text []byte) bool {
+	in := readJSON(text)
+	for in.peek() != 0 {
+		in.value()
+	}
+	return in.end() == nil
 }
 
 var errArray = errors.New("the body is not one JSON array: its brackets or quotes do not match")

@@ -17,6 +17,7 @@ import (
 const (
 	jsonType, protobufType = "application/json", "application/x-protobuf"
 	byteOrderMark          = "\ufeff"
+	gzipMagic, zstdMagic   = "\x1f\x8b", "\x28\xb5\x2f\xfd"
 )
 
 // Protocol is a way in which shippers send records.
@@ -70,6 +71,9 @@ func (p *Protocol) Answer(w http.ResponseWriter, report *Report) error {
 }
 
 func (p *Protocol) fill(b *batch, body []byte, contentType string) error {
+	if bytes.HasPrefix(body, []byte(gzipMagic)) || bytes.HasPrefix(body, []byte(zstdMagic)) { // Cut into lines, it would be lost.
+		return fmt.Errorf("%w: the body is compressed: send it with Content-Encoding: gzip or zstd", files.ErrInvalid)
+	}
 	mediaType, _, _ := strings.Cut(strings.ToLower(contentType), ";")
 	if err := p.decode(b, body, strings.TrimSpace(mediaType)); err != nil && b.err == nil {
 		return fmt.Errorf("%w: %w", files.ErrInvalid, err)

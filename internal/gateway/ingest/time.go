@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // usualTimeNames are where JSON loggers and shippers put a record's time.
@@ -19,15 +20,21 @@ func parseTime(text []byte) (at time.Time) {
 	if len(text) > longestBytes {
 		return at
 	}
-	if len(text) < len(time.DateTime) || text[4] != '-' {
+	if len(text) < len(time.DateTime) || text[4] != '-' && text[4] != '/' {
 		return parseEpoch(text)
 	}
 	if at.UnmarshalText(text) == nil {
 		return at
 	}
-	clock := strings.TrimSuffix(strings.ToUpper(strings.ReplaceAll(string(text[dateBytes+1:]), " ", "")), "UTC")
+	date, clock := strings.ReplaceAll(string(text[:dateBytes]), "/", "-"), strings.ToUpper(strings.ReplaceAll(string(text[dateBytes+1:]), " ", ""))
+	if clock = strings.TrimSuffix(clock, "UTC"); strings.ContainsAny(clock, "+-") {
+		clock = strings.TrimRightFunc(clock, unicode.IsLetter) // The name of a zone adds nothing to its offset.
+	}
+	if minute := len("15:04"); len(clock) > minute && strings.HasPrefix(clock[minute:], ":60") { // A leap second.
+		clock = clock[:minute] + ":59" + clock[minute+len(":60"):]
+	}
 	for _, layout := range laxLayouts {
-		if at, err := time.Parse(layout, string(text[:dateBytes])+"T"+clock); err == nil {
+		if at, err := time.Parse(layout, date+"T"+clock); err == nil {
 			return at
 		}
 	}
