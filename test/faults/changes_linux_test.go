@@ -24,9 +24,9 @@ const (
 )
 
 // siege is the length of a bearable fault. It grows only on a machine so slow that an append takes over 200 ms,
-// and is settled before the fault, which thus has no say in it.
+// and is settled before the fault, which thus has no say in it. It ends before a repair could free a write that waits.
 func (n *nemesis) siege() time.Duration {
-	return max(shortestSiege, appendsInASiege*n.recorder.Pace())
+	return min(max(shortestSiege, appendsInASiege*n.recorder.Pace()), repairWait)
 }
 
 // changes takes a cluster of three racks from three replicas to five and back,
