@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
+	"regexp"
 	"strings"
 	"sync/atomic"
 )
 
 const longestFollowedLine = 16 << 20
+
+// compressedName has the names that a search decodes.
+var compressedName = regexp.MustCompile(`(?i)\.(t?gz|gzip|t?zst|zstd)([._-]\d+)*$`)
 
 var (
 	errCompressed = errors.New("it is compressed, and is not followed")
@@ -34,7 +37,7 @@ type followedFile struct {
 	partial []byte
 	// start is set until it has moved read back.
 	start func(File, Info) (int64, error)
-	// cutOff says that a stream has lost the file, and leftOut that the version cannot be followed.
+	// cutOff says that a stream has lost the file, and leftOut that the version cannot be followed under its name.
 	cutOff, leftOut bool
 }
 
@@ -44,7 +47,8 @@ func (f *followedFile) isBehind() bool {
 }
 
 func (f *followedFile) isLeftOut() bool {
-	return f.leftOut && f.listed.Load().RewriteVersion == f.read.RewriteVersion
+	l := f.listed.Load()
+	return f.leftOut && l.RewriteVersion == f.read.RewriteVersion && l.Key == f.read.Key
 }
 
 // begin reads in the background. Stopping that only ends its requests, so that the lines which it has are still sent.
@@ -96,7 +100,8 @@ func (f *followedFile) catchUp(ctx context.Context, out lineSender) error {
 
 // open goes on behind what has been read. It fails with ErrNotFound if the name has since gone to another file.
 func (f *followedFile) open(ctx context.Context, out lineSender) (*Follower, error) {
-	file := f.prefix.client.File(f.prefix.bucket, f.listed.Load().Key)
+	f.read.Key = f.listed.Load().Key
+	file := f.prefix.client.File(f.prefix.bucket, f.read.Key)
 	version, err := file.Stat(ctx)
 	if err != nil {
 		return nil, err
@@ -109,7 +114,7 @@ func (f *followedFile) open(ctx context.Context, out lineSender) (*Follower, err
 		}
 		f.read.RewriteVersion, f.read.Size, f.start, f.leftOut = version.RewriteVersion, 0, nil, false
 	}
-	if extension := path.Ext(file.key); version.ContentEncoding != "" || extension == ".gz" || extension == ".zst" {
+	if version.ContentEncoding != "" || compressedName.MatchString(file.key) {
 		return nil, errCompressed
 	}
 	if version.Size = f.read.Size; f.start != nil {
@@ -164,7 +169,11 @@ func (s lineSender) flush() {
 	if whole {
 		text = strings.TrimSuffix(text, "\r")
 	}
-	s.send(followEvent{line: Line{s.listed.Load().Key, s.read.Size - int64(len(s.partial)), text, !whole && len(text) > longestFollowedLine}})
+	offset := s.read.Size - int64(len(s.partial))
+	if rest, marked := strings.CutPrefix(text, "\ufeff"); marked && offset == 0 {
+		offset, text = int64(len(text)-len(rest)), rest
+	}
+	s.send(followEvent{line: Line{s.listed.Load().Key, offset, text, !whole && len(text) > longestFollowedLine}})
 	s.partial = nil
 }
 

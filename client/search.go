@@ -174,7 +174,7 @@ func (s *searcher) skip(key, cursor string, failure *Error) error {
 	}
 	skipped := &FileError{key, failure}
 	if failure.Code == "file_changed" {
-		skipped.Err = fmt.Errorf("%w after a part of it had been searched", ErrChanged)
+		skipped.Err = fmt.Errorf("%w or lost its name after a part of it had been searched", ErrChanged)
 	}
 	s.pass(nil, cursor)
 	s.ended = !s.yield(Line{}, skipped)

@@ -127,4 +127,8 @@ func TestAFollowedPrefixSaysWhatBecomesOfItsFiles(t *testing.T) {
 	want("last words", "")
 	file.Beside("-link").Delete()
 	want("rest", "")
+	file.Beside("-plain.gz").Append([]byte("\ufeffmisnamed\n"))
+	want("", "compressed")
+	file.Beside("-plain.gz").Post("?rename=" + file.Argument())
+	want("misnamed", "")
 }

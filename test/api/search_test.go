@@ -158,8 +158,12 @@ func TestASearchDecodesFilesAndNamesThoseThatItCannot(t *testing.T) {
 	under.Beside("/b.gz").Put(zipped.Bytes())
 	under.Beside("/c.gz").Put(text)
 	under.Beside("/d.zst").Put(zstd.EncodeTo(nil, text))
+	under.Beside("/e.zst").Put(zstd.EncodeTo([]byte("\x50\x2a\x4d\x18\x04\x00\x00\x00size"), text)) // As pzstd begins.
+	under.Beside("/f.zstd").Put(zstd.EncodeTo(nil, text))
+	under.Beside("/g.GZ").Put(zipped.Bytes())
+	under.Beside("/h.gz.1").Put(zipped.Bytes())
 	var want []foundLine
-	for _, name := range []string{"/a", "/b.gz", "/c.gz", "/d.zst"} {
+	for _, name := range []string{"/a", "/b.gz", "/c.gz", "/d.zst", "/e.zst", "/f.zstd", "/g.GZ", "/h.gz.1"} {
 		want = append(want, matchingLines(under.Beside(name), "999 ", text)...)
 	}
 	wantFound(under, "999 ", "&limit=7", want)
@@ -191,7 +195,21 @@ func TestACursorStaysInItsVersion(t *testing.T) {
 	}
 	wantFound(file, "a", "&after="+end.Error.Skip, matchingLines(next, "a", text))
 	file.Delete()
-	wantFound(file, "a", "&after="+first.Next, matchingLines(next, "a", text))
+	found, end = searchPage(file, "a", "&after="+first.Next)
+	if len(found) > 0 || end.Error == nil || end.Error.Code != "file_changed" || end.Error.Key != file.Key {
+		t.Fatalf("found %v and %+v, although the rest of a file is gone", found, end)
+	}
+	wantFound(file, "a", "&after="+end.Error.Skip, matchingLines(next, "a", text))
+}
+
+func TestAFileInUTF16DoesNotPassForOneWithoutAMatch(t *testing.T) {
+	file, _ := begin(t)
+	for _, text := range []string{"\xff\xfea\x00b\x00\n\x00", "\xfe\xff\x00a\x00b"} {
+		file.Put([]byte(text))
+		if _, end := searchPage(file, "ab", ""); end.Error == nil || end.Error.Code != "unsupported_encoding" {
+			t.Errorf("%q ends in %+v", text, end)
+		}
+	}
 }
 
 func TestASearchByTimeLeavesNoAppendOut(t *testing.T) {

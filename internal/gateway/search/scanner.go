@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync/atomic"
 
+	"fernhill.example/quarry/internal/base/input"
 	"fernhill.example/quarry/internal/gateway/search/match"
 )
 
@@ -73,6 +74,8 @@ func (s *scanner) scan(ctx context.Context) (ended bool, err error) {
 		case s.offset == 0 && bytes.HasPrefix(s.unread, []byte(byteOrderMark)):
 			s.skip(len(byteOrderMark))
 			s.lastStart = max(s.lastStart, s.offset)
+		case s.offset == 0 && input.IsUTF16(s.unread):
+			return false, errUTF16
 		case newline >= 0:
 			s.scanLines(ctx, s.unread[:bytes.LastIndexByte(s.unread, '\n')+1])
 		case atEnd:

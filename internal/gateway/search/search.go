@@ -33,7 +33,7 @@ const (
 )
 
 // ErrChanged means that a cursor stands in a version that is gone.
-var ErrChanged = errors.New("the file was replaced or rewritten after a part of it had been searched")
+var ErrChanged = errors.New("the file was renamed, removed or rewritten after a part of it had been searched")
 
 // FileError is a failure to search one file to its end.
 type FileError struct {

@@ -53,12 +53,16 @@ func (s *source) nextSegment(r *search) *segment {
 	return next
 }
 
-// open returns nil for a file that is gone.
+// open returns nil for a file that is gone, unless a part of it has been searched.
 func (r *search) open(at Cursor) (*source, error) {
 	snapshot, err := r.files.Snapshot(r.ctx, r.Bucket+"/"+at.key, r.Period)
 	if errors.Is(err, files.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
+		if at.within == (place{}) {
+			return nil, nil
+		}
+		err = ErrChanged
+	}
+	if err != nil {
 		return nil, &FileError{at.key, err}
 	}
 	s := &source{Snapshot: snapshot, key: at.key, size: snapshot.Info.Size}

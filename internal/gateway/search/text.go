@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,27 +18,32 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
-// ErrUndecodable means that a file is compressed, and that its text cannot be had.
+// ErrUndecodable means that a file is compressed or in UTF-16, and that its text cannot be had.
 var ErrUndecodable = errors.New("the file cannot be decoded")
+
+var errUTF16 = fmt.Errorf("%w: it is in UTF-16, and a search reads UTF-8", ErrUndecodable)
 
 // zstdWindowBytes is the most that zstd uses without --long or --ultra.
 const zstdWindowBytes = 8 << 20
 
 // format is a way in which users compress their files.
 type format struct {
-	encodings        []string
-	extension, magic string
-	memoryBytes      int64
-	decode           func(io.Reader) (io.Reader, error)
+	encodings   []string
+	begins      func(start []byte) bool
+	memoryBytes int64
+	decode      func(io.Reader) (io.Reader, error)
 }
 
 var formats = []*format{
-	{[]string{"gzip", "x-gzip"}, ".gz", "\x1f\x8b", 128 << 10, func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }},
-	{[]string{"zstd"}, ".zst", "\x28\xb5\x2f\xfd", zstdWindowBytes + 2<<20, func(r io.Reader) (io.Reader, error) {
+	{[]string{"gzip", "x-gzip"}, beginsGzip, 128 << 10, func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }},
+	{[]string{"zstd"}, beginsZstd, zstdWindowBytes + 2<<20, func(r io.Reader) (io.Reader, error) {
 		// With a concurrency of one it starts no goroutine, and need not be closed.
 		return zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxMemory(zstdWindowBytes))
 	}},
 }
+
+// compressedName allows for the number or date that a rotation adds.
+var compressedName = regexp.MustCompile(`(?i)\.(t?gz|gzip|t?zst|zstd)([._-]\d+)*$`)
 
 // findFormat returns nil for a plain file. A name alone does not decide, because an append with a Content-Encoding is stored decoded.
 func (s *source) findFormat(ctx context.Context) (*format, error) {
@@ -51,15 +56,23 @@ func (s *source) findFormat(ctx context.Context) (*format, error) {
 	if s.Info.Attributes.IsEncoded() {
 		return nil, fmt.Errorf("%w: a search knows %s, but not %.80q", ErrUndecodable, files.Encodings, encoding)
 	}
+	if !compressedName.MatchString(s.key) {
+		return nil, nil
+	}
+	start, err := io.ReadAll(s.Section(ctx, files.Range{To: min(s.size, zstd.HeaderMaxSize)}))
 	for _, f := range formats {
-		if path.Ext(s.key) == f.extension {
-			start, err := io.ReadAll(s.Section(ctx, files.Range{To: min(s.size, int64(len(f.magic)))}))
-			if err != nil || string(start) == f.magic {
-				return f, err
-			}
+		if f.begins(start) {
+			return f, err
 		}
 	}
-	return nil, nil
+	return nil, err
+}
+
+func beginsGzip(start []byte) bool { return strings.HasPrefix(string(start), "\x1f\x8b") }
+
+// beginsZstd also knows a skippable frame, with which pzstd begins.
+func beginsZstd(start []byte) bool {
+	return strings.HasPrefix(string(start), "\x28\xb5\x2f\xfd") || new(zstd.Header).Decode(start) == nil
 }
 
 type readerFunc func([]byte) (int, error)
