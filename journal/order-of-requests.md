@@ -81,3 +81,9 @@ A stalled disk fails that. The test now fails on a standstill or a missing file.
 - **haproxy connects again.** Its `timeout connect` covers the TLS handshake, so in a longer pause the request came on a young connection, and undid later writes. A handshake that lay unread is now as old as the
   oldest connection of its backlog. That may refuse a request which really came later in the pause. `option abortonclose` was tried instead, and still let 2 of 120 through.
 - **A batch had no names,** so it took its turn but neither followed a stamp nor left one. It now names its writes once its body is read. Ingest requests still do not.
+
+## A flood held up the listener
+
+On starved cores `append-flood` failed, which 01c5657 passed. Stack dumps showed about 4,000 writes queued at the mutex of their address's line, and in two of three the listener behind them. So nobody could connect.
+Bounding the work under that mutex had not been enough. Now each key first queues at a gate of its own, and most reads take no mutex of the watcher. The two changes were not tried apart.
+On two cores with twelve busy loops, the test failed 2 of 2 runs before and 0 of 6 after. `idle-follows` had also failed once with a dial that timed out, but never did so here.

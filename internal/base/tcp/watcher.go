@@ -3,6 +3,7 @@ package tcp
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,9 +22,13 @@ type Watcher struct {
 	// ranAt is when the process was last seen running. It is zero at rest.
 	ranAt  time.Time
 	pauses []Span
-	due    []*Inbox
 	// backlog is the wait of the first connection of the latest backlog.
 	backlog Span
+	// running goes from the end of the last pause to ranAt. It spares most reads the mutex, at which a flood would queue.
+	running atomic.Pointer[Span]
+
+	dueMu sync.Mutex
+	due   []*Inbox
 }
 
 func (w *Watcher) count(change int) {
@@ -47,6 +52,9 @@ func (w *Watcher) queue(connected time.Time) time.Time {
 
 // beat notes that the process runs. It also returns the end of its last pause.
 func (w *Watcher) beat() (now, wokeAt time.Time) {
+	if run, now := w.running.Load(), time.Now(); run != nil && now.Sub(run.To) < time.Millisecond {
+		return now, run.From
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if now = time.Now(); w.ranAt.IsZero() {
@@ -58,12 +66,15 @@ func (w *Watcher) beat() (now, wokeAt time.Time) {
 	if w.ranAt = now; len(w.pauses) > 0 {
 		wokeAt = w.pauses[len(w.pauses)-1].To
 	}
+	w.running.Store(&Span{wokeAt, now})
 	return now, wokeAt
 }
 
 // Paused returns for how long the process has stood still since a moment.
 func (w *Watcher) Paused(since time.Time) (total time.Duration) {
-	w.beat()
+	if _, wokeAt := w.beat(); !wokeAt.After(since) {
+		return 0
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i := len(w.pauses) - 1; i >= 0 && w.pauses[i].To.After(since); i-- {
@@ -87,13 +98,14 @@ func (w *Watcher) ranBefore(moment time.Time) time.Time {
 }
 
 func (w *Watcher) add(in *Inbox) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	w.dueMu.Lock()
+	defer w.dueMu.Unlock()
 	w.due = append(w.due, in)
 }
 
 func (w *Watcher) round() {
 	w.beat()
+	w.dueMu.Lock()
 	w.mu.Lock()
 	due := w.due[:min(len(w.due), mostLooks)]
 	w.due = slices.Clone(w.due[len(due):])
@@ -103,6 +115,7 @@ func (w *Watcher) round() {
 		w.ranAt, w.due = time.Time{}, nil
 	}
 	w.mu.Unlock()
+	w.dueMu.Unlock()
 	for _, in := range due {
 		in.control(func(descriptor uintptr) {
 			if in.watched = !in.waiting; in.watched {

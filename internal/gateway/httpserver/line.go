@@ -37,6 +37,9 @@ type stamp struct {
 type line struct {
 	// sessions is guarded by the mutex of all lines.
 	sessions int
+	// gates has a mutex for each key, which is taken before mu. So a flood of one key
+	// queues there, and neither another key nor the listener waits behind all of it.
+	gates sync.Map
 
 	mu    sync.Mutex
 	turns list.List
@@ -83,9 +86,9 @@ func (all *lines) join(s *session) {
 
 func (all *lines) leave(s *session) {
 	s.endTurn(http.StatusBadRequest)
-	s.line.mu.Lock()
+	s.line.lock(s)
 	delete(s.line.pipelines, s)
-	s.line.mu.Unlock()
+	s.line.unlock(s)
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if s.line.sessions--; s.line.sessions == 0 {
@@ -117,10 +120,31 @@ func (all *lines) stampOf(written target) stamp {
 	return cmp.Or(all.stamps[hash], all.olderStamps[hash])
 }
 
+func (l *line) gateOf(key flow.Key) *sync.Mutex {
+	gate, known := l.gates.Load(key)
+	if !known {
+		gate, _ = l.gates.LoadOrStore(key, new(sync.Mutex))
+	}
+	return gate.(*sync.Mutex)
+}
+
+func (l *line) lock(s *session) {
+	if s.gate != nil {
+		s.gate.Lock()
+	}
+	l.mu.Lock()
+}
+
+func (l *line) unlock(s *session) {
+	if l.mu.Unlock(); s.gate != nil {
+		s.gate.Unlock()
+	}
+}
+
 // update changes a turn, and wakes those that wait for it.
 func (l *line) update(t *turn, change func(*turn)) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.lock(t.session)
+	defer l.unlock(t.session)
 	if change(t); t.changed != nil {
 		close(t.changed)
 		t.changed = nil
