@@ -1016,7 +1016,7 @@ It read each changed or deleted test against 01c5657, and planted no faults. No 
 | `TestALongPipelinedUploadKeepsItsTail` | **Its timing is looser:** a minute for 20 s, and no limit on the whole. The workload and the check for loss are the same |
 | The one-off uploads that were passed | Slightly weaker. The row in which the newer one gets 503 is gone, and a stand-in now makes the refusal |
 | The four marked tests that became limits | Not as strict, and they cannot be: two expect the opposite, and two have a kinder client. None passed before. The guarantees state each limit |
-| `TestADeleteWaitsForItsPutInAnotherConnectionsPipeline` | **Its workload was eased after it failed,** for a cause that is only probable. Nothing tests a pipeline's very first files on starved cores now |
+| `TestADeleteWaitsForItsPutInAnotherConnectionsPipeline` | **Its workload was eased after it failed,** for a cause that is only probable. Nothing tests a pipeline's very first files on starved cores now. Its first form passed 60 starved runs once [the line had gates](order-of-requests.md#a-flood-held-up-the-listener), which does not show the cause |
 | ffmpeg's uploads | Stricter. The floor of 7 files became 4, but the count must now be exact. haproxy runs with one thread, which is not its default |
 | Those that only ask a `Sender` differently, `TestWhatIsNotSupportedChangesNothing`, the three that followed a new form | As strict |
 | Not listed: `TestStoredPageRunsNoScript`, `TestWatchedBytesArriveWhole…` | Moved, not deleted |
