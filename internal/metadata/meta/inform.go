@@ -56,6 +56,9 @@ func (s *Server) informWitnesses(ctx context.Context) {
 			w := before[store.Name]
 			if w == nil || w.store.Incarnation != store.Incarnation {
 				w = &informed{contact: contact{name: store.Name}, servedAt: s.rt.Elapsed(), promptAt: s.rt.Elapsed()}
+				if store.Down { // Or meta nodes that keep restarting would never replace it.
+					w.servedAt -= replaceAfter
+				}
 			}
 			w.store, known[store.Name], all = store, w, append(all, w)
 		}

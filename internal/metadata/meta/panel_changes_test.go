@@ -258,3 +258,16 @@ func TestARecoveryNamesANewPanelAndLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadWitnessIsReplacedThoughTheMetaNodesKeepRestarting(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
+		dead := c.Witnesses()[0]
+		c.CutPower(dead)
+		c.Until("another panel", time.Minute, func() bool {
+			restart(c, allMetas, backUp(c, allMetas))
+			c.Sleep(12 * time.Second)
+			return len(c.Witnesses()) == 3 && !slices.Contains(c.Witnesses(), dead)
+		})
+	})
+}
