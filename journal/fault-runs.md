@@ -1080,3 +1080,34 @@ The machine was busy with other work throughout, and the check reached only abou
 - **FAILED, and improved:** with 0.6 s for each fsync on all stores, 10 requests failed and one took 28 s. Now none fails. At 1.2 s, 31 of 589 still do, where none did on 01c5657.
 - **FAILED, and is a limit:** machines from before a recovery run beside the stores that it gave up, if all others are down, and deny a later write.
 - **FAILED:** one planted bug of the simulation, which [was planted anew](replaced-tests.md).
+
+## A tester of ingest and search, from 680912a6 on
+
+A model that wrote neither ran scripts against twelve real processes, with their folders in memory.
+
+**Under faults,** once on 680912a6 and once on abf0b018. Four shippers retried NDJSON and Loki's JSON through either gateway. Both gateways, a meta node and a store were killed in turn,
+and both gateways and a meta node paused, for 4 s each. Both runs passed:
+
+| promise | checked on |
+|---|---|
+| each acknowledged line is stored once, and `tail -F` prints it once | 118,521 and 157,991 lines |
+| the same through a rotation every 15 lines | 449 and 713 lines |
+| `quarry grep` repeats and misses none, also with `--since` and `--until` | 135 searches |
+| so do pages through either gateway, beside appends and repacks | 78 searches |
+| ingested lines read right, whole and in ranges, between overwrites, truncations and repacks | 324 rounds |
+| cold files are searched whole with a store dead | all lines |
+
+**Without faults** these passed: odd templates, values and times; malformed records in each protocol's JSON; four kinds of key; a rule's lifetime; 600 followed files;
+one key's search beside 100 stalled ones of another; and retries through a full cluster, which is now a test. Protobuf and the real shippers were not tried.
+
+These **FAILED** on 680912a6:
+
+| find | now |
+|---|---|
+| A search that resumed in a file whose name was gone dropped the rest of it, and ended with `done` | `file_changed`. 120 paged searches beside renames, truncations, appends and repacks then passed |
+| Files from `pzstd`, and those named `.GZ`, `.gz.1` or `.zstd`, gave "no match" | decoded |
+| So did a file in UTF-16 | an error that names it |
+| 16 of 156 patterns and flags differed from GNU grep | Ten had `\<`, `\>` or `{,2}`, which the command refuses. Six come from RE2's classes, which know only ASCII, as the manual now says |
+| `tail -F` printed a byte order mark, and never took up a plain file that had once been named `.gz` | mended |
+| `tail -F` goes on printing a file that was moved out of its prefix | stated in the manual |
+| Ingest stored a gzip body without a `Content-Encoding` as lines, and scraps of indented JSON as records | mended by 70fc5deb |

@@ -1025,3 +1025,24 @@ It read each changed or deleted test against 01c5657, and planted no faults. No 
 
 Such a write now gets 400. `TestOnlyTheCreatingAppendSetsTheExpiry` demands that of its `PATCH`, and still that the file has no expiry.
 `TestFollowOutlastsChangesThatLeaveTheContent` sends the header only with `?expiry`. Nobody else has checked these yet.
+
+## A second model's review: storms, sieges and the simulated operator
+
+The reviewer wrote none of these, and judged them by reading. None changes a seed or a load. Three loosen a limit.
+
+| commit | verdict |
+|---|---|
+| 27bf16e9, the budgets for storms | **Looser for large or busy clusters,** and stricter for small ones and for one node's loop. The ceiling of 120,000 steps is gone: six meta nodes with three shards and 1,000 requests get 226,800. A marked test of seven seeds is deleted. Accepted, as by its author's count it fails 166 seeds with planted loops where the old limit failed 136. It misses two real loops that the old one caught |
+| a32c329b, the length of a bearable fault | **Looser on slow machines, and tightened.** It had no bound, so it could outlast the minute after which a dead store is repaired around, and a write that waited for that could pass. It now lasts a minute at most; the trial was not run again with that. Where an append takes well over a second, it may again fail a sound cluster. Appends that the previous fault slowed still lengthen the next |
+| 2e48a6f2, a follower's timeout | **Looser:** three minutes for 10 s. Accepted: a follower that misses the rewrite still fails, and only a late one passes now |
+| ddd0cbf7, vouching for emptied stores | As strict. The stores must still heal first |
+| cd38cde8, 0a3235c3, the simulated operator | As strict. The first excuses one error for a store that was never seen to join, and the second keeps the conditions for a recovery |
+| 6a37a401, `Last-Modified` after an upgrade | As strict. It demands one exact time |
+| fe4c99a4, the model of times | It drops only an inference that was false |
+| 9743ef15, c563a1c8, rules | As strict under the new contract. The model demands the longer life, and the script the file's expiry in place of a warning |
+| 51f9e4d6, stores cut off both ways | The same checks and times. The gateway now loses the stores too, so a roster that goes back while it reaches them is no longer this test's case |
+
+7b700727 has its verdict above.
+
+The reviewer replaced one check, which nobody else has checked yet, nor the bound above. `TestACursorStaysInItsVersion` demanded that a search goes on silently when its
+cursor's file is gone. So a gateway's failure during a rotation could drop half a file from an answer that ended with `done`. It now demands `file_changed`, and then the same lines behind `skip`.
