@@ -1097,6 +1097,8 @@ and both gateways and a meta node paused, for 4 s each. Both runs passed:
 | ingested lines read right, whole and in ranges, between overwrites, truncations and repacks | 324 rounds |
 | cold files are searched whole with a store dead | all lines |
 
+A third run, on 6a87d022 with all the fixes below, passed too: 153,528 lines, 649 rotated ones, 117 searches and 185 rounds.
+
 **Without faults** these passed: odd templates, values and times; malformed records in each protocol's JSON; four kinds of key; a rule's lifetime; 600 followed files;
 one key's search beside 100 stalled ones of another; and retries through a full cluster, which is now a test. Protobuf and the real shippers were not tried.
 

@@ -1041,6 +1041,10 @@ The reviewer wrote none of these, and judged them by reading. None changes a see
 | fe4c99a4, the model of times | It drops only an inference that was false |
 | 9743ef15, c563a1c8, rules | As strict under the new contract. The model demands the longer life, and the script the file's expiry in place of a warning |
 | 51f9e4d6, stores cut off both ways | The same checks and times. The gateway now loses the stores too, so a roster that goes back while it reaches them is no longer this test's case |
+| d8408437, the two tests that sent an expiry in vain | As strict. They keep every check, and one adds the refusal |
+| 9fd05ccf, the changes of the review in f5b4aea4 | Stricter: two limits begin earlier, and the rest is new checks |
+| 78afc9cd, the planted election | As strict. The plant is narrower, and must be caught by the same checks |
+| d05e2632, the checkers of ingest | Sound, and they loosen nothing. They do not check the order between one shipper's requests. Their load has no protobuf, and at most 20 lines for a file, so none takes several appends |
 
 7b700727 has its verdict above.
 
