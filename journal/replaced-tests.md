@@ -1050,3 +1050,11 @@ The reviewer wrote none of these, and judged them by reading. None changes a see
 
 The reviewer replaced one check, which nobody else has checked yet, nor the bound above. `TestACursorStaysInItsVersion` demanded that a search goes on silently when its
 cursor's file is gone. So a gateway's failure during a rotation could drop half a file from an answer that ended with `done`. It now demands `file_changed`, and then the same lines behind `skip`.
+
+## The order of rsyslog's lines
+
+`TestShippersLoseNoLineWhileNodesAreKilled` failed once in CI, on e90ee082, with "line 1057 of 1429 is missing or out of order" for rsyslog, whose log showed several failures in a row.
+The message did not say which of the two it was, and twelve further runs passed. Against a mock that broke two requests and took the rest, rsyslog 8.2302 sent
+lines 0 to 5, then 0, and then 1, 2, 3, 4, 5 and 0 singly. So the test demanded an order that rsyslog does not send, which explains the failure but does not prove its cause.
+
+For rsyslog the test now demands every line, and the order of the requests that were acknowledged, each with a message of its own. The other shippers' check is unchanged.

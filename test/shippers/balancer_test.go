@@ -3,6 +3,8 @@
 package shippers_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"io"
 	"log"
@@ -11,6 +13,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 )
@@ -21,6 +24,25 @@ type balancer struct {
 	successes, failures atomic.Int64
 	// losesAnswer has the next success go unheard, as when a gateway dies just after its commit.
 	losesAnswer atomic.Bool
+
+	mu           sync.Mutex
+	acknowledged []byte
+}
+
+// bodyKey finds a request's body in its context, once it has been sent.
+type bodyKey struct{}
+
+// acknowledgedBodies returns those of all requests that a gateway has stored, one after another.
+func (b *balancer) acknowledgedBodies() []byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.acknowledged
+}
+
+func (b *balancer) noteAcknowledged(request *http.Request) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.acknowledged = append(b.acknowledged, request.Context().Value(bodyKey{}).([]byte)...)
 }
 
 func newBalancer(t *testing.T, gateways []string) *balancer {
@@ -30,6 +52,11 @@ func newBalancer(t *testing.T, gateways []string) *balancer {
 		Rewrite: func(r *httputil.ProxyRequest) {
 			gateway, _ := url.Parse(gateways[int(turn.Load())%len(gateways)]) // The cluster has written it.
 			r.SetURL(gateway)
+			body, _ := io.ReadAll(r.In.Body) // One that is cut short fails by its stated length.
+			r.Out = r.Out.WithContext(context.WithValue(r.Out.Context(), bodyKey{}, body))
+			if r.Out.Body != nil {
+				r.Out.Body = io.NopCloser(bytes.NewReader(body))
+			}
 		},
 		ModifyResponse: func(response *http.Response) error {
 			if response.Request.Method != http.MethodPost || response.StatusCode == http.StatusUnauthorized {
@@ -37,11 +64,13 @@ func newBalancer(t *testing.T, gateways []string) *balancer {
 			}
 			if turn.Add(1); response.StatusCode/100 != 2 {
 				b.failures.Add(1)
-			} else if b.losesAnswer.CompareAndSwap(true, false) {
-				return errLost
-			} else {
-				b.successes.Add(1)
+				return nil
 			}
+			b.noteAcknowledged(response.Request)
+			if b.losesAnswer.CompareAndSwap(true, false) {
+				return errLost
+			}
+			b.successes.Add(1)
 			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {

@@ -20,6 +20,8 @@ type kind struct {
 	heading, field string
 	// once says that its retries are recognized.
 	once bool
+	// reorders says that it may send later lines before it repeats one that failed.
+	reorders bool
 	// command returns one that follows app.log in the folder, unless readsInput is set.
 	command    func(t *testing.T, folder, recipe string) *exec.Cmd
 	readsInput bool
@@ -34,7 +36,7 @@ var kinds = []kind{
 	{name: "loki", heading: "Loki's clients", field: "line", once: true, readsInput: true, command: func(t *testing.T, _, recipe string) *exec.Cmd {
 		return exec.CommandContext(t.Context(), installed(t, "loki"), recipe)
 	}},
-	{name: "rsyslog", heading: "rsyslog", field: "message", command: func(t *testing.T, folder, recipe string) *exec.Cmd {
+	{name: "rsyslog", heading: "rsyslog", field: "message", reorders: true, command: func(t *testing.T, folder, recipe string) *exec.Cmd {
 		settings := writeSettings(t, folder, `global(workDirectory="`+folder+`" net.enableDNS="off")`+"\n"+recipe)
 		return exec.CommandContext(t.Context(), installed(t, "usr/sbin/rsyslogd"), "-n", "-iNONE", "-f", settings, "-M", installed(t, "usr/lib/*-linux-*/rsyslog"))
 	}},
