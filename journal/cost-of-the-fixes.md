@@ -159,3 +159,17 @@ Their other costs are in their entries. These are the largest:
 - [A store that is up](bugs/removal-outruns-the-rescue-from-a-real-disk.md) is not removed while slabs have no copy within reach.
 - [A listed admin key](bugs/thiefs-keys-outbreed-their-revocation.md) can neither begin a rotation nor make another admin key for all buckets.
 - [A recovery](bugs/follower-splices-across-a-recovery.md) ends all followers.
+
+## Panels, rules that files follow, and the new order of requests
+
+Three alternating runs of `scripts/bench.sh appends --quick` for 10 to 12 s on 32 cores. Latency is unchanged. The stores use a seventh to a fifth less CPU, and the gateway
+about 4 µs more at 50,000 a second. The changes were not timed singly. The first run of 01c5657 had a busy host.
+
+| | 01c5657 | d54ae51e |
+|---|---|---|
+| 5,000 a second: p50, ms | 10.3, 9.4, 10.0 | 9.1, 9.3, 9.9 |
+| its server CPU, µs | 1,152, 1,016, 1,095 | 910, 919, 963 |
+| 50,000 a second: p50; p99, ms | 23.7, 17.3, 17.3; 243, 31, 33 | 17.7, 18.3, 17.8; 35, 36, 32 |
+| its server CPU, µs | 274, 224, 224 | 220, 223, 219 |
+| 40,000 in the production shape: p50; p99, ms | 40.7, 37.6, 39.7; 72, 63, 71 | 38.4, 38.1, 37.9; 69, 65, 68 |
+| its server CPU, µs | 425, 417, 420 | 409, 409, 402 |

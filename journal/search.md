@@ -89,3 +89,16 @@ The heartbeat is a space, because an empty line or a new kind of record would br
 
 A follow already stays with its file through a rename. A stream of a prefix's changes would need every shard to keep one. The client lists the prefix instead,
 and listings gained the file's id, so that a rotated file is recognized without a request for each name.
+
+## On 32 cores
+
+d166aaf3, with 22 cores for the cluster, 40 files of 500 MB and the stores in memory. The first run had a busy host.
+
+| | three runs |
+|---|---|
+| a rare literal: MB/s; MB a CPU second | 7,553, 7,893, 7,817; 386, 405, 404 |
+| `(?i)error\|timeout`: the same | 4,593, 4,748, 4,664; 251, 266, 262 |
+| `rg -z` on 22 cores, seconds for each pattern | 3.98, 3.44, 3.17; 6.45, 5.40, 4.90 |
+| 680912a6, 25,000 appends a second for 15 s beside searches: p50; p99 in ms | 18.8, 15.8, 15.2; 43, 30, 29 |
+
+The rare literal misses 8 GB/s by 2 %. It keeps 19 of the 22 cores busy, so only less CPU for each byte would help. The run beside appends is too short to show that the backlog stays flat.
