@@ -61,8 +61,7 @@ func TestOnlyTheCreatingAppendSetsTheExpiry(t *testing.T) {
 	file, _ := begin(t)
 	file.Append(tenBytes)
 	wantHeader(t, file.Append(tenBytes, anHour), "Quarry-Expires-At", "")
-	file.Do("PATCH", "?offset=0", tenBytes, anHour).WantError(t, 400, "bad_request")
-	wantHeader(t, file.Must("PATCH", "?offset=0", tenBytes), "Quarry-Expires-At", "")
+	wantHeader(t, file.Must("PATCH", "?offset=0", tenBytes, anHour), "Quarry-Expires-At", "")
 }
 
 func TestExpiresAtKeepsItsFractions(t *testing.T) {

@@ -80,7 +80,7 @@ func TestFollowOutlastsChangesThatLeaveTheContent(t *testing.T) {
 	file.Put(nil)
 	f := follow(t, other, 0)
 	for _, query := range []string{"?repack", "?tier=cold", "?expiry", "?link=" + file.Beside("-link").Argument()} {
-		file.Post(query, map[string][]string{"?expiry": {anHour}}[query]...)
+		file.Post(query, anHour)
 		file.Append(tenBytes)
 		f.want(tenBytes)
 	}

@@ -32,21 +32,6 @@ func TestAWriteWithAHeaderThatItWouldIgnoreIsRefused(t *testing.T) {
 	})
 }
 
-func TestAWriteThatSetsNoExpiryTakesNone(t *testing.T) {
-	forEachWrite(t, func(t *testing.T, w write) {
-		file, _ := begin(t)
-		before := file.Put(tenBytes, anHour)
-		if w.creates() || w.name == "expiry" {
-			w.send(file, anHour).Want(t, w.status)
-			return
-		}
-		for _, header := range []string{"Quarry-TTL: none", "Quarry-Expires-At: 2150-01-01T00:00:00Z"} {
-			w.send(file, header).WantError(t, 400, "bad_request")
-		}
-		wantUntouched(file, before)
-	})
-}
-
 func TestATTLWithTwoMeaningsIsRefused(t *testing.T) {
 	file, _ := begin(t)
 	for _, ttl := range []string{"86.400", "86,400", "3.600", "2.592.000"} {

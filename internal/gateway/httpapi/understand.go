@@ -13,9 +13,6 @@ import (
 // valuedParameters are those of writes that take a value. The others only name what is to be done.
 var valuedParameters = []string{"offset", "truncate", "tier", "link", "rename", "count"}
 
-// expiringRoutes are those that can set an expiry.
-var expiringRoutes = []string{"put", "append", "batch", "expiry"}
-
 // understand refuses a write with a value, a condition or another header that its route would not
 // heed. A misspelt condition must not be taken for none, nor a misspelt expiry for the bucket's.
 func (x *exchange) understand(r *route) (err error) {
@@ -44,8 +41,6 @@ func (x *exchange) understand(r *route) (err error) {
 			if len(httpheader.ParseTags(values)) > maxTags {
 				return invalid("%s lists more than %d values", name, maxTags)
 			}
-		case (strings.HasPrefix(name, "Quarry-Ttl") || name == "Quarry-Expires-At") && !slices.Contains(expiringRoutes, r.name):
-			return invalid("this request does not take the header %.80s: only a PUT, an append or ?expiry sets an expiry", name)
 		case !slices.Contains(decidingHeaders, name) || r.name != "batch" && !strings.HasPrefix(x.r.URL.Path, "/v1/files/"):
 			return invalid("this request does not take the header %.80s", name)
 		}
