@@ -33,7 +33,7 @@ SIMULATED     = ./test/simulation $(shell $(call folders_with,'quarry/test/rig"'
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
 GO_TEST       = go test -timeout 60m $(TURNS) $(TESTFLAGS)
 
-.PHONY: packages shippers compile compile-race test-long-clusters test-long-simulated test-long-rest
+.PHONY: packages shippers compile compile-race test-long-attacks test-long-clusters test-long-simulated test-long-rest
 .PHONY: build demo test test-long test-tools test-compare test-memory test-known-bugs race lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
@@ -49,9 +49,12 @@ test:
 test-long:
 	$(GO_TEST) ./...
 
-# What "test-long" adds to "test", in three parts that CI runs side by side.
+# What "test-long" adds to "test", in four parts that CI schedules.
+test-long-attacks:
+	$(GO_TEST) ./test/attacks
+
 test-long-clusters:
-	$(GO_TEST) $$(go list ./... | grep -E '$(LONG_TESTS)')
+	$(GO_TEST) $$(go list ./... | grep -E '$(LONG_TESTS)' | grep -v '/test/attacks$$')
 
 test-long-simulated:
 	$(GO_TEST) $(filter $(SIMULATED),$(SHORTENED))
