@@ -1058,3 +1058,11 @@ The message did not say which of the two it was, and twelve further runs passed.
 lines 0 to 5, then 0, and then 1, 2, 3, 4, 5 and 0 singly. So the test demanded an order that rsyslog does not send, which explains the failure but does not prove its cause.
 
 For rsyslog the test now demands every line, and the order of the requests that were acknowledged, each with a message of its own. The other shippers' check is unchanged.
+
+## Three tests that failed in CI on 6a87d022
+
+| test | cause | now |
+|---|---|---|
+| `TestNoChunkIsShorterLivedThanItsFile` | It sends an expiry with every write, as programs may, and d8408437 had made that a 400 | The test is unchanged. That refusal is undone and its test deleted, and the two tests that it had changed are as they were |
+| `TestFilesOutliveTheRuleThatWasRemoved` | Under the race detector its set-up took 18 s, so its first file rightly expired under the rule of 10 s | If the set-up outlasts the rule, it is repeated with a rule twice as long. The checks are the same |
+| `TestTheChecksumOfAHugeObjectEndsWithItsClient` | No answer in a minute, on a starved machine. By reading only: a write whose client has left now waits up to a minute behind the pipelines and batches of its address and key, which all tests there share | It has an address of its own. Its limit is the same |
