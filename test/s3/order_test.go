@@ -47,6 +47,27 @@ func TestWritesKeepTheirOrderIfTheirClientDoesNotWait(t *testing.T) {
 	}
 }
 
+func TestABatchDeleteDoesNotWaitForAnUploadOfAnotherName(t *testing.T) {
+	t.Parallel()
+	b := newBucketIn(t, testcluster.Start(t, testcluster.Options{Gateways: 1, Shards: 4}))
+	b.native("PUT", "doomed", []byte("bytes")).Want(t, 200)
+	upload, conn := b.wire("PUT", "slow", "bytes"), must(net.Dial("tcp", b.address(0)))(t)
+	defer conn.Close()
+	must(conn.Write(upload[:len(upload)-1]))(t)
+	testcluster.SendAndClose(t, b.address(0), b.wireBatchDelete("doomed"))
+	// Any later, the gateway might have given the upload up.
+	testcluster.Eventually(t, 25*time.Second, func() error {
+		if status := b.native("GET", "doomed", nil).Status; status != 404 {
+			return fmt.Errorf("the deleted object gets %d", status)
+		}
+		return nil
+	})
+	must(conn.Write(upload[len(upload)-1:]))(t)
+	if answer := must(http.ReadResponse(bufio.NewReader(conn), nil))(t); answer.StatusCode != http.StatusOK {
+		t.Errorf("the upload got %s, so the deletion has waited for its end", answer.Status)
+	}
+}
+
 // The connections stay open, as a proxy's do when its clients give up.
 func TestARequestOnAnOpenConnectionUndoesNothingAfterAPause(t *testing.T) {
 	t.Parallel()
