@@ -7,7 +7,7 @@ as real clusters wait for real leases, and a simulated one has one thread.
 |---|---|
 | Tests on `test/rig`, and those on `raftgroup`'s `play`, skip themselves under the race detector | A world's tasks are coroutines, and each switch between them orders their memory. Only two worlds can race, on a package's variable. `test/simulation` still runs its seeds side by side under the detector for that |
 | After `make test`, only the packages that `-short` shortens run again | The Makefile finds them by searching their tests for `testing.Short` and for rapid, which makes fewer checks under `-short`. A helper package that asked for itself would escape this search |
-| Four tracks run side by side, from 24 cores and 60 GiB on | Two have real processes. The other two only compute, and run at a low priority. The old `make test-long` ran all of these packages at once, at one priority |
+| Stages run side by side, from 24 cores and 60 GiB on | At most two have real processes. The others only compute, and run at a low priority. The old `make test-long` ran all of these packages at once, at one priority |
 | All packages are compiled once, first | Otherwise each track would compile them for itself |
 
 The test of a meta node's memory still runs alone, at the end, because its floods would starve the others.
@@ -17,4 +17,7 @@ Not done: more fault drills at once, and the clusters' folders in memory. The fi
 Two faults of the tests came to light. A background job, or one under `nohup`, starts with a signal ignored, and the commands that the tests signal inherited that.
 `testcluster` now catches such a signal, which resets it for its children. And a cluster that found no free range of ports would have failed, where it now waits.
 
-**The new time has not been measured on a quiet machine.** The first whole run shared its 32 cores with other work, and got about a third of them. `make test` took 1,300 s of CPU there, and compiling 1,200 s.
+The first whole run shared its 32 cores with other work, and got about a third of them. `make test` took 1,300 s of CPU there, and compiling 1,200 s.
+
+**The aim of 15 minutes is missed.** With all but the memory test overlapping, a run took 19 minutes, but the load reached 290, a drill saw no append for 12 s, and tests
+failed for that. So the race detector and the floods now run alone, and a run takes 23 minutes. The longest stages are the fault tests (8 minutes) and the race detector (8).

@@ -1113,3 +1113,14 @@ These **FAILED** on 680912a6:
 | `tail -F` printed a byte order mark, and never took up a plain file that had once been named `.gz` | mended |
 | `tail -F` goes on printing a file that was moved out of its prefix | stated in the manual |
 | Ingest stored a gzip body without a `Content-Encoding` as lines, and scraps of indented JSON as records | mended by 70fc5deb |
+
+## Panels and the new order: one broken check, and CI
+
+**The outside check with seed 4711 on 51f9e4d6 FAILED** one part of eleven, on a saturated machine. In `long-faults`, one of 932 appends whose clients had hung up was not carried out,
+four seconds before the first fault. It was never acknowledged. The cause was not found.
+
+| `.ci/run` in a fresh clone | result |
+|---|---|
+| e90ee082, starved | FAILED: a module's sums, a model's counterexample, a client test's timeout, two tests of order, a batch that got 429, two attacks, and rsyslog's order. One attack and one test of order showed real bugs, which are mended. `idle-follows` did not fail again |
+| 6a87d022, all stages overlapping | FAILED: [three tests](replaced-tests.md#three-tests-that-failed-in-ci-on-6a87d022), `batch-flood`, and `TestPutsOverHTTPSOutliveTheirSenders`. That drill lost an unacknowledged put while no append got through for 12 s. Neither was traced further; the floods now run alone |
+| 8b4d9619 | FAILED one test of order, which led to [a real bug](order-of-requests.md#a-batch-held-up-every-other-name) |

@@ -57,3 +57,18 @@ Not built:
 ## The other protocols
 
 At 90,000 records a second on tmpfs, all roles took 18.7 µs a record through `_bulk`, 20.4 through Loki's protobuf and 20.8 through OTLP's. The gateway took 5.6, 5.9 and 6.4.
+
+## The pace, and all protocols, on 32 cores
+
+Three runs each, and no record failed. The first two rows ran alternately, for 25 s. The others ran for 15 s on a busier host.
+
+| | p50, ms | p99, ms | MB a CPU second |
+|---|---|---|---|
+| a million a second, pace of 4 ms | 38, 35, 37 | 76, 62, 76 | 25.0, 26.2, 25.5 |
+| the same, pace of 2 ms | 38, 31, 33 | 135, 63, 57 | 21.5, 24.6, 24.5 |
+| 500,000: NDJSON | 41, 28, 30 | 139, 52, 197 | 17.8, 19.9, 19.6 |
+| OTLP | 41, 35, 48 | 102, 67, 108 | 15.6, 17.4, 16.9 |
+| Loki | 33, 34, 34 | 57, 57, 62 | 18.2, 17.8, 17.9 |
+| `_bulk` | 32, 34, 30 | 64, 70, 56 | 18.5, 18.0, 19.2 |
+
+No pace brings the p99 under 50 ms, and each halving costs CPU. A request still makes two commits in a row, so a quicker commit, or a note that needs none of its own, is the next thing to try.

@@ -87,3 +87,11 @@ A stalled disk fails that. The test now fails on a standstill or a missing file.
 On starved cores `append-flood` failed, which 01c5657 passed. Stack dumps showed about 4,000 writes queued at the mutex of their address's line, and in two of three the listener behind them. So nobody could connect.
 Bounding the work under that mutex had not been enough. Now each key first queues at a gate of its own, and most reads take no mutex of the watcher. The two changes were not tried apart.
 On two cores with twelve busy loops, the test failed 2 of 2 runs before and 0 of 6 after. `idle-follows` had also failed once with a dial that timed out, but never did so here.
+
+## A batch held up every other name
+
+CI failed `TestWritesKeepTheirOrderIfTheirClientDoesNotWait` on 8b4d9619. Alone on starved cores it passed 554 rounds, and I wrongly suspected the kernel's queues. Beside the package's other
+tests, a gateway's log showed all such writes standing still. A batch counted as a write to every name. If its client had left, it waited behind any slow upload of that address and key,
+and every later write waited behind it. By the code they all go on together after a minute, which would explain the failure.
+
+A batch now takes its turn once its names are known, and waits only for those and for other batches. `TestABatchDeleteDoesNotWaitForAnUploadOfAnotherName` fails without that.

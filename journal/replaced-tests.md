@@ -1023,7 +1023,7 @@ It read each changed or deleted test against 01c5657, and planted no faults. No 
 
 ## Two tests that sent an expiry in vain
 
-Such a write now gets 400. `TestOnlyTheCreatingAppendSetsTheExpiry` demands that of its `PATCH`, and still that the file has no expiry.
+Such a write got 400 for a while, until [that was undone](#three-tests-that-failed-in-ci-on-6a87d022). `TestOnlyTheCreatingAppendSetsTheExpiry` demands that of its `PATCH`, and still that the file has no expiry.
 `TestFollowOutlastsChangesThatLeaveTheContent` sends the header only with `?expiry`. Nobody else has checked these yet.
 
 ## A second model's review: storms, sieges and the simulated operator
@@ -1066,3 +1066,7 @@ For rsyslog the test now demands every line, and the order of the requests that 
 | `TestNoChunkIsShorterLivedThanItsFile` | It sends an expiry with every write, as programs may, and d8408437 had made that a 400 | The test is unchanged. That refusal is undone and its test deleted, and the two tests that it had changed are as they were |
 | `TestFilesOutliveTheRuleThatWasRemoved` | Under the race detector its set-up took 18 s, so its first file rightly expired under the rule of 10 s | If the set-up outlasts the rule, it is repeated with a rule twice as long. The checks are the same |
 | `TestTheChecksumOfAHugeObjectEndsWithItsClient` | No answer in a minute, on a starved machine. By reading only: a write whose client has left now waits up to a minute behind the pipelines and batches of its address and key, which all tests there share | It has an address of its own. Its limit is the same |
+
+A second model read these, and the change for rsyslog. It accepted them, and found each looser in one respect: the rule's doubling has no bound; a duplicate can hide a misplaced
+line of rsyslog; and the checksum's test was eased without a reproduction. The likely cause of that one was [found and mended afterwards](order-of-requests.md#a-batch-held-up-every-other-name).
+It also noted that the cap of a minute on a fault's length leaves no slack before repair begins.
