@@ -1124,3 +1124,4 @@ four seconds before the first fault. It was never acknowledged. The cause was no
 | e90ee082, starved | FAILED: a module's sums, a model's counterexample, a client test's timeout, two tests of order, a batch that got 429, two attacks, and rsyslog's order. One attack and one test of order showed real bugs, which are mended. `idle-follows` did not fail again |
 | 6a87d022, all stages overlapping | FAILED: [three tests](replaced-tests.md#three-tests-that-failed-in-ci-on-6a87d022), `batch-flood`, and `TestPutsOverHTTPSOutliveTheirSenders`. That drill lost an unacknowledged put while no append got through for 12 s. Neither was traced further; the floods now run alone |
 | 8b4d9619 | FAILED one test of order, which led to [a real bug](order-of-requests.md#a-batch-held-up-every-other-name) |
+| 003f61da, beside the outside check | FAILED the same test, and was stopped. That test is now a known issue |

@@ -92,6 +92,11 @@ On two cores with twelve busy loops, the test failed 2 of 2 runs before and 0 of
 
 CI failed `TestWritesKeepTheirOrderIfTheirClientDoesNotWait` on 8b4d9619. Alone on starved cores it passed 554 rounds, and I wrongly suspected the kernel's queues. Beside the package's other
 tests, a gateway's log showed all such writes standing still. A batch counted as a write to every name. If its client had left, it waited behind any slow upload of that address and key,
-and every later write waited behind it. By the code they all go on together after a minute, which would explain the failure.
+and every later write waited behind it. By the code they all go on together after a minute, and I took that for the cause.
 
 A batch now takes its turn once its names are known, and waits only for those and for other batches. `TestABatchDeleteDoesNotWaitForAnUploadOfAnotherName` fails without that.
+
+**That was not the cause of CI's failure.** The test failed again on 003f61da, within its first three seconds and with all three objects missing. It is now marked as
+`unawaited-copy-goes-missing`, and otherwise unchanged. It passed 314 cold starts by itself, and a gateway that logged each of its requests showed no error in about 350 beside the other tests.
+Both failures came as a stage of CI began, with the load near its peak. The first thing to try: `awaitHeads` gives an earlier connection only 250 ms if the later one's client
+has not closed yet, and does not look again whether it has.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -30,6 +31,7 @@ func (b bucket) wireBatchDelete(key string) []byte {
 }
 
 func TestWritesKeepTheirOrderIfTheirClientDoesNotWait(t *testing.T) {
+	knownbug.Open(t, "unawaited-copy-goes-missing")
 	b := newBucket(t)
 	for i := range 10 {
 		one, two, three := fmt.Sprint(i, "-one"), fmt.Sprint(i, "-two"), fmt.Sprint(i, "-three")
