@@ -1125,3 +1125,6 @@ four seconds before the first fault. It was never acknowledged. The cause was no
 | 6a87d022, all stages overlapping | FAILED: [three tests](replaced-tests.md#three-tests-that-failed-in-ci-on-6a87d022), `batch-flood`, and `TestPutsOverHTTPSOutliveTheirSenders`. That drill lost an unacknowledged put while no append got through for 12 s. Neither was traced further; the floods now run alone |
 | 8b4d9619 | FAILED one test of order, which led to [a real bug](order-of-requests.md#a-batch-held-up-every-other-name) |
 | 003f61da, beside the outside check | FAILED the same test, and was stopped. That test is now a known issue |
+| aec9d121 | Passed every stage before the race detector, and was stopped there. That stage, the attacks and the memory test last passed on 8b4d9619 |
+
+**The outside check with seed 113083140 held in all eleven parts** on 8b4d9619, run by a model that wrote none of the code. Only 7cf3d7e0 has changed the product since.
