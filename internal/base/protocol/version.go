@@ -8,4 +8,4 @@ package protocol
 // Raise it with every change to a .proto file, and also when a command is to be applied
 // differently although it looks the same. A test notices the first kind of change
 // (see "make protocol"); only the author can notice the second.
-const Version = 7
+const Version = 8
