@@ -153,3 +153,6 @@ func (b *Body) Verify() error {
 	}
 	return nil
 }
+
+// Declared reports whether the request has a digest, or announces one as a trailer. It may be called on nil.
+func (b *Body) Declared() bool { return b != nil && len(b.hashes) > 0 }

@@ -63,6 +63,9 @@ func (x *exchange) fail(err error) int {
 		}
 		return p.Status
 	}
+	if isStream(x.r) {
+		httpserver.AbandonBody(x.r)
+	}
 	x.w.Header().Set("Quarry-Error", p.Code) // The answer to HEAD has no body.
 	switch p.Status {
 	case http.StatusBadRequest:

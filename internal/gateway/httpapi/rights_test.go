@@ -30,6 +30,8 @@ var attempts = []attempt{
 	{"append", "POST /v1/files/{A}/new?append", "more", "Quarry-TTL: 1000", "write", "{A}"},
 	{"append", "POST /v1/files/{A}/new?append", "more", "Quarry-TTL: none", "write", "{A}"},
 	{"append", "POST /v1/files/{A}/new?append", "more", "Quarry-Expires-At: 2150-01-01T00:00:00Z", "write", "{A}"},
+	{"append_stream", "POST /v1/files/{A}/file?append&stream", "more", "", "append", "{A}"},
+	{"append_stream", "POST /v1/files/{A}/new?append&stream", "more", "Quarry-TTL: 1000", "write", "{A}"},
 	{"batch", "POST /v1/appends", "{A}/file 1\n\nx", "", "append", "{A}"},
 	{"batch", "POST /v1/appends", "{B}/file 1\nIdempotency-Key: k\n\nx", "", "append", "{B}"},
 	{"batch", "POST /v1/appends", "{A}/new 1\nquarry-ttl: 1000\n\nx", "", "write", "{A}"},

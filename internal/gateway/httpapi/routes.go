@@ -25,6 +25,7 @@ type route struct {
 var routes = map[string][]route{
 	"/v1/files/": {
 		{"append", "POST", "append", nil, needs(keyring.Append), (*exchange).append},
+		{"append_stream", "POST", "append", []string{"stream"}, needs(keyring.Append), (*exchange).appendStream},
 		{"put", "PUT", "", nil, needs(keyring.Write), (*exchange).put},
 		{"overwrite", "PATCH", "offset", nil, needs(keyring.Write), (*exchange).overwrite},
 		{"truncate", "POST", "truncate", nil, needs(keyring.Write), (*exchange).truncate},

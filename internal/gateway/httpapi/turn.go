@@ -7,7 +7,7 @@ func (x *exchange) write(r *route) httpserver.Write {
 	switch r.name {
 	case "batch", "ingest", "ingest_otlp", "ingest_loki", "ingest_bulk":
 		return httpserver.Write{Batch: true, Partial: true}
-	case "append", "overwrite":
+	case "append", "append_stream", "overwrite":
 		return httpserver.Write{Names: []string{x.name}, Partial: true}
 	case "link", "rename":
 		return httpserver.Write{Names: []string{x.name, x.query.Get(r.parameter)}}

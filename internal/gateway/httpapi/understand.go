@@ -13,16 +13,19 @@ import (
 // valuedParameters are those of writes that take a value. The others only name what is to be done.
 var valuedParameters = []string{"offset", "truncate", "tier", "link", "rename", "count"}
 
+// isSet reports whether a parameter that takes no value has none, or one that only says yes.
+func isSet(value string) bool { return value == "" || value == "true" || value == "1" }
+
 // understand refuses a write with a value, a condition or another header that its route would not
 // heed. A misspelt condition must not be taken for none, nor a misspelt expiry for the bucket's.
 func (x *exchange) understand(r *route) (err error) {
 	if r.method == http.MethodGet || r.method == http.MethodHead {
 		return nil
 	}
-	if value := x.query.Get(r.parameter); value != "" && value != "true" && value != "1" && !slices.Contains(valuedParameters, r.parameter) {
+	if value := x.query.Get(r.parameter); !isSet(value) && !slices.Contains(valuedParameters, r.parameter) {
 		return invalid("?%s takes no value, so it cannot heed %.80q", r.parameter, value) // Such as ?accept-loss=false.
 	}
-	if x.r.ContentLength < 0 && x.r.Proto == "HTTP/1.0" && (r.name == "append" || r.name == "batch" || x.fromShipper) {
+	if x.r.ContentLength < 0 && x.r.Proto == "HTTP/1.0" && (r.parameter == "append" || r.name == "batch" || x.fromShipper) {
 		return problem.New(http.StatusLengthRequired, "bad_request", "HTTP/1.0 needs a Content-Length")
 	}
 	if strings.Contains(x.encoding(), "aws-chunked") {

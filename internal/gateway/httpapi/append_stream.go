@@ -1,0 +1,148 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/gateway/problem"
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+// A streamed append is a series of ordinary ones. The request's goroutine gathers the body,
+// and another commits what has gathered, so that a source that pauses holds back nothing.
+
+// streamPatience is how long a piece is repeated. Its sender cannot do that, and its receipt lasts twice as long.
+const streamPatience = 5 * time.Minute
+
+// appendStream commits the pieces of one request, in order.
+type appendStream struct {
+	ctx   context.Context
+	files *files.Service
+	// next is what the next piece asks for.
+	next files.Request
+
+	// first and last describe the pieces that have been committed, if any, and stored counts their bytes.
+	first, last *catalog.Info
+	stored      int64
+}
+
+func (x *exchange) appendStream() error {
+	s, err := x.beginStream()
+	if err != nil {
+		return err
+	}
+	httpserver.AllowPauses(x.r)
+	pieces, committed := newGatherer(), make(chan error, 1)
+	go func() { committed <- pieces.drain(s.commit) }()
+	readErr := pieces.fill(x.r.Body, func(bytes int64) error { return httpserver.Reserve(x.r, bytes) })
+	switch err = <-committed; {
+	case err != nil:
+	case errors.Is(readErr, files.ErrOverloaded):
+		err = readErr
+	case readErr != nil:
+		err = cmp.Or(x.caller.Revocation(), invalid("the body could not be read: %v", readErr))
+	case s.last == nil:
+		err = s.commit(nil) // Even nothing creates the file.
+	}
+	if s.last == nil {
+		return err
+	}
+	x.w.Header().Set("Quarry-Offset", strconv.FormatInt(s.first.Offset, 10))
+	x.w.Header().Set("Quarry-Stored", strconv.FormatInt(s.stored, 10))
+	if err != nil { // A 4xx would say that nothing has changed.
+		return problem.New(http.StatusServiceUnavailable, problemOf(err).Code, "the stream has ended early, and its first %d bytes are stored: %v", s.stored, err)
+	}
+	x.showVersion(s.last)
+	return nil
+}
+
+// isStream also knows a request that was refused before its query was read.
+func isStream(r *http.Request) bool {
+	return r.Method == http.MethodPost && r.URL.Query().Has("stream")
+}
+
+// beginStream refuses what could be judged only at the body's end, when all of it would have been committed.
+func (x *exchange) beginStream() (s *appendStream, err error) {
+	if err := x.allowAppend(x.caller, x.name); err != nil {
+		return nil, err
+	}
+	switch _, repeatable := x.header(keyHeader); {
+	case !isSet(x.query.Get("stream")):
+		return nil, invalid("?stream takes no value, so it cannot heed %.80q", x.query.Get("stream"))
+	case repeatable:
+		return nil, invalid("a stream takes no %s: to go on after a break, send the rest with the file's size in Quarry-If-Size", keyHeader)
+	case x.digests.Declared():
+		return nil, invalid("a stream takes no digest, because its bytes are committed before that could be checked")
+	case x.encoding() != "":
+		return nil, fmt.Errorf("%w: a stream takes the bytes as they are to be stored", files.ErrUnsupportedEncoding)
+	}
+	s = &appendStream{ctx: sender.With(x.ctx, streamSender{sender.From(x.ctx)}), files: x.Files}
+	s.next = files.Request{Verb: catalog.Verb_VERB_APPEND, Name: x.name}
+	if s.next.Conditions, err = x.conditions(); err != nil {
+		return nil, err
+	}
+	if s.next.Expiry, err = x.expiry(); err != nil {
+		return nil, err
+	}
+	s.next.Fields, err = x.description(catalog.Verb_VERB_APPEND)
+	return s, err
+}
+
+// commit appends a piece, and waits out an outage.
+func (s *appendStream) commit(piece []byte) error {
+	key, backoff := rand.Text(), task.Backoff{First: 50 * time.Millisecond, Longest: 2 * time.Second}
+	var doubt error
+	for began := time.Now(); ; backoff.Sleep(s.ctx, task.System()) {
+		request := s.next
+		request.IdempotencyKey, request.Body, request.Length = key, bytes.NewReader(piece), int64(len(piece))
+		info, err := s.files.Serve(s.ctx, &request)
+		if err == nil {
+			s.advance(info, len(piece))
+			return nil
+		}
+		status := problemOf(err).Status
+		if status == http.StatusServiceUnavailable {
+			doubt = err
+		}
+		if status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests || time.Since(began) > streamPatience {
+			if doubt != nil {
+				return fmt.Errorf("%w: %s", files.ErrUncertain, err.Error())
+			}
+			return err
+		}
+	}
+}
+
+// advance notes a piece that has landed. A stream that was placed by its size stays in one piece, and in one file.
+func (s *appendStream) advance(info *catalog.Info, bytes int) {
+	if s.first == nil {
+		s.first = info
+	}
+	s.last, s.stored = info, s.stored+int64(bytes)
+	switch asked := s.next.Conditions; {
+	case asked == nil:
+	case asked.Size != nil:
+		s.next.Conditions = &catalog.Conditions{File: new(info.File), Size: new(info.Offset + int64(bytes))}
+	default:
+		s.next.Conditions = &catalog.Conditions{File: new(info.File)}
+	}
+}
+
+// streamSender gives each piece a term of its own. Among the writes to its name, a piece still counts
+// as having come with its request, so that none makes a later request of the same client look late.
+type streamSender struct{ request sender.Sender }
+
+func (s streamSender) Ages() sender.Ages     { return sender.Ages{Least: s.request.Ages().Least} }
+func (streamSender) Left() bool              { return false }
+func (streamSender) Progress() time.Duration { return 0 }
