@@ -96,7 +96,27 @@ and every later write waited behind it. By the code they all go on together afte
 
 A batch now takes its turn once its names are known, and waits only for those and for other batches. `TestABatchDeleteDoesNotWaitForAnUploadOfAnotherName` fails without that.
 
-**That was not the cause of CI's failure.** The test failed again on 003f61da, within its first three seconds and with all three objects missing. It is now marked as
-`unawaited-copy-goes-missing`, and otherwise unchanged. It passed 314 cold starts by itself, and a gateway that logged each of its requests showed no error in about 350 beside the other tests.
-Both failures came as a stage of CI began, with the load near its peak. The first thing to try: `awaitHeads` gives an earlier connection only 250 ms if the later one's client
-has not closed yet, and does not look again whether it has.
+**That was not the cause of CI's failure.** The test failed again on 003f61da, within its first three seconds and with all three objects missing. It passed 314 cold starts by itself.
+Both failures came as a stage of CI began, with the load near its peak.
+
+## The gateway's own delays changed the order
+
+Repeating the test on starved cores never showed the fault. Putting random sleeps into the gateway (one step in 40, up to 0.7 s) and into the client (between its connect, its write and its close) did at once.
+Each row is 400 runs of that test's sequence.
+
+| delays | wrong before | after, with sleeps of up to 3 s |
+|---|---|---|
+| in the gateway; in the client; a paused gateway; a paused meta node, each alone | 0 | not run |
+| in the gateway and in the client | 7, of which 5 had CI's three missing objects | 0, twice |
+| those and a paused gateway | not run | 0 |
+
+A write waited for an earlier connection's head only until 250 ms or 2 s *after that connection was accepted*. That time also ran while the client had not sent yet, and while the gateway checked the key.
+So the delete could pass its copy. The rule now: time limits are for waiting on a client. While the gateway has an earlier request's bytes in hand, a write whose client has left waits for it.
+It does not wait for a request of another key, whose queue may be long. `TestAGatewaysOwnDelaysDoNotChangeTheOrderOfWritesThatAreNotAwaited` fails in all three stories without this.
+CI's two failures left no trace, so that they had this cause is inferred from the equal symptom.
+
+A second reader found three more ways by reading:
+
+- A body that lay whole in the socket of a client that had left counted as still arriving, and so was passed after 250 ms.
+- A write whose close had not been seen yet counted as an awaited rival of its own client's earlier writes, which could then be refused.
+- An ingest request no longer waited for any write, since a batch's turn had moved behind its names. It now names its files.

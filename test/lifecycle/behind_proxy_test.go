@@ -154,3 +154,29 @@ func TestEveryKindOfWriteKeepsItsOrderIfItsClientDoesNotWait(t *testing.T) {
 		})
 	}
 }
+
+func TestIngestKeepsItsPlaceIfItsClientDoesNotWait(t *testing.T) {
+	cluster := start(t, testcluster.Options{Gateways: 1})
+	cluster.Node("gateway-1").Pause(t)
+	for _, request := range []string{"PUT @ old", "DELETE @", "PUT @ new"} {
+		conn := connectTo(t, cluster.Gateway(0))
+		conn.send(request, "ordered.log")
+		_ = conn.Close()
+	}
+	want := "new"
+	for i := range 20 {
+		conn, line := connectTo(t, cluster.Gateway(0)), fmt.Sprintln(i)
+		if _, err := fmt.Fprintf(conn, "POST /v1/ingest/default?key=ordered.log HTTP/1.1\r\nHost: quarry\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+			conn.to.Token, len(line), line); err != nil {
+			t.Fatal(err)
+		}
+		_, want = conn.Close(), want+line
+	}
+	cluster.Node("gateway-1").Resume(t)
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
+		if got := string(cluster.File(t, "ordered.log").Do("GET", "", nil).Body); got != want {
+			return fmt.Errorf("the file has %q", got)
+		}
+		return nil
+	})
+}

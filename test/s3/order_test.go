@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -31,7 +30,6 @@ func (b bucket) wireBatchDelete(key string) []byte {
 }
 
 func TestWritesKeepTheirOrderIfTheirClientDoesNotWait(t *testing.T) {
-	knownbug.Open(t, "unawaited-copy-goes-missing")
 	b := newBucket(t)
 	for i := range 10 {
 		one, two, three := fmt.Sprint(i, "-one"), fmt.Sprint(i, "-two"), fmt.Sprint(i, "-three")

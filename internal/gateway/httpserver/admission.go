@@ -88,6 +88,9 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 		return nil
 	}
 	c := s.conn
+	if s.turn != nil && s.turn.first {
+		s.turn.applicant.Store(new(key))
+	}
 	if c.request, err = c.admission.requests.Acquire(context.Background(), key, c.weight); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
@@ -31,6 +32,8 @@ type stamp struct {
 	connection uint64
 	// certain is false of a pipelined write whose client may get an answer. That may have come after a later connection's.
 	certain bool
+	// opener is the client whose first requests on new connections all of a name's rivals were, if there is one.
+	opener target
 }
 
 // line is the writes of one address that are under way, in order (order.go). Its mutex also guards its turns.
@@ -54,13 +57,15 @@ type turn struct {
 	session *session
 	place   *list.Element
 	first   bool
+	// applicant is the key of a first request from before its admission, so that no other key waits in that key's queue.
+	applicant atomic.Pointer[flow.Key]
 	// The following are set once it is declared.
 	Write
 	declared, mayBeginPipeline bool
 	key                        flow.Key
 	offset                     int64
-	// unawaited is set once its client is known not to wait for the answer.
-	unawaited bool
+	// unawaited is set once its client is known not to wait for the answer, and left once it has closed the connection.
+	unawaited, left bool
 	// behind has, for each pipeline, the offset up to which its requests go first.
 	behind    map[*session]int64
 	wasBehind bool
@@ -182,7 +187,7 @@ func (s *session) endTurn(status int) {
 	s.line.update(t, func(t *turn) {
 		if mayHaveChanged && (t.unawaited || t.first && a.Left()) {
 			for _, name := range t.Names {
-				s.conn.admission.lines.setStamp(target{s.conn.address, t.key, name}, stamp{a.stamp(), s.number, t.first || s.conn.holding.muted.Load()})
+				s.conn.admission.lines.setStamp(target{s.conn.address, t.key, name}, stamp{at: a.stamp(), connection: s.number, certain: t.first || s.conn.holding.muted.Load()})
 			}
 		}
 		if t.unawaited {

@@ -40,6 +40,9 @@ func serveShard(t *testing.T, turnWait time.Duration, commit func(query string) 
 
 func (s *shard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	name, from := r.URL.Path, sender.From(r.Context())
+	if delay, err := time.ParseDuration(r.Header.Get("Slow-Key")); err == nil {
+		time.Sleep(delay)
+	}
 	_ = Admit(r, flow.Key("key"+r.Header.Get("Key")), nil)
 	AwaitTurn(r, Write{Names: []string{name}, Partial: r.Method == http.MethodPost})
 	status := http.StatusOK
@@ -98,6 +101,33 @@ func TestWritesThatAreNotAwaitedKeepTheOrderOfTheirConnections(t *testing.T) {
 				s.wantWritten("/"+name, "first", "second")
 			}
 		}
+	}
+}
+
+// Each key takes the gateway so long to check. The second write is closed only after it has been read.
+func TestAGatewaysOwnDelaysDoNotChangeTheOrderOfWritesThatAreNotAwaited(t *testing.T) {
+	for story, c := range map[string]struct {
+		silence time.Duration
+		keys    []time.Duration
+	}{
+		"a slow key":                     {0, []time.Duration{headWait + shortWait, 0}},
+		"a connection that sends late":   {2 * shortWait, []time.Duration{shortWait / 2, 0}},
+		"keys that are checked together": {0, []time.Duration{2*headWait + shortWait, 2 * headWait}},
+	} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			s := serveShard(t, turnWait, nil)
+			for i, delay := range c.keys {
+				client := s.dial()
+				if i == 0 {
+					time.Sleep(c.silence)
+				}
+				_, _ = fmt.Fprintf(client, "DELETE /name?%d HTTP/1.1\r\nHost: h\r\nSlow-Key: %v\r\n\r\n", i, delay)
+				time.Sleep(time.Duration(i) * sender.Simultaneous)
+				_ = client.Close()
+			}
+			s.wantWritten("/name", "0", "1")
+		})
 	}
 }
 
