@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -26,7 +27,7 @@ to add nodes; no existing one changes. That also writes a lost cluster.json anew
 
 A plan is YAML or JSON. Only "host" and "roles" are required:
 
-  replicas: 3
+  replicas: 3                     # by default 5 with five meta nodes or more
   expiry_granularity: 1m
   port: 7400
   s3_domain: s3.example.com       # serves S3 as BUCKET.s3.example.com too
@@ -68,6 +69,7 @@ func foundCluster(_ *cobra.Command, plan config.Plan, dir string) ([]config.Memb
 	if err := launch.CheckUnused(dir); err != nil {
 		return nil, err
 	}
+	plan.Replicas = cmp.Or(plan.Replicas, plan.ProductionReplicas())
 	authority, err := config.NewAuthority(plan)
 	if err != nil {
 		return nil, err

@@ -68,6 +68,25 @@ func (p Plan) count(role Role) int {
 	return count
 }
 
+// ProductionReplicas is five if the plan's meta nodes allow that, and otherwise zero, for the default.
+// Five must fit two to a rack, unless there are too few racks for three replicas to outlive one either.
+func (p Plan) ProductionReplicas() int {
+	const five, mostInARack = 5, 2
+	metas, fitting := map[string]int{}, 0
+	for _, host := range p.Hosts {
+		if count := (Plan{Hosts: []Host{host}}).count(Meta); count > 0 {
+			metas[cmp.Or(host.Rack, host.Host)] += count
+		}
+	}
+	for _, count := range metas {
+		fitting += min(count, mostInARack)
+	}
+	if p.count(Meta) >= five && (fitting >= five || len(metas) < defaultReplicas) {
+		return five
+	}
+	return 0
+}
+
 // Validate says why a plan cannot make a working cluster.
 func (p Plan) Validate() error {
 	racks := map[string]string{}
