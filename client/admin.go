@@ -64,7 +64,7 @@ type NodeStatus struct {
 	MemoryBytes int64   `json:"memory_bytes"`
 	StoredBytes int64   `json:"stored_bytes"`
 	FreeBytes   int64   `json:"free_bytes"`
-	// Disk is "full", "failed", "unusable", "stalled", "foreign" or empty.
+	// Disk is "full", "failed", "unusable", "stalled", "slow", "foreign" or empty.
 	Disk     string        `json:"disk,omitempty"`
 	Draining bool          `json:"draining,omitempty"`
 	Appends  *AppendCounts `json:"appends,omitempty"`

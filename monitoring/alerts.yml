@@ -113,6 +113,13 @@ groups:
         annotations:
           summary: An fsync on {{ $labels.instance }} often takes over half a second.
 
+      - alert: QuarryDiskSlowerThanOthers
+        expr: quarry_disk_usual_sync_seconds > 0.05 and quarry_disk_usual_sync_seconds > on (role) group_left 4 * quantile by (role) (0.1, quarry_disk_usual_sync_seconds > 0)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is far slower than those of the other {{ $labels.role }} nodes.
+
       - alert: QuarryRequestsFailing
         expr: sum by (door) (rate(quarry_gateway_request_duration_seconds_count{outcome=~"failed|overloaded"}[5m])) / sum by (door) (rate(quarry_gateway_request_duration_seconds_count[5m])) > 0.01
         for: 5m

@@ -225,6 +225,23 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'quarry_disk_usual_sync_seconds{instance="a", role="meta"}', values: 0.02x19 0.2x20}
+      - {series: 'quarry_disk_usual_sync_seconds{instance="b", role="meta"}', values: 0.001x40}
+      - {series: 'quarry_disk_usual_sync_seconds{instance="c", role="meta"}', values: 0.001x40}
+      - {series: 'quarry_disk_usual_sync_seconds{instance="d", role="store"}', values: 0.06x40}
+      - {series: 'quarry_disk_usual_sync_seconds{instance="e", role="store"}', values: 0.08x40}
+      - {series: 'quarry_disk_usual_sync_seconds{instance="f", role="store"}', values: 0x40}
+    alert_rule_test:
+      - {alertname: QuarryDiskSlowerThanOthers, eval_time: 19m}
+      - alertname: QuarryDiskSlowerThanOthers
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, role: meta}
+            exp_annotations:
+              summary: The disk of a is far slower than those of the other meta nodes.
+
+  - interval: 1m
+    input_series:
       - {series: 'quarry_gateway_request_duration_seconds_count{door="s3", outcome="ok"}', values: 0+100x40}
       - {series: 'quarry_gateway_request_duration_seconds_count{door="s3", outcome="refused"}', values: 0+100x40}
       - {series: 'quarry_gateway_request_duration_seconds_count{door="s3", outcome="failed"}', values: 0+1x19 30+20x20}

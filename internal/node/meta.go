@@ -46,6 +46,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	}
 	n.always(members.Balancer{Operator: n.Operator(), Logger: w.Logger, Leading: server.Leading}.Run)
 	n.collectors = metaMetrics{n, server, repairer}.all()
+	n.tellSyncTime(server.LogTime)
 	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Local: server}.Run)
 	n.reporters = append(n.reporters, func(report *inspect.Report) {
 		for _, g := range server.Groups() {

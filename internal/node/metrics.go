@@ -40,6 +40,16 @@ func (n *Node) measureLostSlabs() prometheus.Collector {
 		func(yield func(int64, ...string)) { yield(lost.Load()) })
 }
 
+// tellSyncTime has the status and the metrics show how long the node's disk takes to save a write.
+func (n *Node) tellSyncTime(usual func() time.Duration) {
+	n.reporters = append(n.reporters, func(report *inspect.Report) { report.SyncSeconds = usual().Seconds() })
+	column := metrics.Number("quarry_disk_usual_sync_seconds", "How long a write to the Raft log, or a store's probe of its disk, has lately taken.", time.Duration.Seconds)
+	n.collectors = append(n.collectors, metrics.Table[time.Duration]{
+		Labels: []string{"role"}, Columns: []metrics.Column[time.Duration]{column},
+		Rows: func(yield func(time.Duration, ...string)) { yield(usual(), string(n.Config.Role)) },
+	})
+}
+
 // counts is a table of one column.
 func counts(name, help string, labels []string, rows func(yield func(int64, ...string))) prometheus.Collector {
 	column := metrics.Number(name, help, func(count int64) int64 { return count })

@@ -1,7 +1,7 @@
 // Package health tells a client which of its peers to avoid, from the client's own calls.
 // Breakers are circuit breakers, for peers that fail or do not answer. Outliers is latency
 // outlier detection, for leaders that answer later than the others. Both only send calls
-// elsewhere: a wrong verdict costs time, and never a right answer.
+// elsewhere: a wrong verdict costs time, and never a right answer. SyncTimes is a node's measure of its own disk.
 package health
 
 import (

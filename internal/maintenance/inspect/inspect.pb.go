@@ -79,7 +79,9 @@ type Report struct {
 	// A store runs on an empty folder that may be a wrong one, and waits for the operator's word.
 	UnconfirmedFolder bool `protobuf:"varint,70,opt,name=unconfirmed_folder,json=unconfirmedFolder,proto3" json:"unconfirmed_folder,omitempty"`
 	// A gateway's folder has no room for a temporary file.
-	ScratchFull   bool `protobuf:"varint,71,opt,name=scratch_full,json=scratchFull,proto3" json:"scratch_full,omitempty"`
+	ScratchFull bool `protobuf:"varint,71,opt,name=scratch_full,json=scratchFull,proto3" json:"scratch_full,omitempty"`
+	// How long the disk of a meta node or a store has lately taken to save a write. Zero if that is not known yet.
+	SyncSeconds   float64 `protobuf:"fixed64,80,opt,name=sync_seconds,json=syncSeconds,proto3" json:"sync_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *Report) GetScratchFull() bool {
 		return x.ScratchFull
 	}
 	return false
+}
+
+func (x *Report) GetSyncSeconds() float64 {
+	if x != nil {
+		return x.SyncSeconds
+	}
+	return 0
 }
 
 // Mismatch is a node that the reporter cannot work with.
@@ -660,7 +669,7 @@ var File_internal_maintenance_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"*internal/maintenance/inspect/inspect.proto\x12\x0equarry.inspect\x1a%internal/base/timeline/timeline.proto\"\x0f\n" +
-	"\rReportRequest\"\x8a\x04\n" +
+	"\rReportRequest\"\xad\x04\n" +
 	"\x06Report\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -679,7 +688,8 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"mismatches\x18\x1e \x03(\v2\x18.quarry.inspect.MismatchR\n" +
 	"mismatches\x12-\n" +
 	"\x12unconfirmed_folder\x18F \x01(\bR\x11unconfirmedFolder\x12!\n" +
-	"\fscratch_full\x18G \x01(\bR\vscratchFull\"8\n" +
+	"\fscratch_full\x18G \x01(\bR\vscratchFull\x12!\n" +
+	"\fsync_seconds\x18P \x01(\x01R\vsyncSeconds\"8\n" +
 	"\bMismatch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\"|\n" +

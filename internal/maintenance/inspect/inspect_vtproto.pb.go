@@ -53,6 +53,7 @@ func (m *Report) CloneVT() *Report {
 	r.Foreign = m.Foreign
 	r.UnconfirmedFolder = m.UnconfirmedFolder
 	r.ScratchFull = m.ScratchFull
+	r.SyncSeconds = m.SyncSeconds
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -318,6 +319,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.ScratchFull != that.ScratchFull {
+		return false
+	}
+	if this.SyncSeconds != that.SyncSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -609,6 +613,14 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.SyncSeconds))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.ScratchFull {
 		i--
@@ -1302,6 +1314,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.ScratchFull {
 		n += 3
 	}
+	if m.SyncSeconds != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1965,6 +1980,17 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ScratchFull = bool(v != 0)
+		case 80:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.SyncSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3700,6 +3726,17 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ScratchFull = bool(v != 0)
+		case 80:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.SyncSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -92,7 +92,7 @@ func (o observation) problems() []Problem {
 				"It is catching up, and counts for less in a quorum until it has.", "Stop no other meta node meanwhile."})
 		}
 	}
-	return problems
+	return append(problems, o.slowDiskProblems()...)
 }
 
 // withFollowers adds a follower's list of voters for each group whose leader has not reported, as when it changed

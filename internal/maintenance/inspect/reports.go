@@ -34,7 +34,7 @@ func (r *Report) fits(node *roster.Node) bool {
 	if role != config.Meta && (len(r.Groups) > 0 || r.SizeVT() > mostReportBytes) || role != config.Gateway && r.Appends != nil {
 		return false
 	}
-	amounts := append([]float64{r.CpuSeconds, float64(r.MemoryBytes), float64(r.StoredBytes), float64(r.FreeBytes), r.Appends.GetSeconds()}, r.Appends.GetBoundsSeconds()...)
+	amounts := append([]float64{r.CpuSeconds, r.SyncSeconds, float64(r.MemoryBytes), float64(r.StoredBytes), float64(r.FreeBytes), r.Appends.GetSeconds()}, r.Appends.GetBoundsSeconds()...)
 	for _, amount := range amounts {
 		if possible := amount >= 0 && amount <= math.MaxInt64; !possible { // Nor is NaN.
 			return false

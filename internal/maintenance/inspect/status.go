@@ -91,13 +91,16 @@ func (in Inspector) Status(ctx context.Context) Status {
 			status.OutdatedGroups++
 		}
 	}
-	leaders := Leaders(seen.reports)
+	leaders, slow := Leaders(seen.reports), seen.slowDisks()
 	for i, node := range seen.roster.Nodes {
 		report := seen.reports[i]
 		line := NodeStatus{
 			Name: node.Name, Role: node.Role, Rack: node.Rack, Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
 			MemoryBytes: report.GetMemoryBytes(), StoredBytes: report.GetStoredBytes(), FreeBytes: report.GetFreeBytes(),
 			Disk: diskTrouble[diskOf(node, report)], Draining: node.Draining(), Appends: report.GetAppends(),
+		}
+		if slow[i] && line.Disk == "" {
+			line.Disk = "slow"
 		}
 		for _, group := range report.GetGroups() {
 			if group.Group != roster.RootGroup && leaders[group.Group] == group {

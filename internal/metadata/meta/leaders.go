@@ -3,6 +3,7 @@ package meta
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/health"
@@ -81,6 +82,9 @@ func (s *Server) Slow() bool {
 	defer s.slowLeader.mu.Unlock()
 	return s.slowLeader.cooldown > 0
 }
+
+// LogTime returns how long a write to the Raft log has lately taken, or zero if that is not known yet.
+func (s *Server) LogTime() time.Duration { return s.host.LogTime() }
 
 // spreadLeaders hands each group to the replica that should lead it.
 func (s *Server) spreadLeaders() {

@@ -71,6 +71,60 @@ func TestANodeWithASlowLogIsNotHandedTheLead(t *testing.T) {
 	}
 }
 
+func TestASlowerDiskIsNamedAndLeadsOnlyOnceItIsQuickAgain(t *testing.T) {
+	t.Parallel()
+	for name, restarts := range map[string]bool{"while it runs": false, "from its start": true} {
+		t.Run(name, func(t *testing.T) {
+			rig.Play(t, threeShards, func(c *rig.Cluster) {
+				c.Sleep(5 * time.Second)
+				if slowDown(c, "meta-1", 200*time.Millisecond); restarts {
+					c.CutPower("meta-1")
+					c.Start("meta-1")
+				}
+				c.Until("the status to say so", 15*time.Second, func() bool {
+					appendToEveryShard(c, 5*time.Second)
+					return says(c, "meta-1's disk is slow")() && !leadsAShard(c, "meta-1")
+				})
+				for range 100 { // Longer than its clients' complaints would keep it from leading.
+					took := appendToEveryShard(c, time.Minute)
+					c.Check(took < 100*time.Millisecond && !leadsAShard(c, "meta-1"), "it leads again, or an append took %v", took)
+					c.Sleep(1500 * time.Millisecond)
+				}
+				slowDown(c, "meta-1", time.Millisecond)
+				c.Until("meta-1 to lead again, though nobody writes", 15*time.Second, func() bool { return leadsAShard(c, "meta-1") && c.Healthy() })
+			})
+		})
+	}
+}
+
+func TestDisksThatAreAlikeKeepTheirGroups(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, threeShards, func(c *rig.Cluster) {
+		c.Sleep(5 * time.Second)
+		for _, name := range allMetas {
+			c.Disks[name].ShortestSync, c.Disks[name].LongestSync = 80*time.Millisecond, 240*time.Millisecond
+		}
+		c.Sleep(time.Minute)
+		for range 30 {
+			appendToEveryShard(c, time.Minute)
+			c.Check(c.Healthy() && leadsAShard(c, "meta-1") && leadsAShard(c, "meta-2") && leadsAShard(c, "meta-3"), "%+v", status(c))
+		}
+	})
+}
+
+func TestAStoreWithASlowDiskIsNamed(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+		slowDown(c, "store-2", 200*time.Millisecond)
+		c.Until("the status to say so", 30*time.Second, says(c, "store-2's disk is slow"))
+		for _, node := range status(c).Nodes {
+			c.Check((node.Disk == "slow") == (node.Name == "store-2"), "%s's disk is %q", node.Name, node.Disk)
+		}
+		slowDown(c, "store-2", time.Millisecond)
+		c.Until("health", 30*time.Second, c.Healthy)
+	})
+}
+
 func TestANodeWhoseStateHangsGivesUpTheLeadAndIsNamed(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, threeShards, func(c *rig.Cluster) {

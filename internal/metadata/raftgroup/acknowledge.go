@@ -1,6 +1,10 @@
 package raftgroup
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // gateAnswer takes a follower's answer to an append or a heartbeat.
 //
@@ -40,6 +44,7 @@ func (l *leadership) takeAnswer(from uint64, m *Message, unknownIncarnation bool
 	f := l.followers[from]
 	f.heardTick, f.recoveryState = l.now, max(f.recoveryState, RecoveryState(m.RecoveryState))
 	f.voteless, f.slow = m.Voteless && f.recoveryState != Confirmed, m.Slow
+	f.logTime = time.Duration(m.LogMicros) * time.Microsecond
 	f.unknownIncarnation = unknownIncarnation && f.recoveryState != Confirmed
 
 	switch {

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"maps"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -92,6 +93,9 @@ func (g *group) toWire(m *raftpb.Message) *Message {
 	message.Voteless, message.Slow, message.Recovery = g.voteless(), g.host.isSlow(), g.recovery()
 	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
 		message.CandidateIncarnation, message.Forgotten = g.election.candidateIncarnation, g.forgotten
+	}
+	if m.GetType() == raftpb.MsgHeartbeatResp || m.GetType() == raftpb.MsgAppResp {
+		message.LogMicros = uint64(time.Duration(g.host.logTimes.usual.Load()).Microseconds())
 	}
 	if m.GetType() == raftpb.MsgPreVote {
 		message.Applied = &Position{Index: g.applied.Index, Term: g.applied.Term}

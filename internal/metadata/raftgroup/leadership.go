@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,6 +42,8 @@ type follower struct {
 	voteless, unknownIncarnation bool
 	// slow is set if its disk has lately kept it waiting.
 	slow bool
+	// logTime is how long a write to its log usually takes.
+	logTime time.Duration
 	// transfers counts the attempts to hand it the lead. It is not fit for another before unfitUntilTick.
 	transfers, unfitUntilTick int
 	catchUp

@@ -195,6 +195,8 @@ type Message struct {
 	Forgotten *Position `protobuf:"bytes,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// The sender's disk has lately kept it waiting, so it is not to be handed the lead.
 	Slow bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
+	// In an answer to a heartbeat or an append: how long a write to the sender's log usually takes.
+	LogMicros uint64 `protobuf:"varint,40,opt,name=log_micros,json=logMicros,proto3" json:"log_micros,omitempty"`
 	// In a heartbeat: the time by a majority of the group's clocks as the envelope left, if the leader can tell.
 	AgreedUnixNanos int64 `protobuf:"fixed64,21,opt,name=agreed_unix_nanos,json=agreedUnixNanos,proto3" json:"agreed_unix_nanos,omitempty"`
 	// In a request for a pre-vote: the last entry that the candidate has applied.
@@ -352,6 +354,13 @@ func (x *Message) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *Message) GetLogMicros() uint64 {
+	if x != nil {
+		return x.LogMicros
+	}
+	return 0
 }
 
 func (x *Message) GetAgreedUnixNanos() int64 {
@@ -1222,7 +1231,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x0eheard_received\x18y \x01(\x06R\rheardReceived\x12\x1f\n" +
 	"\vleapt_nanos\x18\n" +
 	" \x01(\x03R\n" +
-	"leaptNanosJ\x04\b\x04\x10\x05\"\xac\x05\n" +
+	"leaptNanosJ\x04\b\x04\x10\x05\"\xcb\x05\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -1242,7 +1251,9 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x15candidate_incarnation\x18\x0e \x01(\x06R\x14candidateIncarnation\x12\x1a\n" +
 	"\bvoteless\x18\x0f \x01(\bR\bvoteless\x128\n" +
 	"\tforgotten\x18\x1e \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\x12\x12\n" +
-	"\x04slow\x18\x14 \x01(\bR\x04slow\x12*\n" +
+	"\x04slow\x18\x14 \x01(\bR\x04slow\x12\x1d\n" +
+	"\n" +
+	"log_micros\x18( \x01(\x04R\tlogMicros\x12*\n" +
 	"\x11agreed_unix_nanos\x18\x15 \x01(\x10R\x0fagreedUnixNanos\x124\n" +
 	"\aapplied\x18\x16 \x01(\v2\x1a.quarry.raftgroup.PositionR\aapplied\x126\n" +
 	"\brecovery\x18\x17 \x01(\v2\x1a.quarry.raftgroup.RecoveryR\brecovery\"R\n" +

@@ -76,6 +76,7 @@ func (m *Message) CloneVT() *Message {
 	r.Voteless = m.Voteless
 	r.Forgotten = m.Forgotten.CloneVT()
 	r.Slow = m.Slow
+	r.LogMicros = m.LogMicros
 	r.AgreedUnixNanos = m.AgreedUnixNanos
 	r.Applied = m.Applied.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
@@ -534,6 +535,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if !this.Forgotten.EqualVT(that.Forgotten) {
+		return false
+	}
+	if this.LogMicros != that.LogMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1103,6 +1107,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogMicros))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Forgotten != nil {
 		size, err := m.Forgotten.MarshalToSizedBufferVT(dAtA[:i])
@@ -2149,6 +2160,9 @@ func (m *Message) SizeVT() (n int) {
 		l = m.Forgotten.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LogMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3164,6 +3178,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogMicros", wireType)
+			}
+			m.LogMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5779,6 +5812,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogMicros", wireType)
+			}
+			m.LogMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogMicros |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

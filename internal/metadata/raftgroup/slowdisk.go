@@ -50,7 +50,14 @@ func (h *Host) isSlow() bool { return h.ticks.Load() < h.slowUntil.Load() || h.c
 
 // fitToLead returns GroupStatus.FitToLead.
 func (l *leadership) fitToLead() []uint64 {
-	return slices.DeleteFunc(l.caughtUp(), func(node uint64) bool { return l.followers[node].slow || l.now < l.followers[node].unfitUntilTick })
+	if l == nil {
+		return nil
+	}
+	quick := l.quickBound()
+	return slices.DeleteFunc(l.caughtUp(), func(node uint64) bool {
+		f := l.followers[node]
+		return f.slow || f.logTime > quick || l.now < f.unfitUntilTick
+	})
 }
 
 // transfer asks a follower to take over. If the term goes on, that has failed, for whatever
@@ -66,7 +73,7 @@ func (l *leadership) transfer(to uint64) {
 // handOverIfSlow has a slow leader pass its group on. Its groups go to different voters.
 func (g *group) handOverIfSlow() {
 	g.lead.own().slow = g.host.isSlow()
-	if g.host.slowUntil.Load()-g.host.ticks.Load() >= handOverTicks {
+	if g.hasSlowerDisk() || g.host.slowUntil.Load()-g.host.ticks.Load() >= handOverTicks {
 		g.handOverToFitVoter()
 	}
 }

@@ -16,7 +16,7 @@ type GroupStatus struct {
 	// CaughtUp is set on the leader: the members, itself included, that are
 	// confirmed, answer, and are being sent entries as they come.
 	CaughtUp []uint64
-	// FitToLead are those of them whose disks have not been slow lately, and who have not just failed to take over.
+	// FitToLead are those of them whose disks are quick and have not stalled lately, and who have not just failed to take over.
 	FitToLead []uint64
 	// Outrun is set on the leader: the members whose last snapshot was in vain,
 	// because the log grew by more than could be kept for them.

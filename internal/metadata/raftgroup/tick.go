@@ -51,6 +51,7 @@ func (h *Host) runTicker(ctx context.Context) {
 		if slow {
 			h.noteSlowTick()
 		}
+		h.probeLog()
 		h.appliers.callWorker()
 		h.flush()
 	}

@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"context"
+	"time"
 
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/raftgroup/wal"
@@ -11,11 +12,14 @@ import (
 type walOwner struct {
 	host  *Host
 	frame Frame // reused by each group commit
+	// began is when the present group commit did.
+	began time.Duration
 	// failed is set for good once the marks could not be written. Nothing is reported durable after that.
 	failed bool
 }
 
 func (o *walOwner) Encode(writes []write) wal.Payload {
+	o.began = o.host.rt.Elapsed()
 	for _, w := range writes {
 		// A dropped replica no longer follows its writes, so they might not join on to its checkpoint.
 		if w.record != nil && !w.group.stopped.Load() {
@@ -43,6 +47,9 @@ func (o *walOwner) mark(change func([]*Record) error) bool {
 func (o *walOwner) Durable(writes []write) {
 	if !o.mark(o.host.marks.raise) {
 		return
+	}
+	if now := o.host.rt.Elapsed(); len(o.frame.Records) > 0 {
+		o.host.logTimes.note(now-o.began, now)
 	}
 	clear(o.frame.Records)
 	o.frame.Records = o.frame.Records[:0]

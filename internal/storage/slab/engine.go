@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -28,6 +29,8 @@ type Engine struct {
 	failed, suspended atomic.Bool
 	// unusable and stalled are what the probe has found. They end when the disk works again.
 	unusable, stalled atomic.Bool
+	// probeSyncs are alike on all stores, whatever those are writing, and so can be compared.
+	probeSyncs health.SyncTimes
 	// cramped says that the probe met a lack of space that the free blocks do not show: of inodes, or under a quota.
 	cramped atomic.Bool
 	drafts  atomic.Uint64

@@ -28,7 +28,7 @@ func (e *Engine) Probe(ctx context.Context, rt task.Runtime) {
 		ended := make(chan struct{})
 		rt.Go(func() {
 			defer close(ended)
-			err = writeError(e.probe())
+			err = writeError(e.probe(rt))
 			e.awaitVerification(ctx, rt)
 		})
 		if !rt.Wait(ctx, ended, stalledAfter) && ctx.Err() == nil {
@@ -67,7 +67,7 @@ func (e *Engine) awaitVerification(ctx context.Context, rt task.Runtime) {
 }
 
 // probe makes the calls that a copy needs. Its file has lost its name before anything waits for the device.
-func (e *Engine) probe() error {
+func (e *Engine) probe(rt task.Runtime) error {
 	created, err := e.dir.Create(probeName)
 	if err == nil {
 		err = created.Close()
@@ -93,9 +93,11 @@ func (e *Engine) probe() error {
 	if _, err := file.WriteAt(content, 0); err != nil {
 		return err
 	}
+	began := rt.Elapsed()
 	if err := e.sync(file); err != nil {
 		return err
 	}
+	e.probeSyncs.Note(rt.Elapsed()-began, rt.Elapsed())
 	if cached, ok := file.(disk.Cached); ok {
 		cached.Evict(int64(len(content)))
 	}

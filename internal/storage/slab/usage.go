@@ -1,5 +1,7 @@
 package slab
 
+import "time"
+
 // Usage is the state of an engine's disk.
 type Usage struct {
 	// StoredBytes sums the copies' sizes, less the blocks freed in their gaps.
@@ -12,6 +14,8 @@ type Usage struct {
 	// Unusable means that the last probe failed, and Stalled that it has not ended in time.
 	// The engine still serves what it can.
 	Unusable, Stalled bool
+	// SyncTime is how long the fsyncs of the last probes usually took, or zero before there have been enough.
+	SyncTime time.Duration
 }
 
 // Usage makes one cheap call to the disk. A disk that will not tell its space
@@ -22,7 +26,7 @@ func (e *Engine) Usage() Usage {
 	usage := Usage{
 		FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes, RoomBytes: max(room, 0),
 		Full: err != nil || e.full(SpaceNormal, space) || e.cramped.Load(), Failed: e.failed.Load(), Suspended: e.suspended.Load(),
-		Unusable: e.unusable.Load(), Stalled: e.stalled.Load(),
+		Unusable: e.unusable.Load(), Stalled: e.stalled.Load(), SyncTime: e.probeSyncs.Lasting(),
 	}
 	usage.StoredBytes, usage.Copies = e.index.totals()
 	return usage
