@@ -86,6 +86,9 @@ func (v *View) walkExtents(q *Audit, a *Answer, visit func(*entry.Entry, *entry.
 		if e.Id == q.GetFile() {
 			from = q.GetOffset()
 		}
+		if visited > 0 && v.rules.followedEnough() {
+			visited = MaxPage
+		}
 		if full(e.Id, from) || e.ExpiresAt() <= v.summary.Now {
 			return !a.More
 		}

@@ -3915,9 +3915,11 @@ func (x *AbandonCopy) GetCopy() uint32 {
 
 // Sweep does a bounded amount of whatever has come due.
 type Sweep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sets the summary's field of this name. Sweeps from before protocol 8 lack this.
+	BudgetsFollowing bool `protobuf:"varint,1,opt,name=budgets_following,json=budgetsFollowing,proto3" json:"budgets_following,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Sweep) Reset() {
@@ -3948,6 +3950,13 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Sweep) GetBudgetsFollowing() bool {
+	if x != nil {
+		return x.BudgetsFollowing
+	}
+	return false
 }
 
 // RecheckRules has a file checked against the rules, once they have reached this revision.
@@ -4759,8 +4768,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x04copy\x18\x02 \x01(\rR\x04copy\"5\n" +
 	"\vAbandonCopy\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x12\n" +
-	"\x04copy\x18\x02 \x01(\rR\x04copy\"\a\n" +
-	"\x05Sweep\">\n" +
+	"\x04copy\x18\x02 \x01(\rR\x04copy\"4\n" +
+	"\x05Sweep\x12+\n" +
+	"\x11budgets_following\x18\x01 \x01(\bR\x10budgetsFollowing\">\n" +
 	"\fRecheckRules\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"h\n" +

@@ -1319,6 +1319,7 @@ func (m *Sweep) CloneVT() *Sweep {
 		return (*Sweep)(nil)
 	}
 	r := new(Sweep)
+	r.BudgetsFollowing = m.BudgetsFollowing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3801,6 +3802,9 @@ func (this *Sweep) EqualVT(that *Sweep) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.BudgetsFollowing != that.BudgetsFollowing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7791,6 +7795,16 @@ func (m *Sweep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BudgetsFollowing {
+		i--
+		if m.BudgetsFollowing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -9933,6 +9947,9 @@ func (m *Sweep) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.BudgetsFollowing {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -18120,6 +18137,26 @@ func (m *Sweep) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Sweep: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BudgetsFollowing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BudgetsFollowing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27346,6 +27383,26 @@ func (m *Sweep) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: Sweep: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BudgetsFollowing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BudgetsFollowing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

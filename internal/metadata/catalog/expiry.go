@@ -31,7 +31,7 @@ func (t *entryTable) dueExpiries(now int64, limit int) [][]byte {
 const expiriesPerSweep = 16
 
 func (s *Shard) sweepExpiries() {
-	for _, key := range s.entries.dueExpiries(s.summary.Now, expiriesPerSweep) {
+	for _, key := range s.entries.dueExpiries(s.summary.Now, s.rules.filesAllowed(expiriesPerSweep)) {
 		s.checkExpiry(number(key, 1))
 		s.summary.ExpiriesFrom = key[1:]
 	}

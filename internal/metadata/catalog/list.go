@@ -49,7 +49,7 @@ func (v *View) list(q *List) *Answer {
 		end = min(end, string(q.Through)+"\x00")
 	}
 	v.r.SkipScan(bindingKey(max(q.GetPrefix(), string(q.GetAfter())+"\x00")), bindingKey(end), func(key, value []byte) ([]byte, bool) {
-		if a.More = len(a.Listed)+len(a.Groups)+len(a.LiveGroups) >= int(q.GetLimit()) || visited == q.Visits(); a.More {
+		if a.More = len(a.Listed)+len(a.Groups)+len(a.LiveGroups) >= int(q.GetLimit()) || visited == q.Visits() || v.rules.followedEnough(); a.More {
 			return nil, false
 		}
 		visited++

@@ -52,7 +52,9 @@ func (t *entryTable) afford(file uint64) bool {
 	case entry.ShardOf(file) != t.Shard || slices.Contains(t.budget.files, file):
 		return true
 	case t.budget.spent >= t.Limits.Budget:
-		return !t.r.Get(manyNamesSpace.key(file), func([]byte) {})
+		return !t.r.Get(manyNamesSpace.key(file), func([]byte) {}) && t.affordFollowing(file)
+	case !t.affordFollowing(file):
+		return false
 	}
 	if cost := t.namesCost(t.get(file)); cost > 0 {
 		t.budget = namesBudget{append(t.budget.files, file), t.budget.spent + cost}

@@ -174,6 +174,8 @@ type Summary struct {
 	RuleChanges uint64 `protobuf:"varint,50,opt,name=rule_changes,json=ruleChanges,proto3" json:"rule_changes,omitempty"`
 	// Absent once every file has followed them all.
 	RuleWalk *RuleWalk `protobuf:"bytes,51,opt,name=rule_walk,json=ruleWalk,proto3" json:"rule_walk,omitempty"`
+	// The work of following them is bounded in each log entry (followbudget.go).
+	BudgetsFollowing bool `protobuf:"varint,52,opt,name=budgets_following,json=budgetsFollowing,proto3" json:"budgets_following,omitempty"`
 	// The log index at which a hold last lost its last live byte.
 	LastHoldDiedAt uint64 `protobuf:"varint,40,opt,name=last_hold_died_at,json=lastHoldDiedAt,proto3" json:"last_hold_died_at,omitempty"`
 	// The latest time that any tombstone has.
@@ -386,6 +388,13 @@ func (x *Summary) GetRuleWalk() *RuleWalk {
 		return x.RuleWalk
 	}
 	return nil
+}
+
+func (x *Summary) GetBudgetsFollowing() bool {
+	if x != nil {
+		return x.BudgetsFollowing
+	}
+	return false
 }
 
 func (x *Summary) GetLastHoldDiedAt() uint64 {
@@ -2626,7 +2635,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xf6\b\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xa3\t\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2654,7 +2663,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\frepacks_from\x18\x14 \x01(\x03R\vrepacksFrom\x12\x1b\n" +
 	"\tscrub_end\x18\x15 \x01(\x04R\bscrubEnd\x12!\n" +
 	"\frule_changes\x182 \x01(\x04R\vruleChanges\x125\n" +
-	"\trule_walk\x183 \x01(\v2\x18.quarry.catalog.RuleWalkR\bruleWalk\x12)\n" +
+	"\trule_walk\x183 \x01(\v2\x18.quarry.catalog.RuleWalkR\bruleWalk\x12+\n" +
+	"\x11budgets_following\x184 \x01(\bR\x10budgetsFollowing\x12)\n" +
 	"\x11last_hold_died_at\x18( \x01(\x04R\x0elastHoldDiedAt\x12)\n" +
 	"\x10latest_tombstone\x18F \x01(\x03R\x0flatestTombstone\x12?\n" +
 	"\x0frepack_switches\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x0erepackSwitches\x12\x14\n" +

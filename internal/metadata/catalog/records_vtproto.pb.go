@@ -49,6 +49,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.ScrubEnd = m.ScrubEnd
 	r.RuleChanges = m.RuleChanges
 	r.RuleWalk = m.RuleWalk.CloneVT()
+	r.BudgetsFollowing = m.BudgetsFollowing
 	r.LastHoldDiedAt = m.LastHoldDiedAt
 	r.LatestTombstone = m.LatestTombstone
 	r.Floor = m.Floor
@@ -890,6 +891,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if !this.RuleWalk.EqualVT(that.RuleWalk) {
+		return false
+	}
+	if this.BudgetsFollowing != that.BudgetsFollowing {
 		return false
 	}
 	if this.LatestTombstone != that.LatestTombstone {
@@ -2095,6 +2099,18 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.BudgetsFollowing {
+		i--
+		if m.BudgetsFollowing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.RuleWalk != nil {
 		size, err := m.RuleWalk.MarshalToSizedBufferVT(dAtA[:i])
@@ -4389,6 +4405,9 @@ func (m *Summary) SizeVT() (n int) {
 		l = m.RuleWalk.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BudgetsFollowing {
+		n += 3
+	}
 	if m.LatestTombstone != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestTombstone))
 	}
@@ -5838,6 +5857,26 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BudgetsFollowing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BudgetsFollowing = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatestTombstone", wireType)
@@ -11791,6 +11830,26 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BudgetsFollowing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BudgetsFollowing = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatestTombstone", wireType)

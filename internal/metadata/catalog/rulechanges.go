@@ -70,17 +70,20 @@ func (t *ruleTable) record(changes []*entry.LifetimeChange) {
 	}
 }
 
-func (t *ruleTable) backlogged() bool {
-	return t.summary.RuleWalk.GetRecords()+t.summary.RuleWalk.GetNextRecords() >= manyLifetimeChanges
+func (t *ruleTable) pendingRecords() int64 {
+	return t.summary.RuleWalk.GetRecords() + t.summary.RuleWalk.GetNextRecords()
 }
+
+func (t *ruleTable) backlogged() bool { return t.pendingRecords() >= manyLifetimeChanges }
 
 // follow brings an entry up to date with the recorded changes, and reports whether any concerned it.
 func (t *ruleTable) follow(e *entry.Entry) (concerned bool) {
 	if !t.behindRules(e) {
 		return false
 	}
-	names := e.RuledNames()
+	names, spent := e.RuledNames(), t.spent
 	pending := t.pendingChanges(names.All, e.FollowedChange)
+	t.chargeFollowing(t.spent - spent + len(pending)*len(names.All)/namesPerRecord)
 	if concerned = len(pending) > 0 && e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_UNSETTLED; concerned {
 		first := make([]*entry.LifetimeChange, len(names.All))
 		for changes := range byNumber(pending, len(first)) {
@@ -183,13 +186,13 @@ func (c *core) heldFor(e *entry.Entry, hold *Hold) int64 {
 // walkFiles takes the walk a step further.
 func (s *Shard) walkFiles() {
 	walk := s.summary.RuleWalk
-	if walk == nil {
+	if walk == nil || s.rules.followedEnough() {
 		return
 	}
 	var concerned []uint64
 	visited, ended := 0, true
 	s.entries.scan(walk.After, func(e *entry.Entry) bool {
-		if ended = visited == 0 || visited < filesPerWalk && len(concerned) < sweepLimit && !s.exhausted(); !ended {
+		if ended = visited == 0 || visited < filesPerWalk && len(concerned) < sweepLimit && !s.exhausted() && !s.rules.followedEnough(); !ended {
 			return false
 		}
 		visited, walk.After = visited+1, e.Id

@@ -37,7 +37,7 @@ func (h *harness) makeEmptyFiles(count int) {
 }
 
 func (h *harness) sweepAll() (sweeps int) {
-	for sweeps = 1; h.do(&Command_Sweep{&Sweep{}}).SweepAgain; {
+	for sweeps = 1; h.do(SweepCommand().Kind).SweepAgain; {
 		sweeps++
 	}
 	return sweeps
@@ -107,7 +107,7 @@ func TestFilesFollowTheirRulesWheneverTheyAreLoaded(t *testing.T) {
 				}
 			},
 			"wait":  func(*rapid.T) { h.now = h.now.Add(40 * time.Minute) },
-			"sweep": func(*rapid.T) { do(&Command_Sweep{&Sweep{}}) },
+			"sweep": func(*rapid.T) { do(&Command_Sweep{&Sweep{BudgetsFollowing: rapid.Bool().Draw(t, "budgets")}}) },
 			"": func(t *rapid.T) {
 				for _, name := range names {
 					if e, _ := h.file(name); (e != nil) != (files[name] != nil) || e != nil && e.ExpiresAt() != files[name].expiresAt() {

@@ -18,6 +18,7 @@ type ruleTable struct {
 	*core
 	// ruleSet is nil until it is first needed.
 	ruleSet *entry.RuleSet
+	budget  followBudget
 }
 
 func (t *ruleTable) current() *entry.RuleSet {
@@ -163,11 +164,11 @@ func (s *Shard) sweepRules() {
 	for _, key := range s.queued(prefixQueue, 1) {
 		s.walkPrefix(key)
 	}
-	for _, key := range s.rules.dueRechecks(sweepLimit) {
+	for _, key := range s.rules.dueRechecks(s.rules.filesAllowed(sweepLimit)) {
 		s.w.Delete(key)
 		s.checkTransition(number(key, 1))
 	}
-	for _, key := range s.dueKeys(transitionQueue, s.summary.Now, sweepLimit) {
+	for _, key := range s.dueKeys(transitionQueue, s.summary.Now, s.rules.filesAllowed(sweepLimit)) {
 		s.checkTransition(number(key, 1))
 	}
 }

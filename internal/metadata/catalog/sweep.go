@@ -10,6 +10,9 @@ import (
 // wait long behind it.
 const sweepLimit = 64
 
+// SweepCommand asks a shard for one sweep.
+func SweepCommand() *Command { return &Command{Kind: &Command_Sweep{&Sweep{BudgetsFollowing: true}}} }
+
 func (c *core) dueKeys(queue space, now int64, limit int) [][]byte {
 	return firstKeys(c.r, queue.key(), queue.key(uint64(now)+1), limit)
 }
@@ -25,7 +28,8 @@ func (s *state) sweepDue(now int64) bool {
 		len(s.queued(droppedQueue, 1)) > 0 || len(s.holds.evacuableSlabs(1)) > 0 || s.rules.sweepDue(now)
 }
 
-func (s *Shard) sweep() *Result {
+func (s *Shard) sweep(c *Sweep) *Result {
+	s.summary.BudgetsFollowing = s.summary.BudgetsFollowing || c.GetBudgetsFollowing()
 	s.receipts.dropOld()
 	s.sweepExpiries()
 	s.names.sweepPreviousShards()
@@ -34,11 +38,11 @@ func (s *Shard) sweep() *Result {
 	s.charge(spend(min(16*sweepLimit, s.allowance()), s.queued(droppedQueue, sweepLimit), s.layouts.sweepDropped))
 	s.charge(spend(min(8*sweepLimit, s.allowance()), s.queued(vacatedQueue, sweepLimit), s.backRefs.forget))
 	s.charge(spend(min(8*sweepLimit, s.allowance()), s.queued(uploadQueue, sweepLimit), s.parts.forget))
-	for _, key := range s.queued(editQueue, sweepLimit) {
+	for _, key := range s.queued(editQueue, s.rules.filesAllowed(sweepLimit)) {
 		s.continueEdit(number(key, 0))
 	}
 	s.holds.sweepUsageSamples()
-	spend(sweepLimit, s.holds.evacuableSlabs(sweepLimit), s.evacuate)
+	spend(s.rules.filesAllowed(sweepLimit), s.holds.evacuableSlabs(sweepLimit), s.evacuate)
 	s.walkFiles()
 	return &Result{SweepAgain: s.sweepDue(s.summary.Now)}
 }

@@ -43,7 +43,7 @@ func (q *repackScheduler) await(e *entry.Entry, code entry.Code) {
 
 // offerCode queues some of the files for a repack that have waited for a code.
 func (s *Shard) offerCode(code entry.Code) {
-	for _, key := range firstKeys(s.r, codeQueue.key(), codeQueue.key(uint64(code)+1), sweepLimit) {
+	for _, key := range firstKeys(s.r, codeQueue.key(), codeQueue.key(uint64(code)+1), s.rules.filesAllowed(sweepLimit)) {
 		e := s.entries.get(number(key, 1))
 		s.repacks.setTier(e, e.Tier)
 		s.entries.put(e.Id, e)

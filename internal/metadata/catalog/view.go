@@ -38,6 +38,7 @@ func (v *View) ReadThrough(cache *RecordCache, index uint64) {
 
 // Ask answers a query.
 func (v *View) Ask(query *Query) *Answer {
+	v.rules.budget = followBudget{}
 	switch q := query.GetKind().(type) {
 	case *Query_FileQuery:
 		return v.queryFile(q.FileQuery)
