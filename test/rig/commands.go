@@ -16,7 +16,7 @@ func Proposes(message rpc.Message, isWanted func(*catalog.Command) bool) bool {
 		return slices.ContainsFunc(m.Proposals, func(p *meta.ProposeRequest) bool { return Proposes(p, isWanted) })
 	case *meta.ProposeRequest:
 		var batch catalog.Batch
-		return m.Group != roster.RootGroup && batch.UnmarshalVT(m.Command) == nil && slices.ContainsFunc(batch.Commands, isWanted)
+		return m.Group != roster.RootGroup && batch.Decode(m.Command) == nil && slices.ContainsFunc(batch.Commands, isWanted)
 	}
 	return false
 }

@@ -94,7 +94,7 @@ func (s stepCounter) Call(ctx context.Context, address string, route rpc.Route, 
 func (s stepCounter) count(request rpc.Message, told *meta.Response) {
 	var batch catalog.Batch
 	proposal, _ := request.(*meta.ProposeRequest)
-	if len(told.Results) > 0 && batch.UnmarshalVT(proposal.GetCommand()) == nil && len(batch.Commands) == len(told.Results) {
+	if len(told.Results) > 0 && batch.Decode(proposal.GetCommand()) == nil && len(batch.Commands) == len(told.Results) {
 		for i, result := range told.Results {
 			switch {
 			case result.Outcome == catalog.Outcome_OUTCOME_BUSY && batch.Commands[i].GetChange() != nil:

@@ -76,7 +76,7 @@ func TestARenameThatStaysBlockedTriesEverMoreRarely(t *testing.T) {
 		c.Overhear = func(_ string, request, _ rpc.Message) {
 			var batch catalog.Batch
 			if proposal, ok := request.(*meta.ProposeRequest); ok && proposal.Group == 1 {
-				c.Must(batch.UnmarshalVT(proposal.Command))
+				c.Must(batch.Decode(proposal.Command))
 			}
 			if slices.ContainsFunc(batch.Commands, func(command *catalog.Command) bool { return command.GetChange() != nil }) {
 				attempts++

@@ -24,7 +24,7 @@ func TestACommitDoesNotListTheOtherShardsThatAreDown(t *testing.T) {
 		c.Overhear = func(_ string, request, _ rpc.Message) {
 			var batch catalog.Batch
 			if proposal, ok := request.(*meta.ProposeRequest); ok && proposal.Group == 1 {
-				c.Must(batch.UnmarshalVT(proposal.Command))
+				c.Must(batch.Decode(proposal.Command))
 			}
 			for _, command := range batch.Commands {
 				excluded = excluded || len(command.GetCreateSlab().GetExcludedShards()) > 0
@@ -54,7 +54,7 @@ func TestAShardThatComesBackTakesNoChunkOfASlabThatLeftItOut(t *testing.T) {
 		c.Overhear = func(_ string, request, _ rpc.Message) {
 			var batch catalog.Batch
 			if proposal, ok := request.(*meta.ProposeRequest); ok && proposal.Group == 2 {
-				c.Must(batch.UnmarshalVT(proposal.Command))
+				c.Must(batch.Decode(proposal.Command))
 			}
 			for _, command := range batch.Commands {
 				for _, chunk := range command.GetChange().GetChunks() {

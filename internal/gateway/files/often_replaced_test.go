@@ -113,7 +113,7 @@ func TestARenameWhoseSourceWasReplacedStartsOverAtOnce(t *testing.T) {
 		c.Carry = func(_ context.Context, from string, message rpc.Message) error {
 			var batch catalog.Batch
 			if proposal, ok := message.(*meta.ProposeRequest); ok && proposal.Group == 1 && from == "gateway-1" {
-				c.Must(batch.UnmarshalVT(proposal.Command))
+				c.Must(batch.Decode(proposal.Command))
 			}
 			for _, command := range batch.Commands {
 				switch {

@@ -26,7 +26,7 @@ func TestAFencedBatchIsStagedAgainAndKeepsItsOrder(t *testing.T) {
 				return
 			}
 			var batch catalog.Batch
-			c.Must(batch.UnmarshalVT(proposal.Command))
+			c.Must(batch.Decode(proposal.Command))
 			for i, result := range response.(*meta.Response).Results {
 				if renewed := batch.Commands[i].GetRenew(); renewed != nil {
 					lease = &catalog.ExpireLease{Holder: renewed.Lease.Holder, RenewedAt: result.Index}

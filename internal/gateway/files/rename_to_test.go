@@ -68,7 +68,7 @@ func TestARenameWhoseSuccessCannotBeNotedIsUncertain(t *testing.T) {
 		c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
 			var batch catalog.Batch
 			if proposal, ok := message.(*meta.ProposeRequest); ok && proposal.Group == 1 {
-				c.Must(batch.UnmarshalVT(proposal.Command))
+				c.Must(batch.Decode(proposal.Command))
 			}
 			if slices.ContainsFunc(batch.Commands, func(command *catalog.Command) bool { return command.GetRemember().GetNote() == "default/a" }) {
 				return rpc.ErrNotSent

@@ -37,7 +37,7 @@ func TestLateCopiesOfARenamesCommandsChangeNothing(t *testing.T) {
 		c.Check(slices.ContainsFunc(sent, func(p *meta.ProposeRequest) bool { return p.Group == 2 }), "no lock was overheard")
 		for _, proposal := range sent {
 			var batch catalog.Batch
-			c.Must(batch.UnmarshalVT(proposal.Command))
+			c.Must(batch.Decode(proposal.Command))
 			_, err := c.Meta.DoAll(ctx, proposal.Group, batch.Commands)
 			c.Must(err)
 		}

@@ -66,7 +66,7 @@ func pauseAtCommit(c *rig.Cluster, writer string, begin func()) (deliver func())
 		}
 		for _, proposal := range proposals {
 			var batch catalog.Batch
-			if from == writer && proposal.Group == 1 && batch.UnmarshalVT(proposal.Command) == nil && slices.ContainsFunc(batch.Commands, hasChunks) {
+			if from == writer && proposal.Group == 1 && batch.Decode(proposal.Command) == nil && slices.ContainsFunc(batch.Commands, hasChunks) {
 				held = batch.Commands
 				c.Processes[writer].Pause()
 				task.Sleep(context.Background(), c.Processes[writer], time.Nanosecond)

@@ -68,7 +68,7 @@ func (h *harness) restart() { h.shard, h.decoder = NewShard(h.settings, h.store)
 func (h *harness) apply(commands ...*Command) []*Result {
 	h.index++
 	began, batch := time.Now(), h.store.NewBatch()
-	decoded, err := h.decoder.Decode(appendEncoded(nil, &Batch{Commands: commands}))
+	decoded, err := h.decoder.Decode((&Batch{Commands: commands}).Encode())
 	if err != nil {
 		panic(err)
 	}

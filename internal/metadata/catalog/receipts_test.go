@@ -8,7 +8,7 @@ import (
 )
 
 // Across layers of the index, periods, far-apart log entries and a restart, every key
-// within the window gets its first answer; and in the end the index lets go of them all.
+// within the window gets its first answer.
 func TestEveryReceiptIsFound(t *testing.T) {
 	const entries, keysAnEntry = 400, 50
 	h := newHarness(time.Minute)
@@ -41,6 +41,11 @@ func TestEveryReceiptIsFound(t *testing.T) {
 		h.restart()
 	}
 
+}
+
+func TestOldReceiptsLeaveNothingBehind(t *testing.T) {
+	h := newHarness(time.Minute)
+	h.makeEmptyFiles(2 * fewestSlots)
 	h.now = h.now.Add(receiptsKeptAtMost)
 	h.do(&Command_Sweep{&Sweep{}})
 	if pages := firstKeys(h.store, receiptSpace.key(), receiptSpace.end(), 1); len(pages) > 0 || len(h.shard.receipts.byKey.layers) > 0 {

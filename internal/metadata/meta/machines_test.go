@@ -14,7 +14,6 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
@@ -66,6 +65,7 @@ func (r *replica) apply(firstRound int, entries [][]byte) {
 	batch := r.store.NewBatch()
 	keys := kv.WriterWithin(batch, r.prefix)
 	for i, command := range entries {
+		mustDecode(checkCommand(r.settings.Shard, command))
 		r.machine.Apply(keys, uint64(1+firstRound+i), timeOfRound(firstRound+i), command)
 	}
 	r.machine.Flush(keys)
@@ -95,14 +95,24 @@ func (r *replica) repacks(round int) (commands []*catalog.Command) {
 	return commands
 }
 
-func appendTo(file uint64, round int, random *rand.Rand) *catalog.Command {
-	chunk := &entry.Chunk{
-		Slab: entry.NewID(1, uint64(1+round/slabRounds)), Offset: random.Int64N(64 << 20), Length: appendedBytes, Checksum: random.Uint32(), Staged: true,
+// appendTo returns what a gateway sends for the n'th append of a round.
+func appendTo(file uint64, round, n int, random *rand.Rand) *catalog.Command {
+	randomBytes := func(length int) []byte {
+		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, random.Uint64()), random.Uint64())[:length]
 	}
+	chunk := &entry.Chunk{
+		Slab: entry.NewID(1, uint64(1+round/slabRounds)), Offset: int64(round%slabRounds*roundAppends+n) * appendedBytes,
+		Length: appendedBytes, Checksum: random.Uint32(), Staged: true, Macs: randomBytes(14),
+	}
+	age := int64(2*roundLength) - int64(n)*int64(roundLength)/roundAppends
+	began, heard := timeOfRound(round).UnixNano()-age, timeOfRound(round/slabRounds*slabRounds-4).UnixNano()
+	moment := began - loadBegins.UnixNano() + int64(time.Minute)
 	return &catalog.Command{Kind: &catalog.Command_Change{Change: &catalog.Change{
-		Target: &catalog.Target{Name: fmt.Sprintf("default/bench/appends/%06d.log", file)}, Fingerprint: random.Uint64(),
-		Key:    binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, random.Uint64()), random.Uint64()),
+		Target: &catalog.Target{Name: fmt.Sprintf("default/bench/appends/%06d.log", file), Roster: 7}, Fingerprint: random.Uint64(),
+		Key: randomBytes(catalog.KeyBytes), SizedEtag: true,
 		Writer: loadWriter, Chunks: []*catalog.NewChunk{{Chunk: chunk, End: chunk.Offset + chunk.Length}},
+		Deadline: began + int64(catalog.KeyedTerm), BeganAt: began, AwaitedAt: began + random.Int64N(1000), HeardAt: heard, Age: age,
+		Timing: &catalog.Timing{Process: 1 << 60, Began: moment, Awaited: moment + random.Int64N(1000), CountedFrom: heard},
 	}}}
 }
 
@@ -122,12 +132,12 @@ func recordLoad(b *testing.B) (logs [loadShards][][]byte) {
 				batches[i].Commands = r.repacks(round)
 			}
 		}
-		for range roundAppends {
+		for n := range roundAppends {
 			file := files.Uint64()
-			batches[file%loadShards].Commands = append(batches[file%loadShards].Commands, appendTo(file, round, random))
+			batches[file%loadShards].Commands = append(batches[file%loadShards].Commands, appendTo(file, round, n, random))
 		}
 		for i, r := range replicas {
-			logs[i] = append(logs[i], rpc.Marshal(&batches[i]))
+			logs[i] = append(logs[i], batches[i].Encode())
 			r.apply(round, logs[i][round:])
 		}
 	}
@@ -143,10 +153,15 @@ func usedCPU() time.Duration {
 // BenchmarkApply tells what one replica pays for an append and its repack, Pebble's background work and
 // the collector included, and how much a collection costs afterwards. Run it with -benchtime 1x.
 func BenchmarkApply(b *testing.B) {
-	logs := recordLoad(b)
+	logs, logged := recordLoad(b), 0
+	for _, log := range logs {
+		for _, command := range log {
+			logged += len(command)
+		}
+	}
 	defer debug.SetGCPercent(debug.SetGCPercent(50)) // About a meta node's headroom.
 	// A leader applies each round as it comes, and a follower a run of them.
-	for _, runRounds := range []int{1, 40, 200} {
+	for _, runRounds := range []int{1, 200} {
 		b.Run(fmt.Sprint("rounds=", runRounds), func(b *testing.B) {
 			replicas, store := openReplicas(b)
 			defer func() { _ = store.Close() }()
@@ -170,6 +185,7 @@ func BenchmarkApply(b *testing.B) {
 			b.ReportMetric(float64(applied-began)/appends, "cpu-ns/append")
 			b.ReportMetric(float64(after.Mallocs-before.Mallocs)/appends, "allocs/append")
 			b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/appends, "B/append")
+			b.ReportMetric(float64(logged)/appends, "logged-B/append")
 		})
 	}
 }
