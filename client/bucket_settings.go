@@ -11,6 +11,12 @@ type BucketSettings struct {
 	// IngestKey is the template that names the file of each ingested log record. An empty
 	// one restores the default, "logs/{service}/{date}/{hour}.log".
 	IngestKey *string `json:"ingest_key,omitempty"`
+	// PublicPrefixes begin the keys that anyone may read by name, without a token. The prefix ""
+	// is the whole bucket. A list that is empty and not nil removes them all.
+	PublicPrefixes []string `json:"public_prefixes,omitzero"`
+	// CORSOrigins are the web origins whose pages may use the bucket, such as "https://example.com",
+	// "https://*.example.com" or "*". A list that is empty and not nil removes them all.
+	CORSOrigins []string `json:"cors_origins,omitzero"`
 }
 
 // BucketSettings returns a bucket's settings.

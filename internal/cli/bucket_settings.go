@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,10 +16,13 @@ import (
 
 func (a *app) bucketSettingsCommand() *cobra.Command {
 	var ingestKey string
+	var prefixes, origins []string
 	cmd := &cobra.Command{
-		Use:               "settings BUCKET",
-		Short:             "Show a bucket's settings, or change those that are given",
-		Example:           "  quarry bucket settings logs --ingest-key '{namespace}/{service}/{date}.log'",
+		Use:   "settings BUCKET",
+		Short: "Show a bucket's settings, or change those that are given",
+		Example: `  quarry bucket settings logs --ingest-key '{namespace}/{service}/{date}.log'
+  quarry bucket settings media --public-prefix trailers/ --public-prefix posters/
+  quarry bucket settings media --cors-origin https://example.com --public-prefix none`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
@@ -27,7 +32,16 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 			} else if template != "" {
 				changes.IngestKey = &template
 			}
-			if changes != (client.BucketSettings{}) {
+			var prefixErr, originErr error
+			changes.PublicPrefixes, prefixErr = listSetting("public-prefix", prefixes)
+			changes.CORSOrigins, originErr = listSetting("cors-origin", origins)
+			if err := cmp.Or(prefixErr, originErr); err != nil {
+				return err
+			}
+			if all := slices.Index(changes.PublicPrefixes, wholeBucket); all >= 0 {
+				changes.PublicPrefixes[all] = ""
+			}
+			if changes.IngestKey != nil || prefixes != nil || origins != nil {
 				if err := c.ChangeBucketSettings(cmd.Context(), args[0], changes); err != nil {
 					return fmt.Errorf("%s: %w", args[0], err)
 				}
@@ -37,9 +51,43 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			settings.IngestKey = cmp.Or(settings.IngestKey, new(ingest.DefaultTemplate))
-			return a.print(cmd, settings, func(w io.Writer) { fmt.Fprintf(w, "ingest key\t%s\n", *settings.IngestKey) })
+			return a.print(cmd, settings, func(w io.Writer) {
+				fmt.Fprintf(w, "ingest key\t%s\n", *settings.IngestKey)
+				showList(w, "public prefix", settings.PublicPrefixes)
+				showList(w, "CORS origin", settings.CORSOrigins)
+			})
 		}),
 	}
 	cmd.Flags().StringVar(&ingestKey, "ingest-key", "", "the `template` that names the file of each ingested log record, or default for "+ingest.DefaultTemplate)
+	cmd.Flags().StringArrayVar(&prefixes, "public-prefix", nil, "let anyone read the keys that begin with this `prefix`, or with '*' all. Repeat it to give the whole list, or say none")
+	cmd.Flags().StringArrayVar(&origins, "cors-origin", nil, "let the pages of this web `origin` use the bucket, or with '*' of any. Repeat it to give the whole list, or say none")
 	return cmd
+}
+
+// wholeBucket stands for the empty prefix, which a variable that was never set must not make public.
+const wholeBucket = "*"
+
+// listSetting returns nil for a flag that was left out, and an empty list for "none".
+func listSetting(flag string, values []string) (list []string, _ error) {
+	for _, value := range values {
+		switch value = input.Name(value); {
+		case strings.TrimSpace(value) == "":
+			return nil, usagef("--%s is empty", flag)
+		case value == "none" && len(values) > 1:
+			return nil, usagef("--%s none goes with no other", flag)
+		case value == "none":
+			return []string{}, nil
+		}
+		list = append(list, value)
+	}
+	return list, nil
+}
+
+func showList(w io.Writer, label string, values []string) {
+	if len(values) == 0 {
+		fmt.Fprintf(w, "%s\tnone\n", label)
+	}
+	for _, value := range values {
+		fmt.Fprintf(w, "%s\t%s\n", label, cmp.Or(value, wholeBucket))
+	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -11,7 +12,7 @@ import (
 func (a *app) putCommand() *cobra.Command {
 	var lifetime expiryFlags
 	var ifAbsent bool
-	var ifMatch string
+	var ifMatch, mediaType string
 	cmd := &cobra.Command{
 		Use:   "put LOCAL [NAME]",
 		Short: "Create a file, or replace its content atomically",
@@ -43,6 +44,9 @@ func (a *app) putCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				if mediaType = cmp.Or(mediaType, mediaTypeOf(file.String()), mediaTypeOf(local)); mediaType != "" {
+					options = append(options, client.WithContentType(mediaType))
+				}
 				bar := transferProgress(cmd, file.String(), size)
 				info, err := file.Put(cmd.Context(), source, append(options, client.WithProgress(bar.set))...)
 				if bar.finish(); err != nil {
@@ -55,6 +59,7 @@ func (a *app) putCommand() *cobra.Command {
 	lifetime.register(cmd)
 	cmd.Flags().BoolVar(&ifAbsent, "if-absent", false, "fail if the name is taken")
 	cmd.Flags().StringVar(&ifMatch, "if-match", "", "fail unless the content has this `etag`")
+	cmd.Flags().StringVar(&mediaType, "type", "", "the file's media `type` (default by the extension of NAME, or else of LOCAL)")
 	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-match")
 	return cmd
 }

@@ -87,7 +87,7 @@ func TestAFeatureThatQuarryLacksIsOffAndCannotBeTurnedOn(t *testing.T) {
 		{"PUT", "?ownershipControls", "<OwnershipControls><Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule></OwnershipControls>", "200 OK"},
 		{"PUT", "?publicAccessBlock", "<PublicAccessBlockConfiguration><BlockPublicAcls>true</BlockPublicAcls></PublicAccessBlockConfiguration>", "200 OK"},
 		{"PUT", "?cors", "<CORSConfiguration/>", "200 OK"},
-		{"PUT", "?cors", "<CORSConfiguration><CORSRule/></CORSConfiguration>", "NotImplemented"},
+		{"PUT", "?cors", "<CORSConfiguration><CORSRule/></CORSConfiguration>", "MalformedXML"},
 		{"GET", "?policy", "", "NoSuchBucketPolicy"},
 		{"PUT", "?policy", "{}", "NotImplemented"},
 		{"GET", "?object-lock", "", "ObjectLockConfigurationNotFoundError"},

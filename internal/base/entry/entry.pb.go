@@ -1570,7 +1570,11 @@ type BucketSettings struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	// The template for the keys of ingested records. Empty means the default.
-	IngestKey     *string `protobuf:"bytes,2,opt,name=ingest_key,json=ingestKey,proto3,oneof" json:"ingest_key,omitempty"`
+	IngestKey *string `protobuf:"bytes,2,opt,name=ingest_key,json=ingestKey,proto3,oneof" json:"ingest_key,omitempty"`
+	// Keys that begin with one of these can be read without a token.
+	PublicPrefixes *Texts `protobuf:"bytes,3,opt,name=public_prefixes,json=publicPrefixes,proto3" json:"public_prefixes,omitempty"`
+	// The web origins whose pages may use the bucket.
+	CorsOrigins   *Texts `protobuf:"bytes,4,opt,name=cors_origins,json=corsOrigins,proto3" json:"cors_origins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1619,6 +1623,65 @@ func (x *BucketSettings) GetIngestKey() string {
 	return ""
 }
 
+func (x *BucketSettings) GetPublicPrefixes() *Texts {
+	if x != nil {
+		return x.PublicPrefixes
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetCorsOrigins() *Texts {
+	if x != nil {
+		return x.CorsOrigins
+	}
+	return nil
+}
+
+// Texts is a list that can be absent as well as empty.
+type Texts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []string               `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Texts) Reset() {
+	*x = Texts{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Texts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Texts) ProtoMessage() {}
+
+func (x *Texts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Texts.ProtoReflect.Descriptor instead.
+func (*Texts) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Texts) GetItems() []string {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 // RuleSet is the rules and settings of all buckets. One that has been shared is never changed.
 type RuleSet struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1638,7 +1701,7 @@ type RuleSet struct {
 
 func (x *RuleSet) Reset() {
 	*x = RuleSet{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1713,7 @@ func (x *RuleSet) String() string {
 func (*RuleSet) ProtoMessage() {}
 
 func (x *RuleSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1726,7 @@ func (x *RuleSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
 func (*RuleSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RuleSet) GetRevision() uint64 {
@@ -1716,7 +1779,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1791,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1804,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RuleChange) GetRevision() uint64 {
@@ -1791,7 +1854,7 @@ type LifetimeChange struct {
 
 func (x *LifetimeChange) Reset() {
 	*x = LifetimeChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1866,7 @@ func (x *LifetimeChange) String() string {
 func (*LifetimeChange) ProtoMessage() {}
 
 func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1879,7 @@ func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
 func (*LifetimeChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LifetimeChange) GetPrefix() string {
@@ -2000,12 +2063,16 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\x12\x1a\n" +
-	"\bdisabled\x18\a \x01(\bR\bdisabled\"[\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xd1\x01\n" +
 	"\x0eBucketSettings\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
 	"\n" +
-	"ingest_key\x18\x02 \x01(\tH\x00R\tingestKey\x88\x01\x01B\r\n" +
-	"\v_ingest_key\"\xe1\x01\n" +
+	"ingest_key\x18\x02 \x01(\tH\x00R\tingestKey\x88\x01\x01\x12<\n" +
+	"\x0fpublic_prefixes\x18\x03 \x01(\v2\x13.quarry.entry.TextsR\x0epublicPrefixes\x126\n" +
+	"\fcors_origins\x18\x04 \x01(\v2\x13.quarry.entry.TextsR\vcorsOriginsB\r\n" +
+	"\v_ingest_key\"\x1d\n" +
+	"\x05Texts\x12\x14\n" +
+	"\x05items\x18\x01 \x03(\tR\x05items\"\xe1\x01\n" +
 	"\aRuleSet\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
@@ -2055,7 +2122,7 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),              // 0: quarry.entry.Code
 	(Anchor)(0),            // 1: quarry.entry.Anchor
@@ -2075,9 +2142,10 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(*Arrivals)(nil),       // 15: quarry.entry.Arrivals
 	(*Rule)(nil),           // 16: quarry.entry.Rule
 	(*BucketSettings)(nil), // 17: quarry.entry.BucketSettings
-	(*RuleSet)(nil),        // 18: quarry.entry.RuleSet
-	(*RuleChange)(nil),     // 19: quarry.entry.RuleChange
-	(*LifetimeChange)(nil), // 20: quarry.entry.LifetimeChange
+	(*Texts)(nil),          // 18: quarry.entry.Texts
+	(*RuleSet)(nil),        // 19: quarry.entry.RuleSet
+	(*RuleChange)(nil),     // 20: quarry.entry.RuleChange
+	(*LifetimeChange)(nil), // 21: quarry.entry.LifetimeChange
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -2102,17 +2170,19 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	15, // 19: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
 	15, // 20: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
 	7,  // 21: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	16, // 22: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	19, // 23: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
-	17, // 24: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
-	16, // 25: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	7,  // 26: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	7,  // 27: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 22: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
+	18, // 23: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
+	16, // 24: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	20, // 25: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	17, // 26: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
+	16, // 27: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	7,  // 28: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	7,  // 29: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -2128,7 +2198,7 @@ func file_internal_base_entry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package entry
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -49,4 +50,20 @@ func (s *RuleSet) Changed(bucket string, change *BucketSettings) *BucketSettings
 // HasRoomFor reports whether a change of a bucket's settings keeps to MaxSettingsBytes.
 func (s *RuleSet) HasRoomFor(bucket string, change *BucketSettings) bool {
 	return (&RuleSet{Settings: s.SettingsWith(bucket, s.Changed(bucket, change))}).SizeVT() <= MaxSettingsBytes
+}
+
+// PublicPrefixOf returns the shortest public prefix that a key begins with. It may be called on nil.
+func (s *BucketSettings) PublicPrefixOf(key string) (shortest string, public bool) {
+	for _, prefix := range s.GetPublicPrefixes().GetItems() {
+		if strings.HasPrefix(key, prefix) && (!public || len(prefix) < len(shortest)) {
+			shortest, public = prefix, true
+		}
+	}
+	return shortest, public
+}
+
+// IsPublic reports whether anyone may read all keys that begin so. It may be called on nil.
+func (s *BucketSettings) IsPublic(key string) bool {
+	_, public := s.PublicPrefixOf(key)
+	return public
 }

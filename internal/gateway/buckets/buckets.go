@@ -93,6 +93,14 @@ func (s *Service) SetRules(ctx context.Context, call Call, rules []*entry.Rule) 
 	return s.put(ctx, call, roster.Expected_EXPECTED_PRESENT, append([]*entry.Rule{}, rules...))
 }
 
+// ChangeSettings changes the call's settings in a bucket that exists.
+func (s *Service) ChangeSettings(ctx context.Context, call Call) error {
+	if roster.CheckBucketName(call.Bucket) != nil {
+		return noSuchBucket(call.Bucket)
+	}
+	return s.put(ctx, call, roster.Expected_EXPECTED_PRESENT, nil)
+}
+
 func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, rules []*entry.Rule) error {
 	if err := roster.CheckBucketName(call.Bucket); err != nil {
 		return fmt.Errorf("%w: %w", ErrName, err)

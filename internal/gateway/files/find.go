@@ -72,21 +72,16 @@ func (f *finder) ask(ctx context.Context, shard uint32, fileQuery *catalog.FileQ
 	return f.meta.Ask(ctx, shard, fileQuery.Query())
 }
 
-// confinement returns the bucket that a name's file must belong to, or "" if the
+// confinement returns the bucket or the prefix that a name's file must belong to, or "" if the
 // request's key is for all buckets.
-func confinement(ctx context.Context, name string) string {
-	if keyring.From(ctx).Scoped() {
-		return entry.BucketOf(name)
-	}
-	return ""
-}
+func confinement(ctx context.Context, name string) string { return keyring.From(ctx).Confinement(name) }
 
 // find follows a query to its file, and fetches all of the layout that it asks for.
 func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask asker) (*version, error) {
 	r, confinedTo, limit := f.newRoute(fileQuery.Target), confinement(ctx, fileQuery.Target.Name), min(fileQuery.Limit, shortLayout)
 	for {
 		fileQuery = &catalog.FileQuery{Target: r.target, Reader: f.session.Holder(), Limit: limit, From: fileQuery.From, To: fileQuery.To, Detail: fileQuery.Detail}
-		fileQuery.ConfinedTo = confinedTo
+		fileQuery.ConfinedTo, fileQuery.Public = confinedTo, keyring.From(ctx).IsPublic()
 		shard := f.shardOf(r.target)
 		v := &version{cover: f.session.BeginRead(shard), memory: f.memory.Claim(flowKeyOf(ctx))}
 		var err error

@@ -50,6 +50,9 @@ func (s *Service) CurrentIngest(ctx context.Context, bucket string) (*Ingest, er
 	return &Ingest{Settings: current.GetRuleSet().SettingsOf(bucket)}, err
 }
 
+// MayBeStale reports whether the settings have yet to be checked.
+func (i *Ingest) MayBeStale() bool { return i.next != 0 }
+
 // Confirm ends the checks. It is for settings that one shard has accepted, since no change of them had been answered by then.
 func (i *Ingest) Confirm() { i.next = 0 }
 

@@ -7,25 +7,46 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
+var errNoToken = problem.New(http.StatusUnauthorized, "unauthorized", "send Authorization: Bearer TOKEN, with a token from cluster.json or quarry key create")
+
 // authenticate finds the request's key, and puts it into the context for all that follows.
 func (x *exchange) authenticate() (err error) {
-	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
-	// Only shippers need a password. A browser would keep one, and add it to the requests of any page.
-	if user, password, isBasic := x.r.BasicAuth(); isBasic && x.fromShipper {
-		token = cmp.Or(password, user)
-	} else if !strings.EqualFold(scheme, "Bearer") {
-		return problem.New(http.StatusUnauthorized, "unauthorized", "send Authorization: Bearer TOKEN, with a token from cluster.json or quarry key create")
+	ctx := httpserver.UntilClosed(x.r)
+	if ticket, name, isShared := cutSharedPath(x.r.URL.Path); isShared {
+		x.w.Header().Set("Referrer-Policy", "no-referrer") // A stored page's links would give the URL away.
+		x.caller, err = x.Keys.ByTicket(ctx, ticket, name)
+	} else if token, given := x.token(); given {
+		x.caller, err = x.Keys.ByToken(ctx, token)
 	}
-	if x.caller, err = x.Keys.ByToken(httpserver.UntilClosed(x.r), token); err != nil {
+	if err != nil {
 		return err
+	}
+	if name, isFile := strings.CutPrefix(x.r.URL.Path, filesPath); isFile && (x.r.Method == http.MethodGet || x.r.Method == http.MethodHead) {
+		x.caller = x.Keys.ReaderOf(ctx, x.caller, name)
+	}
+	if x.caller == nil {
+		return errNoToken
+	}
+	if x.caller.IsLent() {
+		httpheader.Revalidate(x.w.Header())
 	}
 	x.ctx = keyring.With(x.ctx, x.caller)
 	return nil
+}
+
+func (x *exchange) token() (_ string, given bool) {
+	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
+	// Only shippers need a password. A browser would keep one, and add it to the requests of any page.
+	if user, password, isBasic := x.r.BasicAuth(); isBasic && x.fromShipper {
+		return cmp.Or(password, user), true
+	}
+	return token, strings.EqualFold(scheme, "Bearer")
 }
 
 // allowAppend judges an append with these headers. Whoever gives a new file its

@@ -1,29 +1,70 @@
 package httpapi
 
 import (
+	"strings"
+	"unicode"
+
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/cors"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/ingest"
 )
 
+// maxPublicPrefixes bounds what each read without a key, and each ingested file, is compared with.
+const maxPublicPrefixes = 100
+
 // settingsJSON is what a bucket has beside its rules. A setting that a request leaves out stays as it is.
 type settingsJSON struct {
-	IngestKey *string `json:"ingest_key,omitempty"`
+	IngestKey      *string  `json:"ingest_key,omitempty"`
+	PublicPrefixes []string `json:"public_prefixes,omitempty"`
+	CORSOrigins    []string `json:"cors_origins,omitempty"`
 }
 
 // changes checks the settings of a request, and returns nil if it has none.
 func (s settingsJSON) changes() (*entry.BucketSettings, error) {
-	if s == (settingsJSON{}) {
-		return nil, nil
-	}
 	changes := &entry.BucketSettings{IngestKey: s.IngestKey}
 	if template := changes.GetIngestKey(); template != "" {
-		return changes, ingest.CheckTemplate(template)
+		if err := ingest.CheckTemplate(template); err != nil {
+			return nil, err
+		}
+	}
+	if s.PublicPrefixes != nil {
+		if err := checkPublicPrefixes(s.PublicPrefixes); err != nil {
+			return nil, err
+		}
+		changes.PublicPrefixes = &entry.Texts{Items: s.PublicPrefixes}
+	}
+	if s.CORSOrigins != nil {
+		origins, err := cors.CleanOrigins(s.CORSOrigins)
+		if err != nil {
+			return nil, err
+		}
+		changes.CorsOrigins = &entry.Texts{Items: origins}
+	}
+	if changes.SizeVT() == 0 {
+		return nil, nil
 	}
 	return changes, nil
 }
 
+func checkPublicPrefixes(prefixes []string) error {
+	if len(prefixes) > maxPublicPrefixes {
+		return invalid("a bucket has at most %d public prefixes", maxPublicPrefixes)
+	}
+	for _, prefix := range prefixes {
+		if len(prefix) > files.MaxKeyBytes || strings.ContainsFunc(prefix, unicode.IsControl) {
+			return invalid("a public prefix has at most %d bytes, and no control character: %.80q", files.MaxKeyBytes, prefix)
+		}
+		if strings.HasSuffix(prefix, "*") {
+			return invalid(`a public prefix is no pattern: write %.80q without the *, or "" for the whole bucket`, prefix)
+		}
+	}
+	return nil
+}
+
 // describeSettings leaves out those that are at their defaults.
-func describeSettings(settings *entry.BucketSettings) (s settingsJSON) {
+func describeSettings(settings *entry.BucketSettings) settingsJSON {
+	s := settingsJSON{PublicPrefixes: settings.GetPublicPrefixes().GetItems(), CORSOrigins: settings.GetCorsOrigins().GetItems()}
 	if settings.GetIngestKey() != "" {
 		s.IngestKey = settings.IngestKey
 	}

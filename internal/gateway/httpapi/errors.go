@@ -53,6 +53,9 @@ func (x *exchange) fail(err error) int {
 		x.w.WriteHeader(http.StatusNotModified)
 		return http.StatusNotModified
 	}
+	if x.caller.IsPublic() && errors.Is(err, keyring.ErrForbidden) && x.r.Header.Get("Authorization") == "" {
+		err = errNoToken
+	}
 	p := problemOf(err)
 	if x.fromShipper {
 		p = x.shipperProblemOf(err)

@@ -11,7 +11,7 @@ import (
 func TestOnlyAStalledBodyIsABadRequestThatMayBeRepeated(t *testing.T) {
 	for err, want := range map[error]string{files.ErrStalledBody: "1", files.ErrInvalid: ""} {
 		w := httptest.NewRecorder()
-		if status := (&exchange{w: w}).fail(err); status != http.StatusBadRequest || w.Header().Get("Retry-After") != want {
+		if status := (&exchange{w: w, r: httptest.NewRequest(http.MethodPut, "/", nil)}).fail(err); status != http.StatusBadRequest || w.Header().Get("Retry-After") != want {
 			t.Errorf("%v: %d, %v", err, status, w.Header())
 		}
 	}

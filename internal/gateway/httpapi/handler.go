@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/gateway/cors"
 	"fernhill.example/quarry/internal/gateway/digest"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
@@ -93,6 +94,13 @@ var appendQuery = url.Values{"append": {""}}
 
 // serve does what the request asks for, if its key allows that.
 func (x *exchange) serve() (operation string, err error) {
+	if cors.Concerns(x.r) {
+		if bucket := bucketForBrowsers(x.r.URL.Path); bucket != "" {
+			if err := cors.Mark(x.w.Header(), x.r, bucket, x.Keys); cors.IsPreflight(x.r) {
+				return "preflight", err
+			}
+		}
+	}
 	if err := x.authenticate(); err != nil {
 		return "", err
 	}

@@ -23,6 +23,7 @@ var attempts = []attempt{
 	{"head", "HEAD /v1/files/{A}/file", "", "", "read", "{A}"},
 	{"follow", "GET /v1/files/{A}/file?follow&from=0", "", "", "read", "{A}"},
 	{"layout", "GET /v1/files/{A}/file?layout", "", "", "read", "{A}"},
+	{"share", "POST /v1/shares/{A}/fi", "", "", "read", "{A}"},
 	{"search", "GET /v1/files/{A}/?grep=x", "", "", "read", "{A}"},
 	{"list", "GET /v1/files/{A}/?list", "", "", "read", "{A}"},
 	{"append", "POST /v1/files/{A}/file?append", "more", "", "append", "{A}"},

@@ -23,7 +23,7 @@ type route struct {
 
 // routes has those of each path. A path that ends in a slash is followed by a name.
 var routes = map[string][]route{
-	"/v1/files/": {
+	filesPath: {
 		{"append", "POST", "append", nil, needs(keyring.Append), (*exchange).append},
 		{"append_stream", "POST", "append", []string{"stream"}, needs(keyring.Append), (*exchange).appendStream},
 		{"put", "PUT", "", nil, needs(keyring.Write), (*exchange).put},
@@ -35,13 +35,14 @@ var routes = map[string][]route{
 		{"link", "POST", "link", nil, needs(keyring.Write), (*exchange).link},
 		{"rename", "POST", "rename", nil, needs(keyring.Write), (*exchange).rename},
 		{"repack", "POST", "repack", nil, needs(keyring.Write), whileAwaited((*exchange).repack)},
-		{"get", "GET", "", nil, needs(keyring.Read), (*exchange).get},
-		{"head", "HEAD", "", nil, needs(keyring.Read), (*exchange).head},
-		{"follow", "GET", "follow", []string{"from"}, needs(keyring.Read), whileAwaited((*exchange).follow)},
+		{"get", "GET", "", nil, readsTheFile, (*exchange).get},
+		{"head", "HEAD", "", nil, readsTheFile, (*exchange).head},
+		{"follow", "GET", "follow", []string{"from"}, readsTheFile, whileAwaited((*exchange).follow)},
 		{"layout", "GET", "layout", nil, needs(keyring.Read), (*exchange).layout},
 		{"list", "GET", "list", []string{"prefix", "delimiter", "after", "limit"}, needs(keyring.Read), (*exchange).list},
 		{"search", "GET", "grep", []string{"prefix", "since", "until", "limit", "limit-per-file", "after", "checkpoints"}, needs(keyring.Read), whileAwaited((*exchange).search)},
 	},
+	"/v1/shares/": {{"share", "POST", "", []string{"seconds"}, readsTheFile, (*exchange).share}},
 	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},
 	"/v1/buckets": {{"list_buckets", "GET", "", nil, runsTheCluster, (*exchange).listBuckets}},
 	"/v1/buckets/": {
@@ -105,6 +106,10 @@ func needs(right keyring.Right) func(*keyring.Key, string) error {
 	return func(caller *keyring.Key, name string) error { return caller.Allow(right, entry.BucketOf(name)) }
 }
 
+func readsTheFile(caller *keyring.Key, name string) error {
+	return caller.AllowFile(keyring.Read, name)
+}
+
 func appendsSomewhere(caller *keyring.Key, _ string) error {
 	return caller.AllowSomewhere(keyring.Append)
 }
@@ -149,6 +154,9 @@ func (x *exchange) findRoute() (*route, error) {
 func routesOf(path string) (offered []route, name string) {
 	if isIngest(path) {
 		return ingestRoutesOf(path)
+	}
+	if _, name, isShared := cutSharedPath(path); isShared {
+		return routes[filesPath], name
 	}
 	_, name, _ = strings.Cut(strings.TrimPrefix(path, "/v1/"), "/")
 	if offered = routes[path[:len(path)-len(name)]]; offered != nil {

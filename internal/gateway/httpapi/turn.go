@@ -11,7 +11,7 @@ func (x *exchange) write(r *route) httpserver.Write {
 		return httpserver.Write{Names: []string{x.name}, Partial: true}
 	case "link", "rename":
 		return httpserver.Write{Names: []string{x.name, x.query.Get(r.parameter)}}
-	case "repack", "fsck": // Nothing waits for these.
+	case "repack", "fsck", "share": // Nothing waits for these.
 		return httpserver.Write{}
 	}
 	return httpserver.Write{Names: []string{x.name}}

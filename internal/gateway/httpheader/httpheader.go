@@ -4,6 +4,7 @@ package httpheader
 
 import (
 	"fmt"
+	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
@@ -76,6 +77,10 @@ func ContentRange(r files.Range, size int64) string {
 	}
 	return fmt.Sprintf("bytes %d-%d/%d", r.From, r.To-1, size)
 }
+
+// Revalidate is for an answer to a request without a token. A cache would keep that for as long as it saw fit, and so
+// serve an old playlist, or a file that is no longer public. A file's own Cache-Control, which is set later, replaces this.
+func Revalidate(header http.Header) { header.Set("Cache-Control", "no-cache") }
 
 // ParseNumber reads a parameter or header that is a size, an offset or a count.
 func ParseNumber(what, text string) (int64, error) {

@@ -100,6 +100,9 @@ func (a *attempt) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if a.batch.refusePublic(a.by.Settings) && a.by.MayBeStale() {
+		return files.ErrStaleSettings // No shard would check the settings for these records.
+	}
 	return a.store(ctx)
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -67,6 +68,9 @@ func (*IncompleteError) Unwrap() error { return files.ErrUncertain }
 
 func (a *attempt) appends() (all []files.Append) {
 	for _, f := range a.batch.files {
+		if f.refusal != nil {
+			continue
+		}
 		for i, piece := range f.pieces {
 			one := files.Append{Name: a.Bucket + "/" + f.key, Data: *piece, Decoded: true, Ingest: a.by}
 			if a.identity != "" {
@@ -85,6 +89,21 @@ func nextRound(waiting []files.Append) (count int) {
 		}
 	}
 	return count
+}
+
+var errPublicFile = errors.New("its fields would lead it under a public prefix")
+
+// refusePublic keeps a record from publishing itself by its fields, and reports whether any has tried to.
+func (b *batch) refusePublic(settings *entry.BucketSettings) (refused bool) {
+	if settings.IsPublic(b.template.parts[0].text) {
+		return false
+	}
+	for _, f := range b.files {
+		if settings.IsPublic(f.key) {
+			f.refusal, refused = errPublicFile, true
+		}
+	}
+	return refused
 }
 
 // rejectRefused adds the records of the files that have a refusal to the report.

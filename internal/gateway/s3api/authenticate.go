@@ -20,7 +20,30 @@ const (
 	longestPresigned = 7 * 24 * time.Hour
 )
 
-// authenticate finds out who sent the request. Afterwards a presigned one looks like any other.
+// identify finds the key with which the request is served, and puts it into the context. A read of a public object needs no signature.
+func (x *exchange) identify() error {
+	if err := x.authenticate(); err != nil {
+		return err
+	}
+	if x.r.Method == http.MethodGet || x.r.Method == http.MethodHead {
+		x.caller = x.Keys.ReaderOf(httpserver.UntilClosed(x.r), x.caller, x.name())
+	}
+	if x.caller == nil {
+		return accessDenied("the request is not signed")
+	}
+	for parameter := range x.query {
+		if x.caller.IsPublic() && strings.HasPrefix(parameter, "response-") { // A stranger could pass a file off as another kind.
+			return invalidRequest("%s needs the signature of a key that may read the object", parameter)
+		}
+	}
+	if x.caller.IsPublic() {
+		httpheader.Revalidate(x.w.Header())
+	}
+	x.ctx = keyring.With(x.ctx, x.caller)
+	return nil
+}
+
+// authenticate finds out who signed the request, if anyone has. Afterwards a presigned one looks like any other.
 func (x *exchange) authenticate() (err error) {
 	switch presigned := x.query.Has("X-Amz-Algorithm") || x.query.Has("X-Amz-Credential"); {
 	case presigned && x.has("Authorization"):
@@ -31,10 +54,12 @@ func (x *exchange) authenticate() (err error) {
 		x.signature, err = x.signatureInHeaders()
 	case x.query.Has("AWSAccessKeyId"):
 		return errOldSignature
-	case x.r.Method == http.MethodOptions || strings.HasPrefix(x.header("Content-Type"), "multipart/form-data"):
-		return notImplemented("CORS, or uploads from a browser's form")
+	case x.r.Method == http.MethodOptions:
+		return badRequest("BadRequest", "a preflight needs a bucket, an Origin and an Access-Control-Request-Method")
+	case strings.HasPrefix(x.header("Content-Type"), "multipart/form-data"):
+		return notImplemented("uploads from a browser's form")
 	default:
-		return accessDenied("the request is not signed")
+		return nil
 	}
 	if err != nil {
 		return err
@@ -45,7 +70,6 @@ func (x *exchange) authenticate() (err error) {
 	if err := x.signature.verify(x.r, x.query, x.caller.Secret()); err != nil {
 		return err
 	}
-	x.ctx = keyring.With(x.ctx, x.caller)
 	if err := x.checkAllSigned(); err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/gateway/cors"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
@@ -112,14 +113,19 @@ func (x *exchange) serve() (operation string, err error) {
 	if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
 		return "", invalidArgument("the query cannot be read: %v", err)
 	}
-	if err := x.authenticate(); err != nil {
+	if cors.Concerns(x.r) && x.bucket != "" {
+		if err := cors.Mark(x.w.Header(), x.r, x.bucket, x.Keys); cors.IsPreflight(x.r) {
+			return "preflight", err
+		}
+	}
+	if err := x.identify(); err != nil {
 		return "", err
 	}
 	route, err := x.route()
 	if err != nil {
 		return "", err
 	}
-	if err := route.allow(x.caller, x.bucket); err != nil {
+	if err := route.allow(x.caller, x.bucket, x.key); err != nil {
 		return route.name, err
 	}
 	if err := x.understand(route); err != nil {

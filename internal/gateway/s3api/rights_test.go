@@ -33,6 +33,9 @@ var attempts = append(settingAttempts(), []attempt{
 	{"put_lifecycle", "PUT /one?lifecycle", "", fmt.Sprintf(aRule, "other"), "admin:one"},
 	{"get_lifecycle", "GET /one?lifecycle", "", "", "admin:one"},
 	{"delete_lifecycle", "DELETE /one?lifecycle", "", "", "admin:one"},
+	{"put_cors", "PUT /one?cors", "", "<CORSConfiguration/>", "admin:one"},
+	{"get_cors", "GET /one?cors", "", "", "any:one"},
+	{"delete_cors", "DELETE /one?cors", "", "", "admin:one"},
 	{"create_bucket", "PUT /new", "", "", "admin:new"},
 	{"delete_bucket", "DELETE /bare", "", "", "admin:bare"},
 	{"head_bucket", "HEAD /one", "", "", "any:one"},
@@ -71,10 +74,10 @@ func settingAttempts() (all []attempt) {
 		{route: "get_setting", request: "GET /one/file?", needs: "read:one"}:        "tagging acl legal-hold retention",
 		{route: "put_setting", request: "PUT /one/file?", needs: "write:one"}:       "tagging acl legal-hold",
 		{route: "delete_setting", request: "DELETE /one/file?", needs: "write:one"}: "tagging",
-		{route: "put_setting", request: "PUT /one?", needs: "admin:one"}:            "acl versioning accelerate logging notification tagging cors requestPayment publicAccessBlock ownershipControls",
-		{route: "delete_setting", request: "DELETE /one?", needs: "admin:one"}:      "tagging policy cors website encryption replication publicAccessBlock ownershipControls",
+		{route: "put_setting", request: "PUT /one?", needs: "admin:one"}:            "acl versioning accelerate logging notification tagging requestPayment publicAccessBlock ownershipControls",
+		{route: "delete_setting", request: "DELETE /one?", needs: "admin:one"}:      "tagging policy website encryption replication publicAccessBlock ownershipControls",
 		{route: "get_setting", request: "GET /one?", needs: "any:one"}: "acl location versioning accelerate logging notification requestPayment tagging " +
-			"policy policyStatus cors website encryption replication publicAccessBlock ownershipControls object-lock",
+			"policy policyStatus website encryption replication publicAccessBlock ownershipControls object-lock",
 	} {
 		for parameter := range strings.FieldsSeq(parameters) {
 			all = append(all, attempt{route: a.route, request: a.request + parameter, needs: a.needs})
@@ -85,7 +88,8 @@ func settingAttempts() (all []attempt) {
 
 // saysUnset reports whether an answer is the 404 by which S3 says that a setting was never made.
 func saysUnset(body string) bool {
-	return slices.ContainsFunc(absentSettings, func(s absentSetting) bool { return strings.Contains(body, "<Code>"+s.missing+"<") })
+	return strings.Contains(body, "<Code>NoSuchCORSConfiguration<") ||
+		slices.ContainsFunc(absentSettings, func(s absentSetting) bool { return strings.Contains(body, "<Code>"+s.missing+"<") })
 }
 
 func TestEveryRouteHasAnAttempt(t *testing.T) {

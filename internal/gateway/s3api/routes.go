@@ -25,7 +25,7 @@ type route struct {
 	method string
 	// parameter and header, if set, must be there. The first route that fits is taken.
 	parameter, header string
-	allow             func(caller *keyring.Key, bucket string) error
+	allow             func(caller *keyring.Key, bucket, key string) error
 	serve             func(*exchange) error
 	// options and headers are the others that it honours, with spaces between them.
 	// A header that ends in a hyphen stands for all that begin so.
@@ -51,6 +51,9 @@ var routes = append(settingRoutes(), []route{
 	{"put_lifecycle", onBucket, "PUT", "lifecycle", "", needs(keyring.Admin), (*exchange).putLifecycle, "", smallestColdHeader},
 	{"get_lifecycle", onBucket, "GET", "lifecycle", "", needs(keyring.Admin), (*exchange).getLifecycle, "", ""},
 	{"delete_lifecycle", onBucket, "DELETE", "lifecycle", "", needs(keyring.Admin), (*exchange).deleteLifecycle, "", ""},
+	{"put_cors", onBucket, "PUT", "cors", "", needs(keyring.Admin), (*exchange).putCORS, "", ""},
+	{"get_cors", onBucket, "GET", "cors", "", anyRight, (*exchange).getCORS, "", ""},
+	{"delete_cors", onBucket, "DELETE", "cors", "", needs(keyring.Admin), (*exchange).deleteCORS, "", ""},
 	{"create_bucket", onBucket, "PUT", "", "", needs(keyring.Admin), (*exchange).createBucket, "", ""},
 	{"delete_bucket", onBucket, "DELETE", "", "", needs(keyring.Admin), (*exchange).deleteBucket, "", ""},
 	{"head_bucket", onBucket, "HEAD", "", "", anyRight, (*exchange).headBucket, "", ""},
@@ -70,24 +73,28 @@ var routes = append(settingRoutes(), []route{
 	{"copy", onObject, "PUT", "", "x-amz-copy-source", needs(keyring.Write), (*exchange).copy, "", copyHeaders + attributeHeaders + matchHeaders + sourceHeaders},
 	{"append", onObject, "PUT", "", "x-amz-write-offset-bytes", needs(keyring.Append), (*exchange).append, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
 	{"put", onObject, "PUT", "", "", needs(keyring.Write), (*exchange).put, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
-	{"get", onObject, "GET", "", "", needs(keyring.Read), (*exchange).get, readOptions, readHeaders},
-	{"head", onObject, "HEAD", "", "", needs(keyring.Read), (*exchange).get, readOptions, readHeaders},
+	{"get", onObject, "GET", "", "", readsTheObject, (*exchange).get, readOptions, readHeaders},
+	{"head", onObject, "HEAD", "", "", readsTheObject, (*exchange).get, readOptions, readHeaders},
 	{"delete", onObject, "DELETE", "", "", needs(keyring.Write), (*exchange).delete, "", "if-match x-amz-if-match-size"},
 }...)
 
-func needs(right keyring.Right) func(*keyring.Key, string) error {
-	return func(caller *keyring.Key, bucket string) error { return caller.Allow(right, bucket) }
+func needs(right keyring.Right) func(*keyring.Key, string, string) error {
+	return func(caller *keyring.Key, bucket, _ string) error { return caller.Allow(right, bucket) }
+}
+
+func readsTheObject(caller *keyring.Key, bucket, key string) error {
+	return caller.AllowFile(keyring.Read, bucket+"/"+key)
 }
 
 // anyRight guards what clients ask before they do anything else in a bucket.
-func anyRight(caller *keyring.Key, bucket string) error {
+func anyRight(caller *keyring.Key, bucket, _ string) error {
 	if caller.Covers(bucket) {
 		return nil
 	}
 	return caller.Allow(keyring.Read, bucket)
 }
 
-func anyKey(*keyring.Key, string) error { return nil }
+func anyKey(*keyring.Key, string, string) error { return nil }
 
 func (x *exchange) route() (route, error) {
 	at := onObject

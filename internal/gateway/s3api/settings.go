@@ -39,12 +39,11 @@ var absentSettings = []absentSetting{
 	{level: onBucket, parameter: "tagging", missing: "NoSuchTagSet", checkPut: (*exchange).checkNoTags, deletable: true},
 	{level: onBucket, parameter: "policy", missing: "NoSuchBucketPolicy", deletable: true},
 	{level: onBucket, parameter: "policyStatus", missing: "NoSuchBucketPolicy"},
-	{level: onBucket, parameter: "cors", missing: "NoSuchCORSConfiguration", checkPut: checkStatus(""), deletable: true},
 	{level: onBucket, parameter: "website", missing: "NoSuchWebsiteConfiguration", deletable: true},
 	{level: onBucket, parameter: "encryption", missing: "ServerSideEncryptionConfigurationNotFoundError", deletable: true},
 	{level: onBucket, parameter: "replication", missing: "ReplicationConfigurationNotFoundError", deletable: true},
-	{level: onBucket, parameter: "publicAccessBlock", missing: "NoSuchPublicAccessBlockConfiguration", checkPut: checkForm[publicAccessBlock], deletable: true},
-	{level: onBucket, parameter: "ownershipControls", missing: "OwnershipControlsNotFoundError", checkPut: checkForm[ownershipControls], deletable: true},
+	{level: onBucket, parameter: "publicAccessBlock", missing: "NoSuchPublicAccessBlockConfiguration", checkPut: (*exchange).checkBlock, deletable: true},
+	{level: onBucket, parameter: "ownershipControls", missing: "OwnershipControlsNotFoundError", checkPut: (*exchange).checkOwnership, deletable: true},
 	{level: onBucket, parameter: "object-lock", missing: "ObjectLockConfigurationNotFoundError"},
 }
 
@@ -116,15 +115,26 @@ func checkStatus(off string) func(*exchange) error {
 	}
 }
 
-// Nothing is public, and everything has one owner. So whatever these two say holds already.
-type (
-	publicAccessBlock struct{ BlockPublicAcls, IgnorePublicAcls, BlockPublicPolicy, RestrictPublicBuckets bool }
-	ownershipControls struct {
+// checkBlock takes a block on public access if that holds already. It must not pass for having closed a public prefix.
+func (x *exchange) checkBlock() error {
+	var block struct{ BlockPublicAcls, IgnorePublicAcls, BlockPublicPolicy, RestrictPublicBuckets bool }
+	if err := x.readDocument(&block); err != nil {
+		return err
+	}
+	_, settings, err := x.Buckets.Describe(x.ctx, x.bucket)
+	if err == nil && (block.IgnorePublicAcls || block.RestrictPublicBuckets) && len(settings.GetPublicPrefixes().GetItems()) > 0 {
+		return notImplemented("a block on a bucket with public prefixes: remove those with quarry bucket settings")
+	}
+	return err
+}
+
+// checkOwnership takes any, as everything has one owner.
+func (x *exchange) checkOwnership() error {
+	var controls struct {
 		Rule struct{ ObjectOwnership string }
 	}
-)
-
-func checkForm[Document any](x *exchange) error { return x.readDocument(new(Document)) }
+	return x.readDocument(&controls)
+}
 
 // noTags is a list of tags, which must be empty.
 type noTags struct {

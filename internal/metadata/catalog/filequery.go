@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"fernhill.example/quarry/internal/base/entry"
 )
 
@@ -13,7 +15,7 @@ func (v *View) queryFile(q *FileQuery) *Answer {
 func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) {
 	a, e := v.find(q)
 	if e == nil {
-		if q.GetTarget().GetOrigin() != 0 {
+		if q.GetTarget().GetOrigin() != 0 && a.Ending == nil {
 			a.Ending = v.ending(q.Target)
 		}
 		return a, true
@@ -42,6 +44,9 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 
 // find begins the answer to a file query. It returns no entry if that is the whole answer.
 func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
+	if q.Public && !v.isPublic(cmp.Or(q.GetTarget().GetName(), q.ConfinedTo)) {
+		return answered(Outcome_OUTCOME_OTHER_BUCKET), nil
+	}
 	e, link, redirect := v.locate(q.GetTarget())
 	if origin := q.GetTarget().GetOrigin(); origin != 0 && e != nil && !hasOrigin(e, origin) {
 		e = nil
@@ -56,8 +61,10 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 		return answered(Outcome_OUTCOME_TIME_UNCOMMITTED), nil
 	case e.MayExpireAt() <= v.latest:
 		return answered(Outcome_OUTCOME_TIME_UNKNOWN), nil
-	case q.ConfinedTo != "" && q.ConfinedTo != e.Bucket():
+	case q.ConfinedTo != "" && entry.BucketOf(q.ConfinedTo) != e.Bucket():
 		return answered(Outcome_OUTCOME_OTHER_BUCKET), nil
+	case hasLeftPrefix(e, q):
+		return &Answer{Result: ended(Outcome_OUTCOME_NOT_FOUND), Ending: v.endingOf(e)}, nil
 	case e.EditPending():
 		return &Answer{Result: ended(Outcome_OUTCOME_EDIT_PENDING).about(e)}, nil
 	case q.Limit > 0 && v.leases.get(q.Reader) == nil:

@@ -420,8 +420,10 @@ type FileQuery struct {
 	Resume bool `protobuf:"varint,6,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Add the entry, and the holds on the extents' slabs.
 	Detail bool `protobuf:"varint,7,opt,name=detail,proto3" json:"detail,omitempty"`
-	// If set, the file must belong to this bucket.
-	ConfinedTo    string `protobuf:"bytes,8,opt,name=confined_to,json=confinedTo,proto3" json:"confined_to,omitempty"`
+	// If set, the file must belong to this bucket. With "bucket/prefix", the link of the target's origin must also begin so.
+	ConfinedTo string `protobuf:"bytes,8,opt,name=confined_to,json=confinedTo,proto3" json:"confined_to,omitempty"`
+	// The target's name, or without one that prefix, must be public.
+	Public        bool `protobuf:"varint,40,opt,name=public,proto3" json:"public,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +512,13 @@ func (x *FileQuery) GetConfinedTo() string {
 		return x.ConfinedTo
 	}
 	return ""
+}
+
+func (x *FileQuery) GetPublic() bool {
+	if x != nil {
+		return x.Public
+	}
+	return false
 }
 
 // List asks for names in order. Those that are the same up to the first delimiter
@@ -1580,7 +1589,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x0fdependent_holds\x18n \x01(\v2\x14.quarry.catalog.PageH\x00R\x0edependentHolds\x125\n" +
 	"\toccupants\x18o \x01(\v2\x15.quarry.catalog.AuditH\x00R\toccupants\x129\n" +
 	"\fremote_links\x18\x18 \x01(\v2\x14.quarry.catalog.PageH\x00R\vremoteLinksB\x06\n" +
-	"\x04kind\"\xde\x01\n" +
+	"\x04kind\"\xf6\x01\n" +
 	"\tFileQuery\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x04R\x06reader\x12\x14\n" +
@@ -1590,7 +1599,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x06resume\x18\x06 \x01(\bR\x06resume\x12\x16\n" +
 	"\x06detail\x18\a \x01(\bR\x06detail\x12\x1f\n" +
 	"\vconfined_to\x18\b \x01(\tR\n" +
-	"confinedTo\"\xa9\x01\n" +
+	"confinedTo\x12\x16\n" +
+	"\x06public\x18( \x01(\bR\x06public\"\xa9\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +

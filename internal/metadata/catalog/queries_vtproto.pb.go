@@ -234,6 +234,7 @@ func (m *FileQuery) CloneVT() *FileQuery {
 	r.Resume = m.Resume
 	r.Detail = m.Detail
 	r.ConfinedTo = m.ConfinedTo
+	r.Public = m.Public
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1196,6 +1197,9 @@ func (this *FileQuery) EqualVT(that *FileQuery) bool {
 		return false
 	}
 	if this.ConfinedTo != that.ConfinedTo {
+		return false
+	}
+	if this.Public != that.Public {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2411,6 +2415,18 @@ func (m *FileQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Public {
+		i--
+		if m.Public {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.ConfinedTo) > 0 {
 		i -= len(m.ConfinedTo)
@@ -3910,6 +3926,9 @@ func (m *FileQuery) SizeVT() (n int) {
 	l = len(m.ConfinedTo)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Public {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5430,6 +5449,26 @@ func (m *FileQuery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ConfinedTo = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Public", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Public = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9431,6 +9470,26 @@ func (m *FileQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ConfinedTo = stringValue
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Public", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Public = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,7 +76,7 @@ func (t *ruleTable) adopt(rules *entry.RuleSet) {
 	}
 	t.queueChanged(rules, before)
 	t.queueChanged(t.current(), rules)
-	t.ruleSet = (&entry.RuleSet{Revision: rules.Revision, Rules: rules.Rules}).CloneVT()
+	t.ruleSet = (&entry.RuleSet{Revision: rules.Revision, Rules: rules.Rules, Settings: publicSettings(rules)}).CloneVT()
 	save(t.w, ruleSetSpace.key(), t.ruleSet)
 }
 

@@ -33,13 +33,17 @@ type Key struct {
 	right Right
 	// buckets is sorted, and empty for all.
 	buckets []string
+	// prefix, if set, is the "bucket/prefix" that its names begin with.
+	prefix string
+	// loan is set for the key of a public prefix or a shared URL.
+	loan *loan
 	// cluster is the right to the cluster itself: its status, its nodes and its keys.
 	cluster bool
 	// name is that of a key of cluster.json, and empty for one that Create made.
 	name string
 	// bare says that the token is the secret alone, as in the tokens that a cluster is founded with.
 	bare bool
-	// ring is nil for the authority's key, which never ends.
+	// ring is nil for the authority's key, which never ends, and for a loan.
 	ring *Ring
 }
 
@@ -73,6 +77,9 @@ func (k *Key) Allow(needed Right, bucket string) error {
 
 // AllowSomewhere is Allow for a request whose buckets are not known yet.
 func (k *Key) AllowSomewhere(needed Right) error {
+	if k.loan != nil {
+		return errOnlyByName
+	}
 	if !k.right.includes(needed) {
 		return fmt.Errorf("%w: this needs the right %q, and the key has %q", ErrForbidden, needed, k.right)
 	}
@@ -127,6 +134,9 @@ func (k *Key) FlowKey() flow.Key {
 // Revocation returns ErrUnknown if the gateway has heard that the key is revoked. Unlike
 // Check it never blocks, and so it knows nothing while the gateway is cut off.
 func (k *Key) Revocation() error {
+	if k.IsLent() {
+		return k.loan.ended()
+	}
 	if k != nil && k.ring != nil && (k.ring.current().byID[k.id] == nil || k.ring.hasEnded(k)) {
 		return ErrUnknown
 	}
@@ -136,6 +146,9 @@ func (k *Key) Revocation() error {
 // Check returns ErrUnknown once the key is revoked or rotated. It is cheap, and for work
 // that may last much longer than a revocation may take.
 func (k *Key) Check(ctx context.Context) error {
+	if k.IsLent() {
+		return cmp.Or(k.loan.ended(), k.loan.lender.Check(ctx))
+	}
 	if k == nil || k.ring == nil {
 		return nil
 	}

@@ -106,19 +106,21 @@ func (r *Ring) clusterKey(ctx context.Context, id string) (*Key, error) {
 // ByAccessKey returns the key with an id, and errors as ByToken does. The caller
 // must still check that the request was signed with its secret.
 func (r *Ring) ByAccessKey(ctx context.Context, id string) (*Key, error) {
+	key, err := r.byID(ctx, id)
+	if err == nil && key.bare {
+		return nil, ErrUnknown
+	}
+	return key, err
+}
+
+func (r *Ring) byID(ctx context.Context, id string) (*Key, error) {
 	if r.secrets.KeySeed == "" || !wellFormed(id) { // From no seed anyone could derive the secrets.
 		return nil, ErrUnknown
 	}
-	switch key, err := r.clusterKey(ctx, id); {
-	case err != nil:
-		return nil, err
-	case key == nil:
-		return r.find(ctx, id)
-	case key.bare:
-		return nil, ErrUnknown
-	default:
-		return key, nil
+	if key, err := r.clusterKey(ctx, id); key != nil || err != nil {
+		return key, err
 	}
+	return r.find(ctx, id)
 }
 
 func (r *Ring) find(ctx context.Context, id string) (*Key, error) {

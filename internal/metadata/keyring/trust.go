@@ -70,11 +70,15 @@ func (t *trust) renewInBackground() {
 	}
 }
 
-// tryToRenew waits briefly for a renewal if one is needed, unless the root group is known to be silent.
+// tryToRenew is renewBriefly if a renewal is needed.
 func (t *trust) tryToRenew(ctx context.Context) {
-	if t.holds() {
-		return
+	if !t.holds() {
+		t.renewBriefly(ctx)
 	}
+}
+
+// renewBriefly waits briefly for a renewal, unless the root group is known to be silent.
+func (t *trust) renewBriefly(ctx context.Context) {
 	if overdueAt := time.Duration(t.overdueAt.Load()); overdueAt != 0 && t.rt.Elapsed() >= overdueAt {
 		t.renewInBackground()
 		return

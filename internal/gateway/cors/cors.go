@@ -1,0 +1,76 @@
+// Package cors tells browsers which other web origins may use a bucket, in both APIs.
+//
+// It grants no right. No answer allows cookies, so a page can do only what its own token or URL may, or anyone.
+package cors
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+// MaxAgeSeconds is how long a browser may go by a preflight's answer.
+const MaxAgeSeconds = 600
+
+// exposed ends in a wildcard, for S3's metadata. The names before it are for browsers that know none.
+const exposed = "ETag, Accept-Ranges, Content-Range, Content-Length, Content-Encoding, Content-Disposition, Date, Retry-After, " +
+	"Quarry-File-Id, Quarry-Version, Quarry-Size, Quarry-Offset, Quarry-Expires-At, Quarry-Error, *"
+
+// Settings is keyring.Ring.
+type Settings interface {
+	Settings(ctx context.Context, bucket string, suffice func(*entry.BucketSettings) bool) *entry.BucketSettings
+}
+
+// Concerns reports whether Mark may have anything to do. For a write that no browser has sent, it has not.
+func Concerns(r *http.Request) bool {
+	return r.Method == http.MethodGet || r.Method == http.MethodHead || r.Header["Origin"] != nil
+}
+
+// IsPreflight reports whether a request only asks whether another may be sent.
+func IsPreflight(r *http.Request) bool {
+	return r.Method == http.MethodOptions && r.Header["Origin"] != nil && r.Header["Access-Control-Request-Method"] != nil
+}
+
+// Mark sets the headers by which a browser lets a page of the request's origin see the answer, be it an error. If
+// the bucket does not allow that origin, it returns a keyring.ErrForbidden, which only a preflight need fail with.
+func Mark(header http.Header, r *http.Request, bucket string, source Settings) error {
+	origin := r.Header.Get("Origin")
+	allows := func(s *entry.BucketSettings) bool {
+		return slices.ContainsFunc(s.GetCorsOrigins().GetItems(), func(pattern string) bool { return matches(pattern, origin) })
+	}
+	_, host, _ := strings.Cut(origin, "://")
+	settings := source.Settings(httpserver.UntilClosed(r), bucket, func(s *entry.BucketSettings) bool {
+		return origin == "" || host == r.Host || allows(s) // The console names its origin too.
+	})
+	origins := settings.GetCorsOrigins().GetItems()
+	if len(origins) > 0 {
+		header.Set("Vary", "Origin") // Also without one, or a cache would hand this answer to a page.
+	}
+	switch {
+	case origin == "":
+		return nil
+	case !allows(settings):
+		return fmt.Errorf("%w: the origin %.100q is not among the bucket's cors_origins", keyring.ErrForbidden, origin)
+	case slices.Contains(origins, anyOrigin):
+		origin = anyOrigin
+	}
+	header.Set("Access-Control-Allow-Origin", origin)
+	if !IsPreflight(r) {
+		header.Set("Access-Control-Expose-Headers", exposed)
+		return nil
+	}
+	header.Set("Vary", "Origin, Access-Control-Request-Headers")
+	header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, PATCH, DELETE")
+	header.Set("Access-Control-Max-Age", strconv.Itoa(MaxAgeSeconds))
+	if asked := r.Header["Access-Control-Request-Headers"]; asked != nil {
+		header.Set("Access-Control-Allow-Headers", strings.Join(asked, ", "))
+	}
+	return nil
+}
