@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
@@ -89,7 +88,7 @@ func TestOneFailedCallLeavesNoStoreUntold(t *testing.T) {
 	})
 }
 
-// A save takes longer than a call to a store that is not known to be slow. Requests may be shed, but none times out.
+// A save takes longer than a call to a store that is not known to be slow. So few clients are no overload, and no request fails.
 func TestStoresWithVerySlowDisksOnlySlowTheClusterDown(t *testing.T) {
 	t.Parallel()
 	for _, fsync := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond} {
@@ -107,7 +106,7 @@ func TestStoresWithVerySlowDisksOnlySlowTheClusterDown(t *testing.T) {
 					} else if err = c.Append(fmt.Sprint("default/f", i), []byte("x")); err == nil {
 						appends++
 					}
-					c.Check(err == nil || errors.Is(err, flow.ErrOverloaded), "with fsyncs of %v: %v", fsync, err)
+					c.Check(err == nil, "with fsyncs of %v: %v", fsync, err)
 				}
 			})
 			c.Check(appends >= 30*int(90*time.Second/(8*fsync)), "with fsyncs of %v, only %d appends were made", fsync, appends)

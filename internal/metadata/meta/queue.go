@@ -18,6 +18,8 @@ const (
 	// longestWait is more than a change of leader takes.
 	longestWait = 3 * time.Second
 	shortWait   = 100 * time.Millisecond
+	// Up to fewWaiters that fit one batch are no backlog, however long slow disks make them wait. CoDel spares a queue of one packet too.
+	fewWaiters = 16
 	// overloadShownFor bridges the gaps between refusals, in which an overloaded shard has caught up for a moment.
 	overloadShownFor = 2 * longestWait
 )
@@ -91,7 +93,7 @@ func (q *queue[Request, T]) add(ctx context.Context, requests []Request, weight 
 		allowed = shortWait
 	}
 	var shed []waiter[Request, T]
-	for len(q.waiters) > 0 && q.overdue(q.waiters[0], w.queuedAt, allowed) {
+	for q.hasBacklog() && q.overdue(q.waiters[0], w.queuedAt, allowed) {
 		shed = append(shed, q.pop())
 	}
 	if q.weight >= q.limits.queueWeight {
@@ -111,6 +113,10 @@ func (q *queue[Request, T]) pop() (w waiter[Request, T]) {
 	return w
 }
 
+func (q *queue[Request, T]) hasBacklog() bool {
+	return len(q.waiters) > fewWaiters || q.weight > q.limits.batchWeight
+}
+
 // overdue reports whether a waiter is to be shed. The time that the shard was without a
 // leader does not count, as that is no sign of too much load.
 func (q *queue[Request, T]) overdue(w waiter[Request, T], now, allowed time.Duration) bool {
@@ -126,12 +132,13 @@ func (q *queue[Request, T]) overdue(w waiter[Request, T], now, allowed time.Dura
 func (q *queue[Request, T]) take() (b *batch[Request, T]) {
 	var shed, gone []waiter[Request, T]
 	q.mu.Lock()
+	backlog := q.hasBacklog()
 	for weight, now := 0, q.client.rt.Elapsed(); len(q.waiters) > 0 && q.underWay < q.limits.batchesAtOnce; {
 		if weight += q.waiters[0].weight; b != nil && weight > q.limits.batchWeight {
 			break
 		}
 		switch w := q.pop(); {
-		case q.overdue(w, now, longestWait):
+		case backlog && q.overdue(w, now, longestWait):
 			shed = append(shed, w)
 		case w.ctx.Err() != nil || now-w.queuedAt > retryTimeout:
 			gone = append(gone, w)
