@@ -141,76 +141,7 @@ func (r *Repacker) passOver(ctx context.Context, slab wastefulSlab, effort Effor
 	if err := r.session.Ensure(ctx, slab.shard); err != nil {
 		return false, err
 	}
-	for after, more := uint64(0), true; more; {
-		query := &catalog.Query{Kind: &catalog.Query_Residents{Residents: &catalog.Residents{Slab: slab.Slab, After: after}}}
-		answer, err := r.meta.Ask(ctx, slab.shard, query)
-		if err != nil {
-			return false, err
-		}
-		if !slices.ContainsFunc(answer.Holds, func(h *catalog.Hold) bool { return h.GetLiveBytes() > 0 }) {
-			return true, nil
-		}
-		move := func(answer *catalog.Answer, x *entry.Extent) *swap {
-			if x.Chunk.Slab != slab.Slab {
-				return nil
-			}
-			return r.newMove(answer, x, effort)
-		}
-		for ranges := rangesOf(answer.Residents); len(ranges) > 0; {
-			if ranges, err = r.moveOut(ctx, slab.shard, ranges, move); err != nil {
-				return false, err
-			}
-		}
-		after, more = answer.LastId, answer.More
-	}
-	return false, nil
-}
-
-func rangesOf(residents []*catalog.BackRef) (ranges []*catalog.FileQuery) {
-	for _, resident := range residents {
-		ranges = append(ranges, &catalog.FileQuery{Target: byID(resident.File), From: resident.FileOffset, To: resident.FileOffset + resident.Length})
-	}
-	return ranges
-}
-
-// mover returns the swap that moves an extent, or nil if it may stay.
-type mover func(*catalog.Answer, *entry.Extent) *swap
-
-// moveOut moves extents of the first of some ranges, and returns the ranges that are left.
-func (r *Repacker) moveOut(ctx context.Context, shard uint32, ranges []*catalog.FileQuery, move mover) (left []*catalog.FileQuery, err error) {
-	cover := r.session.BeginRead(shard)
-	defer cover.End()
-	count := min(len(ranges), looksAtOnce)
-	answers, err := r.look(ctx, shard, cover, ranges[:count])
-	if err != nil {
-		return nil, err
-	}
-	j, left := &job{}, ranges[count:]
-	for _, answer := range answers {
-		for _, x := range answer.Extents {
-			if s := move(answer, x); s != nil {
-				j.swaps = append(j.swaps, s)
-			}
-		}
-		if answer.More {
-			left = append(left, &catalog.FileQuery{Target: byID(answer.Entry.Id), From: Range(answer.Extents).To(), To: answer.To})
-		}
-	}
-	if err = r.carryOut(ctx, shard, []*job{j}); j.starved() {
-		return nil, errStarved
-	}
-	return left, err
-}
-
-// newMove returns a swap after which an extent takes no more room than before. So what is striped stays
-// so even if its file has turned hot. Such a file is in the queue, and gets its copies once there is room.
-func (r *Repacker) newMove(answer *catalog.Answer, x *entry.Extent, effort Effort) *swap {
-	s := r.newSwap(answer, Range{x}, entry.Code_CODE_COPIES, effort)
-	if x.Chunk.Code.Striped() || s.tier == entry.Tier_TIER_COLD {
-		s.code = r.coldCode(effort)
-	}
-	if x.Chunk.Cold {
-		s.tier = entry.Tier_TIER_COLD // It compresses harder.
-	}
-	return s
+	return r.moveResidents(ctx, slab.shard, []uint64{slab.Slab}, func(answer *catalog.Answer, x *entry.Extent) *swap {
+		return r.newMove(answer, x, effort)
+	})
 }

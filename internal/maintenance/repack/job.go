@@ -36,6 +36,8 @@ type swap struct {
 	remaining int64
 	// narrow, if set, returns a swap of a range that touches just the given extents, or nil if those may stay where they are.
 	narrow func(extents Range, from, to int64) *swap
+	// slabWriter, if set, takes its output, whatever class that has.
+	slabWriter *chunks.SlabWriter
 	// data lies in buffer, which is lent for one round, or in that of the swap that this was narrowed from.
 	data    []byte
 	buffer  *[]byte

@@ -155,7 +155,7 @@ func (r *rescuer) watchOutages(ctx context.Context) {
 }
 
 // paced has a long look at a shard followed by as long a pause, since what cannot be moved is looked for again and again.
-func (r *rescuer) paced(ctx context.Context, shard uint32, work func() error) {
+func (r *Repacker) paced(ctx context.Context, shard uint32, work func() error) {
 	began := r.rt.Elapsed()
 	err := work()
 	r.pauseAfter(ctx, shard, min(r.rt.Elapsed()-began, shortPatience), err)

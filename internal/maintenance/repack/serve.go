@@ -37,6 +37,7 @@ const (
 func (r *Repacker) Run(ctx context.Context, name string) {
 	polls, shards := task.NewJobs[uint64](r.rt), task.NewJobs[uint32](r.rt)
 	freeing, rescues := task.NewJobs[struct{}](r.rt), r.newRescuer(name)
+	merges := r.newMerger(name)
 	task.Every(ctx, r.rt, idlePause, func() {
 		rescues.watchOutagesIfDue(ctx)
 		if r.leadsFreeing(name) && placement.Full(r.meta.Roster()) {
@@ -48,6 +49,7 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 				for _, backlog := range backlogs {
 					rescues.noteFloor(backlog)
 					r.throttle.observe(r.rt.Elapsed(), backlog, r.meta.Roster().Count(config.Repacker))
+					merges.startIfDue(ctx, backlog)
 					if backlog.Due && r.shouldServe(name, backlog.Shard) {
 						shards.Start(backlog.Shard, func() { r.workOff(ctx, name, backlog.Shard) })
 					}
@@ -59,6 +61,7 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 	shards.Wait()
 	freeing.Wait()
 	rescues.wait()
+	merges.jobs.Wait()
 }
 
 // workOff serves a shard for as long as it has much to do.

@@ -28,7 +28,12 @@ type class struct {
 }
 
 func classOf(shard uint32, s *swap) class {
-	return class{shard, s.code, len(s.data) < catalog.LargeExtent, bits.Len64(uint64(max(s.remaining, 0)/int64(time.Minute))) / 2}
+	return class{shard, s.code, len(s.data) < catalog.LargeExtent, magnitude(s.remaining)}
+}
+
+// magnitude is the same for lifetimes that are within a factor of about four.
+func magnitude(remaining int64) int {
+	return bits.Len64(uint64(max(remaining, 0)/int64(time.Minute))) / 2
 }
 
 // slabWriters holds one slab writer for each class.
@@ -54,10 +59,12 @@ func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error
 	var used []*chunks.SlabWriter
 	bySlabWriter := map[*chunks.SlabWriter][]*swap{}
 	for _, s := range swaps {
-		var slabWriter *chunks.SlabWriter
-		if len(s.data) < chunks.MaxLength {
+		slabWriter := s.slabWriter
+		switch {
+		case slabWriter != nil:
+		case len(s.data) < chunks.MaxLength:
 			slabWriter = r.sharedSlabWriter(classOf(shard, s))
-		} else {
+		default:
 			slabWriter = r.chunks.NewPackWriter(s.code, shard)
 			defer slabWriter.Close()
 		}

@@ -73,13 +73,18 @@ const residentsPage = 256
 
 // wasteful returns those of a page of holds whose slabs a full cluster should empty. There are none while repacking is paused.
 func (v *View) wasteful(page *Page) *Answer {
-	a, seen := &Answer{}, 0
 	if v.summary.RepackPaused {
-		return a
+		return &Answer{}
 	}
+	return v.packedHolds(page, func(h *Hold) bool { return wastefulShare*h.DeadBytes() >= h.WrittenBytes })
+}
+
+// packedHolds returns the wanted ones of a page of holds. It leaves out slabs that are staged, dead or still being written.
+func (v *View) packedHolds(page *Page, wanted func(*Hold) bool) *Answer {
+	a, seen := &Answer{}, 0
 	v.r.Scan(holdSpace.key(page.GetAfter()+1), holdSpace.end(), func(key, value []byte) bool {
 		h := decode[Hold](key, value)
-		if !h.Staged && h.LiveBytes > 0 && wastefulShare*h.DeadBytes() >= h.WrittenBytes && !v.leases.isOpen(h.Writer, h.Serial) {
+		if !h.Staged && h.LiveBytes > 0 && wanted(h) && !v.leases.isOpen(h.Writer, h.Serial) {
 			a.Holds = append(a.Holds, h)
 		}
 		seen++

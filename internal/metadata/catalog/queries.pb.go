@@ -43,6 +43,7 @@ type Query struct {
 	//	*Query_InventoryDigest
 	//	*Query_SlabsOn
 	//	*Query_Wasteful
+	//	*Query_SmallHolds
 	//	*Query_Residents
 	//	*Query_DependentHolds
 	//	*Query_Occupants
@@ -233,6 +234,15 @@ func (x *Query) GetWasteful() *Page {
 	return nil
 }
 
+func (x *Query) GetSmallHolds() *Page {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_SmallHolds); ok {
+			return x.SmallHolds
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetResidents() *Residents {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_Residents); ok {
@@ -347,6 +357,11 @@ type Query_Wasteful struct {
 	Wasteful *Page `protobuf:"bytes,30,opt,name=wasteful,proto3,oneof"`
 }
 
+type Query_SmallHolds struct {
+	// The holds in this page whose slabs are worth merging.
+	SmallHolds *Page `protobuf:"bytes,32,opt,name=small_holds,json=smallHolds,proto3,oneof"`
+}
+
 type Query_Residents struct {
 	Residents *Residents `protobuf:"bytes,31,opt,name=residents,proto3,oneof"`
 }
@@ -397,6 +412,8 @@ func (*Query_InventoryDigest) isQuery_Kind() {}
 func (*Query_SlabsOn) isQuery_Kind() {}
 
 func (*Query_Wasteful) isQuery_Kind() {}
+
+func (*Query_SmallHolds) isQuery_Kind() {}
 
 func (*Query_Residents) isQuery_Kind() {}
 
@@ -1562,7 +1579,7 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xaa\b\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xe3\b\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
 	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryH\x00R\tfileQuery\x12*\n" +
@@ -1584,7 +1601,9 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x05parts\x18\f \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05parts\x12+\n" +
 	"\x10inventory_digest\x18\x14 \x01(\tH\x00R\x0finventoryDigest\x124\n" +
 	"\bslabs_on\x18\x15 \x01(\v2\x17.quarry.catalog.SlabsOnH\x00R\aslabsOn\x122\n" +
-	"\bwasteful\x18\x1e \x01(\v2\x14.quarry.catalog.PageH\x00R\bwasteful\x129\n" +
+	"\bwasteful\x18\x1e \x01(\v2\x14.quarry.catalog.PageH\x00R\bwasteful\x127\n" +
+	"\vsmall_holds\x18  \x01(\v2\x14.quarry.catalog.PageH\x00R\n" +
+	"smallHolds\x129\n" +
 	"\tresidents\x18\x1f \x01(\v2\x19.quarry.catalog.ResidentsH\x00R\tresidents\x12?\n" +
 	"\x0fdependent_holds\x18n \x01(\v2\x14.quarry.catalog.PageH\x00R\x0edependentHolds\x125\n" +
 	"\toccupants\x18o \x01(\v2\x15.quarry.catalog.AuditH\x00R\toccupants\x129\n" +
@@ -1754,37 +1773,38 @@ var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	3,  // 12: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
 	5,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
 	6,  // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
-	7,  // 15: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
-	6,  // 16: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
-	8,  // 17: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
-	6,  // 18: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
-	15, // 19: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	16, // 20: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
-	17, // 21: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	16, // 22: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	18, // 23: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	19, // 24: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	20, // 25: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	21, // 26: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	22, // 27: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	8,  // 28: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	11, // 29: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	12, // 30: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	13, // 31: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	9,  // 32: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
-	23, // 33: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	24, // 34: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	15, // 35: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
-	25, // 36: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	26, // 37: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	27, // 38: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	28, // 39: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	29, // 40: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 15: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
+	7,  // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
+	6,  // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
+	8,  // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
+	6,  // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
+	15, // 20: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	16, // 21: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
+	17, // 22: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	16, // 23: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	18, // 24: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	19, // 25: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	20, // 26: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	21, // 27: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	22, // 28: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	8,  // 29: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	11, // 30: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	12, // 31: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	13, // 32: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	9,  // 33: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
+	23, // 34: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	24, // 35: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	15, // 36: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
+	25, // 37: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	26, // 38: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	27, // 39: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	28, // 40: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	29, // 41: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -1811,6 +1831,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_InventoryDigest)(nil),
 		(*Query_SlabsOn)(nil),
 		(*Query_Wasteful)(nil),
+		(*Query_SmallHolds)(nil),
 		(*Query_Residents)(nil),
 		(*Query_DependentHolds)(nil),
 		(*Query_Occupants)(nil),

@@ -66,6 +66,8 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.slabs.page(keepingQueue, q.Keeping)
 	case *Query_Wasteful:
 		return v.wasteful(q.Wasteful)
+	case *Query_SmallHolds:
+		return v.smallHolds(q.SmallHolds)
 	case *Query_Residents:
 		return v.residents(q.Residents)
 	case *Query_DependentHolds:
