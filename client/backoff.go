@@ -41,7 +41,7 @@ func (b *backoff) wait(ctx context.Context, failure error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if b.firstFailure.IsZero() {
+	if b.firstFailure.IsZero() || errors.Is(failure, errTooHasty) {
 		b.firstFailure = time.Now()
 	}
 	refusal, refused := errors.AsType[*Error](failure)

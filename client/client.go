@@ -66,8 +66,8 @@ type Client struct {
 	now func() time.Time
 	// batchBytes is how much of a batch goes into one request. It never passes batchCeiling, which a proxy's refusal lowers.
 	batchBytes, batchCeiling *atomic.Int64
-	// bodyStalled is set if the watchdog has ended the last attempt that had a body. A Shipper's repeats are requests of their own.
-	bodyStalled *atomic.Bool
+	// bodyPatience is what the last attempt that had a body has left for the next: see [sentBody]. A Shipper's repeats are requests of their own.
+	bodyPatience *atomic.Int64
 }
 
 // New returns a client. It does not contact the cluster.
@@ -91,7 +91,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 		}
 	}
 	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries), now: time.Now}
-	c.batchBytes, c.batchCeiling, c.bodyStalled = new(atomic.Int64), new(atomic.Int64), new(atomic.Bool)
+	c.batchBytes, c.batchCeiling, c.bodyPatience = new(atomic.Int64), new(atomic.Int64), new(atomic.Int64)
 	c.batchBytes.Store(maxBatchBytes)
 	c.batchCeiling.Store(maxBatchBytes)
 	for _, gateway := range cluster.Gateways {

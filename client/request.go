@@ -39,6 +39,8 @@ type request struct {
 	doubt       doubt
 	// stalls counts the attempts that the watchdog has ended.
 	stalls int
+	// patience is what its last stall has left for the next attempt: see [sentBody].
+	patience int64
 }
 
 // escape encodes a value for a query, where a gateway takes no "+" for a space.
@@ -131,13 +133,18 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 	if c.repeats && len(c.gateways) > 1 && (r.slowAnswer || r.small() && r.idempotent()) {
 		watch.alsoAsk(ctx, gateway.Frozen, r.stalls)
 	}
+	patience := max(r.patience, c.bodyPatience.Load())
+	if r.stalls > 0 {
+		patience = max(patience, firstPatience)
+	}
 	defer func() {
-		stalled := errors.Is(context.Cause(ctx), errStalled)
-		if stalled {
-			r.stalls++
+		next := int64(0)
+		if errors.Is(context.Cause(ctx), errStalled) {
+			next = nextPatience(patience, context.Cause(ctx))
+			r.stalls, r.patience = r.stalls+1, next
 		}
 		if r.body.size != 0 {
-			c.bodyStalled.Store(stalled)
+			c.bodyPatience.Store(next)
 		}
 	}()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -165,7 +172,7 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 		message.ContentLength = r.body.size
 		message.Body = &sentBody{
 			ctx: ctx, source: r.body.open(), size: r.body.size, watch: watch, progress: r.progress, departure: d,
-			afterStall: r.stalls > 0 || c.bodyStalled.Load(),
+			patience: patience,
 		}
 	}
 

@@ -179,7 +179,6 @@ func TestAStallThatIsOverLengthensNoLaterWait(t *testing.T) {
 
 // The gateway answers probes, but the connections of two attempts in a row lead nowhere.
 func TestASecondLostConnectionIsLeftAsSoonAsTheFirst(t *testing.T) {
-	knownbug.Open(t, "stall-makes-later-hangs-last-minutes")
 	const stall = time.Second
 	var puts atomic.Int32
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -217,5 +216,28 @@ func TestABodyThatIsSlowInATunnelWithOneQueueGetsThrough(t *testing.T) {
 	c := connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{RetryFor: 5 * stall, StallTimeout: stall})
 	if _, err := c.File("default", "slow").Put(t.Context(), bytes.NewReader(make([]byte, 3<<20))); errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("the gateway's answer was not waited for: %v", err)
+	}
+}
+
+// The body needs more than the attempt after the first stall gets, and RetryFor is over before that attempt is.
+func TestTheWaitForASlowBodyGrowsUntilItIsEnough(t *testing.T) {
+	t.Parallel()
+	const stall = time.Second
+	var puts atomic.Int32
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, _ = io.Copy(io.Discard, r.Body); r.URL.Path == "/healthz" {
+			return
+		}
+		puts.Add(1)
+		select {
+		case <-time.After(4 * stall):
+			w.WriteHeader(http.StatusTeapot)
+		case <-r.Context().Done():
+		}
+	}))
+	defer gateway.Close()
+	c := connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{RetryFor: 2 * stall, StallTimeout: stall})
+	if _, err := c.File("default", "slow").Put(t.Context(), bytes.NewReader(make([]byte, 3<<20))); errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("it gave up after %d attempts: %v", puts.Load(), err)
 	}
 }

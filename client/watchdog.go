@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"sync/atomic"
@@ -22,7 +23,15 @@ const restlessAfter = 2
 // A link that is merely slow passes on at least leastProgress of them within a timeout.
 const mostBuffered, leastProgress = 8 << 20, 128 << 10
 
-var errStalled = errors.New("the gateway stalled")
+// A lost connection looks like such a link. So the attempt after a stall gets only firstPatience more timeouts,
+// and each that follows three times as many in all as the one that has used them up.
+const firstPatience = 2
+
+var (
+	errStalled = errors.New("the gateway stalled")
+	// errTooHasty ends an attempt that has used up its patience. It does not count against RetryFor, or the longer waits would never come.
+	errTooHasty = fmt.Errorf("%w, or the link is very slow", errStalled)
+)
 
 // watchdog ends an attempt on a gateway that is frozen or cut off. It runs only
 // while the gateway is being waited for, so a transfer may take any time, and
@@ -39,6 +48,8 @@ type watchdog struct {
 	// extensions is how often the wait for a body's buffered bytes may begin anew, if the gateway has just answered a probe.
 	extensions atomic.Int64
 	pauses     atomic.Int64
+	// curtailed is set if the extensions are fewer than a slow link may need.
+	curtailed atomic.Bool
 }
 
 func startWatchdog(ctx context.Context, timeout time.Duration, probe func(context.Context) bool) (context.Context, *watchdog) {
@@ -68,6 +79,9 @@ func startWatchdog(ctx context.Context, timeout time.Duration, probe func(contex
 func (w *watchdog) extendOrEnd(ctx context.Context, probe func(context.Context) bool) {
 	pauses := w.pauses.Load()
 	if w.extensions.Add(-1) < 0 {
+		if w.curtailed.Load() {
+			w.cancel(errTooHasty)
+		}
 		w.cancel(errStalled)
 		return
 	}
@@ -81,6 +95,14 @@ func (w *watchdog) extendOrEnd(ctx context.Context, probe func(context.Context) 
 	default:
 		w.cancel(errStalled)
 	}
+}
+
+// nextPatience returns the patience for the attempt after one that has stalled.
+func nextPatience(patience int64, cause error) int64 {
+	if errors.Is(cause, errTooHasty) {
+		return 3*patience + 2
+	}
+	return max(patience, firstPatience)
 }
 
 // hurriedKey holds a [Shipper]'s Hurried in a context.
@@ -164,8 +186,8 @@ type sentBody struct {
 	watch      *watchdog
 	progress   func(sentBytes int64)
 	departure  *departure
-	// afterStall is set if the attempt before this one has stalled, which may have been for a slow link.
-	afterStall bool
+	// patience bounds the extensions. It is zero unless the attempt before this one has stalled, which may have been for a slow link.
+	patience int64
 }
 
 func (b *sentBody) Read(buffer []byte) (int, error) {
@@ -175,9 +197,9 @@ func (b *sentBody) Read(buffer []byte) (int, error) {
 	if b.sent += int64(n); b.progress != nil {
 		b.progress(b.sent)
 	}
-	if b.afterStall {
-		b.watch.extensions.Store(min(b.sent, mostBuffered) / leastProgress)
-	}
+	needed := min(b.sent, mostBuffered) / leastProgress
+	b.watch.extensions.Store(min(needed, b.patience))
+	b.watch.curtailed.Store(b.patience > 0 && b.patience < needed)
 	if b.sent == b.size || errors.Is(err, io.EOF) {
 		// The transport may read on after the attempt has ended, which by then passes for incomplete.
 		if b.departure.noteSent(); b.ctx.Err() != nil {

@@ -10,6 +10,8 @@
 
 **Tests.** `TestAStallThatIsOverLengthensNoLaterWait`. The tester's script passes.
 
-**Cost.** If that very attempt also loses its connection alone, beside a gateway that answers, it still waits as for a slow link.
+**The second fix.** If that very attempt also lost its connection alone, beside a gateway that answers, it still waited as for a slow link: up to 16 minutes. The client cannot tell the two apart,
+so the wait now triples from attempt to attempt: 15 s, 45 s, 135 s, up to what the body may need. Such attempts do not use up `RetryFor`, or a slow put that got through before would now fail.
+Asking the gateway how much of the body it has would be exact, but a balancer may send that question to another gateway. Tests: `TestASecondLostConnectionIsLeftAsSoonAsTheFirst`, `TestTheWaitForASlowBodyGrowsUntilItIsEnough`.
 
-**What remains.** That wait can last 16 minutes, where 15 s were promised. `TestASecondLostConnectionIsLeftAsSoonAsTheFirst` is marked.
+**Cost.** A second lost connection costs 45 s, not 15. A body that takes over 45 s in hidden buffers wastes more attempts than one.
