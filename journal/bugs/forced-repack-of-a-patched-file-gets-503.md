@@ -12,4 +12,4 @@
 
 **Cost.** Those newer bytes are left to the background. Overwrites that keep hitting new places can still use up the 16 tries.
 
-**What remains.** That ends in 503, and is listed with [its relatives](forced-repack-gets-503-after-a-delete-or-new-expiry.md). `TestARepackOfALongFileOutlastsOverwritesInEverNewPlaces` is marked.
+That was [mended later](forced-repack-gets-503-after-a-delete-or-new-expiry.md).

@@ -51,6 +51,8 @@ type swap struct {
 	uncertain bool
 	// starved is set if even the emergency space had no room for it.
 	starved bool
+	// renewable is set for the swaps of a requested repack that can no longer be refused as a whole. They are all of one file.
+	renewable bool
 	// lost is set if it failed only for extents that are lost, which the next plan leaves out.
 	lost bool
 }
@@ -60,6 +62,26 @@ func (s *swap) failed() bool {
 }
 
 func (s *swap) refused() bool { return s.result.GetOutcome() == catalog.Outcome_OUTCOME_INPUTS_CHANGED }
+
+func (s *swap) refusedFor(inputs ...entry.Input) bool {
+	return s.refused() && slices.Contains(inputs, entry.Input(s.result.ChangedInput))
+}
+
+func (s *swap) overwritten() bool {
+	return s.refusedFor(entry.InputCreated, entry.InputSize, entry.InputExtents)
+}
+
+func (s *swap) wantsRenewal() bool {
+	return s.renewable && s.refusedFor(entry.InputExpiry, entry.InputHorizon, entry.InputLinks)
+}
+
+// reached is where the next window begins, or zero. That is behind the swaps that have failed, so that those starve no others.
+func (j *job) reached() int64 {
+	if slices.ContainsFunc(j.swaps, (*swap).failed) && j.plan.Cursor != 0 {
+		return max(j.plan.Cursor, j.swaps[len(j.swaps)-1].request.To)
+	}
+	return j.plan.Cursor
+}
 
 func (j *job) swapped() bool {
 	return slices.ContainsFunc(j.swaps, func(s *swap) bool { return !s.failed() })
@@ -77,7 +99,7 @@ func (j *job) starved() bool {
 func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, fileQueries []*catalog.FileQuery, effort Effort) (jobs []*job, err error) {
 	answers, err := r.look(ctx, shard, cover, fileQueries)
 	for _, answer := range answers {
-		jobs = append(jobs, r.newJob(answer, effort, 0))
+		jobs = append(jobs, r.newJob(answer, effort, detour{}))
 	}
 	return jobs, err
 }
@@ -105,7 +127,7 @@ func (r *Repacker) look(ctx context.Context, shard uint32, cover *lease.Read, fi
 	return answers, err
 }
 
-func (r *Repacker) newJob(answer *catalog.Answer, effort Effort, hotAfter int64) *job {
+func (r *Repacker) newJob(answer *catalog.Answer, effort Effort, around detour) *job {
 	e := answer.Entry
 	j, remaining := &job{entry: e, extents: len(answer.Extents)}, e.ExpiresAt()-answer.Now
 	if j.postponed = effort != Thorough && remaining < int64(aboutToExpire) && !outlivesItsExpiries(e); j.postponed {
@@ -116,7 +138,7 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort, hotAfter int64)
 	}
 	window := Window{Entry: e, Code: j.code, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}, Now: answer.Now}
 	window.LongestChunk, window.AllEmptiedAt = r.chunks.LongestChunk(), placement.AllEmptiedAt(r.meta.Roster())
-	window.HotAfter = hotAfter
+	window.HotAfter, window.Narrowings = around.hotAfter, around.narrowings
 	for _, hold := range answer.Holds {
 		window.Sparse[hold.Slab] = hold.Sparse
 	}
@@ -171,7 +193,7 @@ func (j *job) report() *catalog.RepackReport {
 	e := j.entry
 	report := &catalog.RepackReport{
 		File: e.Id, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion,
-		Cursor: j.plan.Cursor, Tail: j.plan.Tail, Incomplete: j.plan.Incomplete, Code: j.code,
+		Cursor: j.reached(), Tail: j.plan.Tail, Incomplete: j.plan.Incomplete, Code: j.code,
 	}
 	if j.postponed {
 		report.PostponeUntil = e.ExpiresAt()
@@ -181,9 +203,6 @@ func (j *job) report() *catalog.RepackReport {
 		if !s.proposed && s.refused() {
 			report.Refusals = append(report.Refusals, s.result.ChangedInput)
 		}
-	}
-	if slices.ContainsFunc(j.swaps, (*swap).failed) && report.Cursor != 0 {
-		report.Cursor = max(report.Cursor, j.swaps[len(j.swaps)-1].request.To)
 	}
 	return report
 }

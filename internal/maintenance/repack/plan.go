@@ -47,6 +47,8 @@ type Window struct {
 	Lost func(*entry.Extent) bool
 	// HotAfter, if not zero, makes hot spots of all staged extents that were written later.
 	HotAfter int64
+	// Narrowings is what a thorough plan has in place of the file's recent refusals.
+	Narrowings uint32
 }
 
 // Range is consecutive extents, to be rewritten by one swap.
@@ -108,7 +110,7 @@ func NewPlan(w Window, effort Effort) Plan {
 
 // planAround leaves out the hot spots, and the extents that stay.
 func (w Window) planAround(stays func(*entry.Extent) bool, effort Effort) Plan {
-	var refusals uint32
+	refusals := w.Narrowings
 	if effort != Thorough {
 		refusals = w.Entry.GetProgress().GetRefusals()
 	}
