@@ -10,7 +10,8 @@ TOOLS         = $(CURDIR)/bin/tools
 # those packages. Turn it on ("make test-tools") after a change to the APIs, the console or the metrics. No
 # journal entry treats the tag: see test/README.md.
 TOOL_TESTS    = ./test/console ./test/ffmpeg ./test/monitoring ./test/proxies ./test/s3tools ./test/shippers
-TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone nginx haproxy
+TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone nginx libnginx-mod-stream haproxy
+HLS_JS        = 1.7.5
 
 # Debian's rsyslog and syslog-ng exclude each other, and each would become the machine's logger.
 # So they are only unpacked, and just their libraries are installed.
@@ -71,7 +72,13 @@ bin/shippers/usr:
 	cd bin/shippers && { apt-get download -qq $(SHIPPER_PACKAGES) || { apt-get update -qq && apt-get download -qq $(SHIPPER_PACKAGES); }; }
 	cd bin/shippers && for package in *.deb; do dpkg -x $$package unpacked || exit; done && mv unpacked/usr usr
 
-test-tools: shippers
+# npm checks the archive against the registry's digest, and runs nothing of it.
+bin/hls/hls.min.js:
+	command -v npm >/dev/null || { $(call install,npm); }
+	mkdir -p bin/hls && cd bin/hls && npm pack --silent hls.js@$(HLS_JS) >/dev/null
+	tar -xzf bin/hls/hls.js-$(HLS_JS).tgz -C bin/hls --strip-components 2 package/dist/hls.min.js
+
+test-tools: shippers bin/hls/hls.min.js
 	$(call install,$(TOOL_PACKAGES))
 	$(GO_TEST) -tags tools $(TOOL_TESTS)
 

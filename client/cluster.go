@@ -93,6 +93,8 @@ func (c Cluster) TLSConfig() (*tls.Config, error) {
 			return nil, errors.New("the cluster's ca is not a PEM certificate")
 		}
 		config.VerifyConnection = c.refuseRemoved
+		// The first asks a gateway that also has its operator's certificate for the one of this CA.
+		config.NextProtos = []string{"quarry-cluster-ca", "http/1.1"}
 	}
 	return config, nil
 }

@@ -23,7 +23,7 @@ func roleCommands() []*cobra.Command {
 }
 
 func roleCommand(role config.Role, short string) *cobra.Command {
-	var identityDir, dir string
+	var identityDir, dir, certificate, key string
 	cmd := &cobra.Command{
 		Use:   string(role) + " --identity DIR --dir DIR",
 		Short: short,
@@ -54,6 +54,11 @@ func roleCommand(role config.Role, short string) *cobra.Command {
 				return err
 			}
 			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)).With("node", identity.Name)
+			if certificate != "" {
+				if err := identity.ServeCertificate(certificate, key, logger); err != nil {
+					return err
+				}
+			}
 			if err := node.Run(ctx, identity, dir, logger); errors.Is(err, node.ErrRemoved) {
 				logger.Warn(err.Error()) // No failure, which a service manager would answer with a restart.
 			} else if err != nil {
@@ -64,5 +69,10 @@ func roleCommand(role config.Role, short string) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&identityDir, "identity", "", "the node's identity `folder`, from \"quarry init\"")
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's data `folder`")
+	if role == config.Gateway {
+		cmd.Flags().StringVar(&certificate, "tls-cert", "", "serve HTTPS with your own certificate and its chain, from this PEM `file`, which is read again when it changes")
+		cmd.Flags().StringVar(&key, "tls-key", "", "the PEM `file` with that certificate's key")
+		cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	}
 	return cmd
 }

@@ -100,7 +100,7 @@ there is one of that name, and otherwise a key in the bucket "default".
 	}
 	group("Read and write", a.putCommand(), a.getCommand(), a.catCommand(), a.appendCommand(), a.tailCommand(), a.grepCommand(), a.truncateCommand())
 	group("Manage files", a.lsCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
-		a.expireCommand(), a.tierCommand(), a.bucketCommand())
+		a.expireCommand(), a.shareCommand(), a.tierCommand(), a.bucketCommand())
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())
 	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.recoverCommand())
 	group("Run one node", roleCommands()...)

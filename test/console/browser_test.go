@@ -30,6 +30,15 @@ func startBrowser() (context.Context, context.CancelFunc) {
 	return chromedp.NewExecAllocator(context.Background(), options...)
 }
 
+// newTab is a page whose errors fail nothing.
+func newTab(t *testing.T) page {
+	browser, closeBrowser := startBrowser()
+	tab, closeTab := chromedp.NewContext(browser)
+	t.Cleanup(func() { closeTab(); closeBrowser() })
+	page{t, tab}.await("'started'", "started")
+	return page{t, tab}
+}
+
 func visit(t *testing.T, cluster *testcluster.Cluster) page {
 	browser, closeBrowser := startBrowser()
 	ctx, closeTab := chromedp.NewContext(browser)

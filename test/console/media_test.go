@@ -26,16 +26,13 @@ func viewer(t *testing.T) func(contentType string, content []byte) page {
 		r.Out.URL.Scheme, r.Out.URL.Host, _ = strings.Cut(file.Gateway.URL, "://")
 		r.Out.Header.Set("Authorization", "Bearer "+file.Gateway.Token)
 	}})
-	browser, closeBrowser := startBrowser()
-	tab, closeTab := chromedp.NewContext(browser)
-	t.Cleanup(func() { closeTab(); closeBrowser(); proxy.Close() })
-	page{t, tab}.await("'started'", "started")
-	opened := 0
+	t.Cleanup(proxy.Close)
+	tab, opened := newTab(t), 0
 	return func(contentType string, content []byte) page {
 		opened++
 		file.Beside(opened).Put(content, "Content-Type: "+contentType)
-		page{t, tab}.do(chromedp.Navigate(proxy.URL + file.Beside(opened).Path()))
-		return page{t, tab}
+		tab.do(chromedp.Navigate(proxy.URL + file.Beside(opened).Path()))
+		return tab
 	}
 }
 

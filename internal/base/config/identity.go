@@ -32,6 +32,8 @@ type Identity struct {
 	certificate tls.Certificate
 	ca          *x509.CertPool
 	founding    bool
+	// operators is set by ServeCertificate.
+	operators *operatorCertificate
 }
 
 // Load reads an identity directory.
@@ -105,7 +107,11 @@ func (i *Identity) PeerTLS() *tls.Config {
 // instead of certificates. It sends no session ticket: that would lie unread in the socket of a client
 // that only writes, whose kernel would then reset the connection at its close and drop the unsent bytes.
 func (i *Identity) PublicTLSConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{i.certificate}, SessionTicketsDisabled: true}
+	config := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{i.certificate}, SessionTicketsDisabled: true}
+	if i.operators != nil {
+		config.Certificates, config.GetCertificate = nil, i.publicCertificate
+	}
+	return config
 }
 
 // Founding reports whether, when it was loaded, this was a founding meta node

@@ -14,7 +14,7 @@ const Path = "/console/"
 
 // policy lets the page run only its own files, talk only to its own gateway, and
 // turn no string into markup. File names come from anyone who may write.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; media-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
 //go:embed site

@@ -1,5 +1,6 @@
 // One file's layout as it changes, with the earlier ones below it on the same scale.
 
+import { offerContent, withdrawContent } from './content.js';
 import { byId, figure, html, legendEntry } from './dom.js';
 import { bytes, clock, count, legible, plural } from './format.js';
 import * as gateway from './gateway.js';
@@ -66,7 +67,9 @@ function hide(reason) {
 }
 
 async function look(bucket, key, signal) {
-  const extents = Number((await gateway.describe(bucket, key, signal)).get('Quarry-Extents'));
+  const headers = await gateway.describe(bucket, key, signal);
+  const extents = Number(headers.get('Quarry-Extents'));
+  offerContent(bucket, key, headers.get('Content-Type'));
   if (extents <= mostExtents) return show(await gateway.layout(bucket, key, signal));
   byId('repack').hidden = false;
   hide(`It has ${count(extents)} pieces, and will be drawn once it has no more than ${count(mostExtents)}.`);
@@ -85,6 +88,7 @@ async function repack(bucket, key) {
 export function watchFile(bucket, key) {
   if (!watcher.begin(bucket, key)) return;
   [layout, outlines] = [undefined, []];
+  withdrawContent();
   byId('file-name').textContent = key ? legible(`${bucket}/${key}`) : 'Layout';
   byId('piece').textContent = hint;
   Object.assign(byId('repack'), { hidden: true, disabled: false, onclick: () => repack(bucket, key) });

@@ -9,9 +9,10 @@ export class Refusal extends Error {
   }
 }
 
+const authorization = () => ({ Authorization: `Bearer ${sessionStorage.getItem('token')}` });
+
 async function request(method, target, signal = AbortSignal.timeout(requestTimeout)) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem('token')}` };
-  const response = await fetch(target, { method, headers, signal, cache: 'no-store' });
+  const response = await fetch(target, { method, headers: authorization(), signal, cache: 'no-store' });
   if (!response.ok) {
     const problem = await response.json().catch(() => ({ message: `the gateway answered ${response.status}` }));
     throw new Refusal(response.status, problem.message);
@@ -20,7 +21,7 @@ async function request(method, target, signal = AbortSignal.timeout(requestTimeo
 }
 
 // The whole name is one segment of the path, or the browser would resolve a key such as "../a".
-const path = (bucket, key) => `/v1/files/${encodeURIComponent(`${bucket}/${key}`)}`;
+const path = (bucket, key, route = 'files') => `/v1/${route}/${encodeURIComponent(`${bucket}/${key}`)}`;
 
 export const status = async () => (await request('GET', '/v1/status')).json();
 
@@ -38,3 +39,17 @@ export async function layout(bucket, key, signal) {
 }
 
 export const repack = (bucket, key, signal) => request('POST', `${path(bucket, key)}?repack`, signal);
+
+export const share = async (bucket, prefix, seconds, signal) =>
+  (await (await request('POST', `${path(bucket, prefix, 'shares')}?seconds=${seconds}`, signal)).json()).path;
+
+// fetch cannot tell how much of a body it has sent.
+export const put = (bucket, key, file, conditions, progress) => new Promise((resolve, reject) => {
+  const upload = Object.assign(new XMLHttpRequest(), { responseType: 'json' });
+  upload.open('PUT', path(bucket, key));
+  for (const [name, value] of Object.entries({ ...authorization(), ...conditions })) upload.setRequestHeader(name, value);
+  upload.upload.onprogress = ({ loaded, total }) => progress(loaded / total);
+  upload.onerror = () => reject(new Error('the connection broke, so it may or may not be stored'));
+  upload.onload = () => (upload.status === 200 ? resolve() : reject(new Refusal(upload.status, upload.response?.message ?? `the gateway answered ${upload.status}`)));
+  upload.send(file);
+});

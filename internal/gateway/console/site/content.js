@@ -1,0 +1,78 @@
+// Plays, downloads and uploads files. A player or a download sends no token, so each gets a shared URL.
+
+import { byId, html } from './dom.js';
+import { legible } from './format.js';
+import * as gateway from './gateway.js';
+import { here, link } from './place.js';
+
+const playSeconds = 12 * 3600;
+const downloadSeconds = 3600;
+
+// ffmpeg gives its uploads no type, so the name counts too.
+const players = [
+  ['video', /^video\/|mpegurl/i, /\.(m3u8|mp4|m4v|webm|mkv|mov|ogv)$/i],
+  ['audio', /^audio\//i, /\.(mp3|m4a|aac|ogg|oga|opus|flac|wav)$/i],
+  ['img', /^image\//i, /\.(jpe?g|png|gif|webp|avif)$/i],
+];
+
+const folderOf = (key) => key.slice(0, key.lastIndexOf('/') + 1);
+const report = (id, text) => (byId(id).textContent = legible(text));
+
+let offers = new AbortController();
+
+async function play(bucket, key, tag, signal) {
+  const folder = folderOf(key); // A playlist's segments lie beside it.
+  const shared = await gateway.share(bucket, folder, playSeconds, signal);
+  const player = html(tag, { src: shared + encodeURIComponent(key.slice(folder.length)), controls: '', autoplay: '', alt: legible(key) });
+  player.onerror = () => signal.aborted || report('file-note', 'This browser cannot play it.');
+  byId('player').replaceChildren(player);
+}
+
+async function download(bucket, key, signal) {
+  html('a', { href: await gateway.share(bucket, key, downloadSeconds, signal), download: key.slice(folderOf(key).length) }).click();
+}
+
+// withdrawContent ends what offerContent has begun.
+export function withdrawContent() {
+  offers.abort();
+  offers = new AbortController();
+  byId('player').replaceChildren();
+  byId('play').hidden = byId('download').hidden = true;
+}
+
+export function offerContent(bucket, key, type) {
+  const { signal } = offers;
+  const failed = (error) => signal.aborted || report('file-note', error.message);
+  const [tag] = players.find(([, types, names]) => types.test(type) || names.test(key)) ?? [];
+  Object.assign(byId('play'), { hidden: !tag, textContent: tag === 'img' ? 'Show' : 'Play', onclick: () => play(bucket, key, tag, signal).catch(failed) });
+  Object.assign(byId('download'), { hidden: false, onclick: () => download(bucket, key, signal).catch(failed) });
+}
+
+// uploadOne reports whether the file was stored.
+async function uploadOne(bucket, key, file) {
+  const progress = (share) => report('uploaded', `Uploading ${file.name}: ${Math.floor(100 * share)} %`);
+  const found = await gateway.describe(bucket, key).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
+  if (found && !confirm(`Replace ${legible(key)}?`)) return false;
+  await gateway.put(bucket, key, file, found ? { 'If-Match': found.get('ETag') } : { 'If-None-Match': '*' }, progress);
+  return true;
+}
+
+async function upload(files) {
+  const { bucket, prefix = '' } = here();
+  const outcomes = [];
+  byId('upload').disabled = true;
+  for (const file of files) {
+    const key = folderOf(prefix) + file.name;
+    const stored = await uploadOne(bucket, key, file).catch((error) => error);
+    outcomes.push(stored instanceof Error ? `${key} failed: ${stored.message}.` : `${key} was ${stored ? 'stored' : 'left as it is'}.`);
+    if (stored === true && here().bucket === bucket) location.replace(link({ key }));
+  }
+  byId('upload').disabled = false;
+  report('uploaded', outcomes.join(' '));
+}
+
+byId('upload').onclick = () => byId('chosen').click();
+byId('chosen').onchange = ({ target }) => {
+  upload([...target.files]);
+  target.value = '';
+};
