@@ -20,7 +20,7 @@ func (s *Service) LimitBorrowing(bytes int64) {
 
 // Reserved is all the memory and temporary files that requests hold.
 func (s *Service) Reserved() (held int64) {
-	for _, limit := range []*flow.Limit{s.receiver.smallMemory, s.receiver.streamMemory, s.scratch.openFiles, s.finder.memory, s.fetcher.readAheadMemory} {
+	for _, limit := range []*flow.Limit{s.receiver.smallMemory, s.receiver.streamMemory, s.scratch.openFiles, s.finder.memory, s.fetcher.readAheadMemory, s.watcher.memory} {
 		held += limit.Usage().Held
 	}
 	return held

@@ -9,7 +9,7 @@
 //	stager     stage.go    batches short bodies into staging slabs, and group-commits them
 //	finder     find.go     looks a file up, and fetches the layout of one version
 //	fetcher    read.go     reads that version's bytes from the stores, with read-ahead
-//	watcher    watches.go  waits for a file to change, with one long poll for all its followers
+//	watcher    feeds.go    waits for a file to change, with one long poll and one read for all its followers
 //	lister     list.go     merges the shards' names into the pages of a listing
 package files
 
@@ -64,7 +64,7 @@ func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, 
 	s.committer = &committer{router: ro, stager: s.stager}
 	s.finder = &finder{router: ro, scratch: s.scratch}
 	s.fetcher = &fetcher{rt: rt, finder: s.finder, chunks: data, buffers: &s.buffers, throttle: throttle}
-	s.watcher = &watcher{router: ro, fetcher: s.fetcher, watches: map[watchID]*watch{}}
+	s.watcher = &watcher{router: ro, fetcher: s.fetcher, feeds: map[feedID]*feed{}}
 	s.lister = &lister{router: ro, finder: s.finder}
 	s.setLimits()
 	return s, removeScratchFiles(scratch)

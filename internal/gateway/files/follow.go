@@ -1,13 +1,19 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 // FollowEnd is why following a file ended.
@@ -19,6 +25,9 @@ const (
 	Deleted FollowEnd = "deleted"
 	Expired FollowEnd = "expired"
 )
+
+// followerTimeout bounds how long a follower waits for an overload to pass.
+const followerTimeout = 10 * time.Minute
 
 var errLeftBehind = fmt.Errorf("%w: it went before its follower had all of it", ErrNotFound)
 
@@ -36,51 +45,123 @@ func (s *Service) Follow(ctx context.Context, name string, from int64, begin fun
 	if err != nil {
 		return "", err
 	}
-	last := r.Info
-	target := &catalog.Target{Pointer: &catalog.Pointer{File: last.File}, Origin: r.version.first.Origin}
-	if err := begin(last); err != nil {
+	if err := begin(r.Info); err != nil {
 		r.Close()
 		return "", err
 	}
-	for {
-		_, err := r.WriteTo(w)
-		r.Close()
-		if err != nil {
+	f := &follower{router: s.router, watcher: s.watcher, client: w, confinedTo: confinement(ctx, name)}
+	f.target = &catalog.Target{Pointer: &catalog.Pointer{File: r.Info.File}, Origin: r.version.first.Origin}
+	defer s.watcher.leave(f)
+	var end FollowEnd
+	for err = f.write(r); err == nil && end == ""; {
+		end, err = f.goOn(ctx)
+	}
+	return end, err
+}
+
+// follower is one client's place in a file.
+type follower struct {
+	*router
+	watcher    *watcher
+	client     io.Writer
+	target     *catalog.Target
+	confinedTo string
+	// from is the next byte to write, and seen the last version that it has read by itself.
+	from int64
+	seen *catalog.Info
+	feed *feed
+}
+
+// goOn takes one step, which ends within seconds unless it is a write.
+func (f *follower) goOn(ctx context.Context) (FollowEnd, error) {
+	if err := cmp.Or(ctx.Err(), keyring.From(ctx).Check(ctx)); err != nil {
+		return "", err
+	}
+	f.watcher.enter(f)
+	s := f.watcher.nextStep(f)
+	switch {
+	case s.piece != nil:
+		defer f.watcher.release(s.piece)
+		return "", f.writePiece(ctx, s.piece)
+	case s.after != nil:
+		if r, err := f.watcher.lead(ctx, f, s); r != nil {
+			return "", f.write(r)
+		} else if err != nil {
 			return "", err
 		}
-		var end FollowEnd
-		if r, end, err = s.followOn(ctx, name, target, last, r.Range.To); r == nil {
-			return end, err
+	}
+	if s.round != nil && (!f.rt.Wait(ctx, s.round.done, task.Forever) || !s.round.failed) {
+		return "", nil
+	}
+	return f.readAlone(ctx)
+}
+
+// write uses a reader up.
+func (f *follower) write(r *Reader) error {
+	defer r.Close()
+	f.from, f.seen = r.Range.To, r.Info
+	_, err := r.WriteTo(f.client)
+	return err
+}
+
+func (f *follower) writePiece(ctx context.Context, p *piece) error {
+	for window := range slices.Chunk(p.data[f.from-p.From:], ownWindowBytes) {
+		if err := keyring.From(ctx).Check(ctx); err != nil {
+			return err
 		}
-		last = r.Info
+		sender.From(ctx).Progress()
+		if _, err := f.client.Write(window); err != nil {
+			return err
+		}
+	}
+	f.from = p.To
+	return nil
+}
+
+// isGone counts a file that has moved to another bucket as deleted, as far as this key can see.
+func isGone(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, errOtherBucket) }
+
+// readAlone writes the rest of the file as it is now, or says why there is none.
+func (f *follower) readAlone(ctx context.Context) (FollowEnd, error) {
+	switch r, err := f.openRest(ctx); {
+	case err == nil && r.Info.RewriteVersion != f.seen.RewriteVersion:
+		r.Close()
+		return Changed, nil
+	case err == nil:
+		return "", f.write(r)
+	case !isGone(err):
+		return "", err
+	}
+	answer, err := f.meta.Ask(ctx, entry.ShardOf(f.seen.File), (&catalog.FileQuery{Target: f.target, ConfinedTo: f.confinedTo}).Query())
+	switch ending := answer.GetEnding(); {
+	case err != nil:
+		return "", err
+	case ending.GetSuccessor() != 0:
+		f.target.Origin = ending.Successor
+		return "", nil
+	case ending != nil && ending.RewriteVersion != f.seen.RewriteVersion:
+		return Changed, nil
+	case ending == nil || ending.Size > f.from:
+		return "", errLeftBehind
+	case ending.Expired:
+		return Expired, nil
+	default:
+		return Deleted, nil
 	}
 }
 
-// followOn opens the rest of a file from an offset on, or says why there is none.
-func (s *Service) followOn(ctx context.Context, name string, target *catalog.Target, last *catalog.Info, from int64) (*Reader, FollowEnd, error) {
-	for confinedTo := confinement(ctx, name); ; {
-		r, err := s.watcher.openNext(ctx, target, Range{from, entry.MaxSize}, watchID{last.File, target.Origin, last.Version, confinedTo})
-		switch {
-		case err == nil && r.Info.RewriteVersion != last.RewriteVersion:
-			r.Close()
-			return nil, Changed, nil
-		case !errors.Is(err, ErrNotFound) && !errors.Is(err, errOtherBucket): // A file that has moved is deleted, as far as this key can see.
-			return r, "", err
-		}
-		answer, err := s.meta.Ask(ctx, entry.ShardOf(last.File), (&catalog.FileQuery{Target: target, ConfinedTo: confinedTo}).Query())
-		switch ending := answer.GetEnding(); {
-		case err != nil:
-			return nil, "", err
-		case ending.GetSuccessor() != 0:
-			target.Origin = ending.Successor
-		case ending != nil && ending.RewriteVersion != last.RewriteVersion:
-			return nil, Changed, nil
-		case ending == nil || ending.Size > from:
-			return nil, "", errLeftBehind
-		case ending.Expired:
-			return nil, Expired, nil
-		default:
-			return nil, Deleted, nil
+// openRest waits for an overload to pass. One large append makes all of a file's
+// followers want memory at once, and it is too late to tell them to come back.
+func (f *follower) openRest(ctx context.Context) (*Reader, error) {
+	ask := func(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery) (*catalog.Answer, error) {
+		fileQuery.ConfinedTo = f.confinedTo
+		return f.watcher.fetcher.finder.ask(ctx, shard, fileQuery)
+	}
+	backoff := task.Backoff{First: 10 * time.Millisecond, Longest: time.Second}
+	for deadline := f.rt.Elapsed() + followerTimeout; ; {
+		r, err := f.watcher.fetcher.open(ctx, f.target, Range{f.from, entry.MaxSize}, ask)
+		if !errors.Is(err, ErrOverloaded) || f.rt.Elapsed() > deadline || !backoff.Sleep(ctx, f.rt) {
+			return r, err
 		}
 	}
 }

@@ -34,6 +34,7 @@ func (s *Service) setLimits() {
 	// No request waits for these bytes: they only make it faster.
 	s.receiver.streamMemory = limit(512<<20, 0)
 	s.fetcher.readAheadMemory = limit(256<<20, 0)
+	s.watcher.memory = limit(128<<20, 0)
 
 	s.scratch.openFiles = limit(MaxScratchFiles, memoryWait)
 	s.receiver.draining = flow.NewSemaphore(s.rt, 16)
@@ -61,7 +62,7 @@ func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
 		"upload_memory": s.receiver.streamMemory, "read_ahead_memory": s.fetcher.readAheadMemory, "temporary_files": s.scratch.openFiles,
 		"decoding_memory": s.decodingMemory, "small_writes": s.stager.admission.Limit, "fetches": s.fetcher.fetches, "follows": s.follows,
 		"listings": s.lister.listings, "long_layouts": s.finder.scans, "layout_requests": s.layouts, "stranded_writes": s.committer.stranded,
-		"ingest_memory": s.ingestMemory,
+		"ingest_memory": s.ingestMemory, "follow_memory": s.watcher.memory,
 	} {
 		visit(name, limit)
 	}
