@@ -1924,6 +1924,195 @@ func (x *LifetimeChange) GetAt() int64 {
 	return 0
 }
 
+// Past is what a file takes along into another cluster, beside what any put can set.
+type Past struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CreatedAt   int64                  `protobuf:"varint,1,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	ModifiedAt  int64                  `protobuf:"varint,2,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	LastNamedAt int64                  `protobuf:"varint,3,opt,name=last_named_at,json=lastNamedAt,proto3" json:"last_named_at,omitempty"`
+	TierSetAt   int64                  `protobuf:"varint,4,opt,name=tier_set_at,json=tierSetAt,proto3" json:"tier_set_at,omitempty"`
+	// Rules gave the expiry, and not a request. The next two are as in an Entry.
+	Ruled    bool   `protobuf:"varint,5,opt,name=ruled,proto3" json:"ruled,omitempty"`
+	RuledAs  string `protobuf:"bytes,6,opt,name=ruled_as,json=ruledAs,proto3" json:"ruled_as,omitempty"`
+	Ingested bool   `protobuf:"varint,7,opt,name=ingested,proto3" json:"ingested,omitempty"`
+	// The file has no name but guest links.
+	Guest         bool `protobuf:"varint,8,opt,name=guest,proto3" json:"guest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past) Reset() {
+	*x = Past{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past) ProtoMessage() {}
+
+func (x *Past) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past.ProtoReflect.Descriptor instead.
+func (*Past) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Past) GetCreatedAt() int64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
+func (x *Past) GetModifiedAt() int64 {
+	if x != nil {
+		return x.ModifiedAt
+	}
+	return 0
+}
+
+func (x *Past) GetLastNamedAt() int64 {
+	if x != nil {
+		return x.LastNamedAt
+	}
+	return 0
+}
+
+func (x *Past) GetTierSetAt() int64 {
+	if x != nil {
+		return x.TierSetAt
+	}
+	return 0
+}
+
+func (x *Past) GetRuled() bool {
+	if x != nil {
+		return x.Ruled
+	}
+	return false
+}
+
+func (x *Past) GetRuledAs() string {
+	if x != nil {
+		return x.RuledAs
+	}
+	return ""
+}
+
+func (x *Past) GetIngested() bool {
+	if x != nil {
+		return x.Ingested
+	}
+	return false
+}
+
+func (x *Past) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
+}
+
+// Description is all that a backup keeps of a version, but for its bytes. It holds nothing that a repack changes.
+type Description struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names in the file's own bucket, and its guest links.
+	Names         []string    `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	GuestNames    []string    `protobuf:"bytes,2,rep,name=guest_names,json=guestNames,proto3" json:"guest_names,omitempty"`
+	Past          *Past       `protobuf:"bytes,3,opt,name=past,proto3" json:"past,omitempty"`
+	Expiry        *Expiry     `protobuf:"bytes,4,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Tier          Tier        `protobuf:"varint,5,opt,name=tier,proto3,enum=quarry.entry.Tier" json:"tier,omitempty"`
+	Attributes    *Attributes `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Description) Reset() {
+	*x = Description{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Description) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Description) ProtoMessage() {}
+
+func (x *Description) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Description.ProtoReflect.Descriptor instead.
+func (*Description) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Description) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Description) GetGuestNames() []string {
+	if x != nil {
+		return x.GuestNames
+	}
+	return nil
+}
+
+func (x *Description) GetPast() *Past {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+func (x *Description) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+func (x *Description) GetTier() Tier {
+	if x != nil {
+		return x.Tier
+	}
+	return Tier_TIER_HOT
+}
+
+func (x *Description) GetAttributes() *Attributes {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
 var File_internal_base_entry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_base_entry_entry_proto_rawDesc = "" +
@@ -2092,7 +2281,28 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\v2\x14.quarry.entry.ExpiryR\x05after\x12\x1a\n" +
 	"\bexisting\x18\x04 \x01(\bR\bexisting\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x0e\n" +
-	"\x02at\x18\x06 \x01(\x03R\x02at*3\n" +
+	"\x02at\x18\x06 \x01(\x03R\x02at\"\xed\x01\n" +
+	"\x04Past\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x01 \x01(\x03R\tcreatedAt\x12\x1f\n" +
+	"\vmodified_at\x18\x02 \x01(\x03R\n" +
+	"modifiedAt\x12\"\n" +
+	"\rlast_named_at\x18\x03 \x01(\x03R\vlastNamedAt\x12\x1e\n" +
+	"\vtier_set_at\x18\x04 \x01(\x03R\ttierSetAt\x12\x14\n" +
+	"\x05ruled\x18\x05 \x01(\bR\x05ruled\x12\x19\n" +
+	"\bruled_as\x18\x06 \x01(\tR\aruledAs\x12\x1a\n" +
+	"\bingested\x18\a \x01(\bR\bingested\x12\x14\n" +
+	"\x05guest\x18\b \x01(\bR\x05guest\"\xfc\x01\n" +
+	"\vDescription\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1f\n" +
+	"\vguest_names\x18\x02 \x03(\tR\n" +
+	"guestNames\x12&\n" +
+	"\x04past\x18\x03 \x01(\v2\x12.quarry.entry.PastR\x04past\x12,\n" +
+	"\x06expiry\x18\x04 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12&\n" +
+	"\x04tier\x18\x05 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x128\n" +
+	"\n" +
+	"attributes\x18\x06 \x01(\v2\x18.quarry.entry.AttributesR\n" +
+	"attributes*3\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vCODE_COPIES\x10\x00\x12\f\n" +
 	"\bCODE_4_2\x10\x01\x12\f\n" +
@@ -2122,7 +2332,7 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),              // 0: quarry.entry.Code
 	(Anchor)(0),            // 1: quarry.entry.Anchor
@@ -2146,6 +2356,8 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(*RuleSet)(nil),        // 19: quarry.entry.RuleSet
 	(*RuleChange)(nil),     // 20: quarry.entry.RuleChange
 	(*LifetimeChange)(nil), // 21: quarry.entry.LifetimeChange
+	(*Past)(nil),           // 22: quarry.entry.Past
+	(*Description)(nil),    // 23: quarry.entry.Description
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -2178,11 +2390,15 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	16, // 27: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
 	7,  // 28: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
 	7,  // 29: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 30: quarry.entry.Description.past:type_name -> quarry.entry.Past
+	7,  // 31: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
+	3,  // 32: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
+	12, // 33: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -2198,7 +2414,7 @@ func file_internal_base_entry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

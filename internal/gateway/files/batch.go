@@ -45,6 +45,8 @@ type Append struct {
 	Data                 []byte
 	// Ingest is set if the data are log records.
 	Ingest *Ingest
+	// Restore, if set, makes it a put that restores a file. It is the request, but for its body.
+	Restore *Request
 	// Refusal, if set, is its result: the API could not understand it.
 	Refusal error
 }
@@ -131,6 +133,10 @@ func (s *Service) groupByName(ctx context.Context, appends []Append, batched []b
 		requests[i] = Request{
 			Verb: catalog.Verb_VERB_APPEND, Name: a.Name, IdempotencyKey: a.IdempotencyKey, Conditions: a.Conditions, Expiry: a.Expiry,
 			Fields: a.Fields, Decoded: a.Decoded, sender: sender, ingest: a.Ingest,
+		}
+		if a.Restore != nil {
+			requests[i], b.attributes = *a.Restore, a.Restore.Attributes
+			requests[i].sender = sender
 		}
 		b.request, b.route, b.attempt = &requests[i], group.route, attempt+uint64(i)<<32 // Two appends may have one key.
 		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)

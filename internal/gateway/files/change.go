@@ -49,6 +49,8 @@ type Request struct {
 	Decoded bool
 	// Encoding, if set, has a Decoded Body go through Decode here, because that too waits for bytes.
 	Encoding string
+	// Past is set on a put that restores a file, and, though empty, on a link that restores one of its names.
+	Past *entry.Past
 
 	// ingest is set for an append of log records.
 	ingest *Ingest

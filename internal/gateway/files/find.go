@@ -141,7 +141,7 @@ func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalo
 				return err
 			}
 			v.first = &catalog.Answer{ // The page itself must stay whole, as the scan goes on from its end.
-				Result: page.Result, Entry: page.Entry, Origin: page.Origin, From: page.From, To: page.To,
+				Result: page.Result, Entry: page.Entry, Origin: page.Origin, From: page.From, To: page.To, Description: page.Description,
 				Extents: slices.Clone(page.Extents[:shortLayout]),
 			}
 		}

@@ -29,7 +29,7 @@ func (w *write) identify() {
 	if r.IdempotencyKey == "" || r.assembly != nil { // An upload is completed once, whoever asks and how.
 		return
 	}
-	effect, expiry := &catalog.Change{Verb: r.Verb, Tier: r.Tier, Attributes: w.attributes}, r.Expiry
+	effect, expiry := &catalog.Change{Verb: r.Verb, Tier: r.Tier, Attributes: w.attributes, Past: r.Past}, r.Expiry
 	// An append's expiry and fields would mean nothing the second time, as its file exists by
 	// then. The fields never count, because HTTP libraries add a type unbidden.
 	if r.Verb != catalog.Verb_VERB_APPEND {

@@ -36,6 +36,7 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 	}
 	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: locked.Pointer.GetGeneration(), Assembly: w.request.assembly}
 	decide.FollowsRules, decide.DatesFile, decide.StandsIn = true, true, w.route.lost != nil
+	decide.Restores = w.request.Past != nil
 	var replaced *catalog.Info
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination, FollowsRules: true}

@@ -56,6 +56,11 @@ var attempts = []attempt{
 	{"rename", "POST /v1/files/{A}/file?rename={A}/new", "", "", "write", "{A}"},
 	{"rename", "POST /v1/files/{A}/file?rename={B}/file", "", "", "write", "{A} {B}"},
 	{"rename", "POST /v1/files/{B}/file?rename={A}/new", "", "", "write", "{A} {B}"},
+	{"import", "PUT /v1/files/{A}/file?import", `{"replace": true, "size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}` + "\nx", "", "cluster", ""},
+	{"import_link", "POST /v1/files/{A}/file?import-link={A}/new", "", "", "cluster", ""},
+	{"import_batch", "POST /v1/imports", `{"name": "{A}/new", "size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}` + "\nx", "", "cluster", ""},
+	{"export", "POST /v1/exports", `{"files": [{"name": "{A}/file"}]}`, "", "cluster", ""},
+	{"census", "GET /v1/census", "", "", "cluster", ""},
 	{"create_bucket", "PUT /v1/buckets/{A}", "", "", "admin", "{A}"},
 	{"create_bucket", "PUT /v1/buckets/{B}", `{"rules": [{"prefix": "other", "ttl_seconds": 1}]}`, "", "admin", "{B}"},
 	{"get_bucket", "GET /v1/buckets/{A}", "", "", "admin", "{A}"},
@@ -205,7 +210,7 @@ func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 			if status := key.try(a); status/100 != 2 && (a.buckets != "" || status != http.StatusNotFound) {
 				t.Errorf("%+v with %s: %d", a, key.label, status)
 			}
-			if a.operation == "delete" || a.operation == "link" || a.operation == "rename" {
+			if a.operation == "delete" || a.operation == "link" || a.operation == "import_link" || a.operation == "rename" {
 				s.restoreFiles()
 			}
 		}

@@ -34,6 +34,8 @@ var routes = map[string][]route{
 		{"tier", "POST", "tier", nil, needs(keyring.Write), (*exchange).setTier},
 		{"link", "POST", "link", nil, needs(keyring.Write), (*exchange).link},
 		{"rename", "POST", "rename", nil, needs(keyring.Write), (*exchange).rename},
+		{"import", "PUT", "import", nil, runsTheCluster, (*exchange).importFile},
+		{"import_link", "POST", "import-link", nil, runsTheCluster, (*exchange).importLink},
 		{"repack", "POST", "repack", nil, needs(keyring.Write), whileAwaited((*exchange).repack)},
 		{"get", "GET", "", nil, readsTheFile, (*exchange).get},
 		{"head", "HEAD", "", nil, readsTheFile, (*exchange).head},
@@ -44,6 +46,12 @@ var routes = map[string][]route{
 	},
 	"/v1/shares/": {{"share", "POST", "", []string{"seconds"}, readsTheFile, (*exchange).share}},
 	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},
+	"/v1/imports": {{"import_batch", "POST", "", nil, runsTheCluster, (*exchange).importBatch}},
+	"/v1/exports": {{"export", "POST", "", nil, runsTheCluster, whileAwaited((*exchange).export)}},
+	"/v1/census": {
+		{"census", "GET", "", []string{"after"}, runsTheCluster, (*exchange).census},
+		{"census", "GET", "cluster", nil, runsTheCluster, (*exchange).clusterID},
+	},
 	"/v1/buckets": {{"list_buckets", "GET", "", nil, runsTheCluster, (*exchange).listBuckets}},
 	"/v1/buckets/": {
 		{"create_bucket", "PUT", "", nil, runsTheBucket, (*exchange).putBucket},

@@ -5,13 +5,13 @@ import "fernhill.example/quarry/internal/gateway/httpserver"
 // write says what a request changes, if it changes anything.
 func (x *exchange) write(r *route) httpserver.Write {
 	switch r.name {
-	case "batch", "ingest", "ingest_otlp", "ingest_loki", "ingest_bulk":
+	case "batch", "import_batch", "ingest", "ingest_otlp", "ingest_loki", "ingest_bulk":
 		return httpserver.Write{Batch: true, Partial: true}
 	case "append", "append_stream", "overwrite":
 		return httpserver.Write{Names: []string{x.name}, Partial: true}
-	case "link", "rename":
+	case "link", "import_link", "rename":
 		return httpserver.Write{Names: []string{x.name, x.query.Get(r.parameter)}}
-	case "repack", "fsck", "share": // Nothing waits for these.
+	case "repack", "fsck", "share", "export": // Nothing waits for these.
 		return httpserver.Write{}
 	}
 	return httpserver.Write{Names: []string{x.name}}

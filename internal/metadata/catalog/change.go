@@ -175,6 +175,9 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 	if c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && c.Attributes != nil {
 		s.setAttributes(e, c)
 	}
+	if c.Past != nil {
+		s.restore(e, c)
+	}
 	return offset
 }
 
@@ -182,7 +185,7 @@ func (c *Change) wellFormed() bool {
 	_, known := Verb_name[int32(c.Verb)]
 	named := c.Target.GetPointer() == nil && c.Target.GetName() != ""
 	return known && len(c.Key) == KeyBytes && (named || c.Target.GetPointer().GetGeneration() != 0) &&
-		c.Offset >= 0 && c.Expiry.GetTtl() >= 0 && chunksWellFormed(c.Chunks) &&
+		c.Offset >= 0 && c.Expiry.GetTtl() >= 0 && chunksWellFormed(c.Chunks) && (c.Past == nil || c.Verb == Verb_VERB_PUT) &&
 		(len(c.Chunks) == 0 || c.Verb <= Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_PUT_PART) &&
 		(c.Verb != Verb_VERB_PUT_PART || entry.IsUpload(c.Target.Name) && c.Offset <= MaxParts)
 }
@@ -219,6 +222,8 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		return Outcome_OUTCOME_NO_LEASE
 	case s.leases.awaitsCheck(c):
 		return Outcome_OUTCOME_CHECK_COPIES
+	case c.Past != nil:
+		return s.checkRestore(c, e)
 	}
 	return Outcome_OUTCOME_DONE
 }

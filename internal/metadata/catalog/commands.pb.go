@@ -1302,7 +1302,9 @@ type Change struct {
 	// The append has ingested log records.
 	Ingested bool `protobuf:"varint,50,opt,name=ingested,proto3" json:"ingested,omitempty"`
 	// Unless it is zero, the shard's rule set must have a lower revision: the sender has chosen the name by a bucket's settings.
-	RulesBelow    uint64 `protobuf:"varint,51,opt,name=rules_below,json=rulesBelow,proto3" json:"rules_below,omitempty"`
+	RulesBelow uint64 `protobuf:"varint,51,opt,name=rules_below,json=rulesBelow,proto3" json:"rules_below,omitempty"`
+	// A put that restores a file gives it these dates, and not the present.
+	Past          *entry.Past `protobuf:"bytes,200,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1552,6 +1554,13 @@ func (x *Change) GetRulesBelow() uint64 {
 		return x.RulesBelow
 	}
 	return 0
+}
+
+func (x *Change) GetPast() *entry.Past {
+	if x != nil {
+		return x.Past
+	}
+	return nil
 }
 
 // Timing is what a gateway knows of a request's times without asking the shard's clock.
@@ -2258,6 +2267,8 @@ type Decide struct {
 	DatesFile bool `protobuf:"varint,24,opt,name=dates_file,json=datesFile,proto3" json:"dates_file,omitempty"`
 	// The source is a lost link, and the new one stands for it.
 	StandsIn bool `protobuf:"varint,25,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	// The link is being restored, so it counts as no modification.
+	Restores bool `protobuf:"varint,200,opt,name=restores,proto3" json:"restores,omitempty"`
 	// The file comes under the rule of its new name, and stays under the old one's. Commands from before protocol 7 lack this.
 	FollowsRules bool `protobuf:"varint,30,opt,name=follows_rules,json=followsRules,proto3" json:"follows_rules,omitempty"`
 	// As in a Change.
@@ -2353,6 +2364,13 @@ func (x *Decide) GetDatesFile() bool {
 func (x *Decide) GetStandsIn() bool {
 	if x != nil {
 		return x.StandsIn
+	}
+	return false
+}
+
+func (x *Decide) GetRestores() bool {
+	if x != nil {
+		return x.Restores
 	}
 	return false
 }
@@ -4521,7 +4539,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xc9\b\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xf2\b\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -4563,7 +4581,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rfollows_rules\x18\x1f \x01(\bR\ffollowsRules\x12\x1a\n" +
 	"\bingested\x182 \x01(\bR\bingested\x12\x1f\n" +
 	"\vrules_below\x183 \x01(\x04R\n" +
-	"rulesBelow\"\xde\x01\n" +
+	"rulesBelow\x12'\n" +
+	"\x04past\x18\xc8\x01 \x01(\v2\x12.quarry.entry.PastR\x04past\"\xde\x01\n" +
 	"\x06Timing\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
@@ -4626,7 +4645,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"conditions\x12\x1b\n" +
 	"\bconfined\x18\xab\x01 \x01(\bR\bconfined\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xfe\x03\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x9b\x04\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -4637,7 +4656,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\x12\x1d\n" +
 	"\n" +
 	"dates_file\x18\x18 \x01(\bR\tdatesFile\x12\x1b\n" +
-	"\tstands_in\x18\x19 \x01(\bR\bstandsIn\x12#\n" +
+	"\tstands_in\x18\x19 \x01(\bR\bstandsIn\x12\x1b\n" +
+	"\brestores\x18\xc8\x01 \x01(\bR\brestores\x12#\n" +
 	"\rfollows_rules\x18\x1e \x01(\bR\ffollowsRules\x12\x1a\n" +
 	"\bdeadline\x18F \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x1d\n" +
@@ -4936,14 +4956,15 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(entry.Tier)(0),          // 51: quarry.entry.Tier
 	(*entry.Attributes)(nil), // 52: quarry.entry.Attributes
 	(*entry.Field)(nil),      // 53: quarry.entry.Field
-	(*Info)(nil),             // 54: quarry.catalog.Info
-	(entry.ExpirySource)(0),  // 55: quarry.entry.ExpirySource
-	(*Relabel)(nil),          // 56: quarry.catalog.Relabel
-	(*Lease)(nil),            // 57: quarry.catalog.Lease
-	(*Binding)(nil),          // 58: quarry.catalog.Binding
-	(*Transaction)(nil),      // 59: quarry.catalog.Transaction
-	(*Hold)(nil),             // 60: quarry.catalog.Hold
-	(*Receipt)(nil),          // 61: quarry.catalog.Receipt
+	(*entry.Past)(nil),       // 54: quarry.entry.Past
+	(*Info)(nil),             // 55: quarry.catalog.Info
+	(entry.ExpirySource)(0),  // 56: quarry.entry.ExpirySource
+	(*Relabel)(nil),          // 57: quarry.catalog.Relabel
+	(*Lease)(nil),            // 58: quarry.catalog.Lease
+	(*Binding)(nil),          // 59: quarry.catalog.Binding
+	(*Transaction)(nil),      // 60: quarry.catalog.Transaction
+	(*Hold)(nil),             // 61: quarry.catalog.Hold
+	(*Receipt)(nil),          // 62: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -4994,47 +5015,48 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	52, // 45: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
 	53, // 46: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
 	6,  // 47: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	6,  // 48: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	6,  // 49: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	6,  // 50: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	46, // 51: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	48, // 52: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	6,  // 53: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	46, // 54: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	15, // 55: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	6,  // 56: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	17, // 57: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	52, // 58: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	16, // 59: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	54, // 60: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	50, // 61: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	55, // 62: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	46, // 63: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	56, // 64: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	47, // 65: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	49, // 66: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	42, // 67: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	57, // 68: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	43, // 69: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 70: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	46, // 71: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 72: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	54, // 73: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	46, // 74: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	39, // 75: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	58, // 76: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	59, // 77: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	43, // 78: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	60, // 79: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	16, // 80: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	61, // 81: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	47, // 82: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	41, // 83: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	54, // 48: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	6,  // 49: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	6,  // 50: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	6,  // 51: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	46, // 52: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	48, // 53: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	6,  // 54: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	46, // 55: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	15, // 56: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	6,  // 57: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	17, // 58: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	52, // 59: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	16, // 60: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	55, // 61: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	50, // 62: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	56, // 63: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	46, // 64: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	57, // 65: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	47, // 66: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	49, // 67: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	42, // 68: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	58, // 69: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	43, // 70: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 71: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	46, // 72: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 73: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	55, // 74: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	46, // 75: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	39, // 76: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	59, // 77: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	60, // 78: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	43, // 79: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	61, // 80: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	16, // 81: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	62, // 82: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	47, // 83: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	41, // 84: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }

@@ -72,6 +72,9 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 	}
 	a := &Answer{Result: &Result{Info: v.describeAs(e, link)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
 	a.Result.Info.Attributes, a.Result.Info.BeforeAppends = e.Attributes, e.BeforeAppends
+	if q.Describe {
+		a.Description = v.description(e)
+	}
 	switch {
 	case q.Resume && e.Progress.Cursor != 0:
 		a.From = e.Progress.Cursor

@@ -48,6 +48,7 @@ type Query struct {
 	//	*Query_DependentHolds
 	//	*Query_Occupants
 	//	*Query_RemoteLinks
+	//	*Query_Census
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,6 +280,15 @@ func (x *Query) GetRemoteLinks() *Page {
 	return nil
 }
 
+func (x *Query) GetCensus() *Page {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Census); ok {
+			return x.Census
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -381,6 +391,11 @@ type Query_RemoteLinks struct {
 	RemoteLinks *Page `protobuf:"bytes,24,opt,name=remote_links,json=remoteLinks,proto3,oneof"`
 }
 
+type Query_Census struct {
+	// A page of the files, for a backup.
+	Census *Page `protobuf:"bytes,200,opt,name=census,proto3,oneof"`
+}
+
 func (*Query_FileQuery) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -423,6 +438,8 @@ func (*Query_Occupants) isQuery_Kind() {}
 
 func (*Query_RemoteLinks) isQuery_Kind() {}
 
+func (*Query_Census) isQuery_Kind() {}
+
 // FileQuery asks for a file's info and, if limit is set, for the extents of a range.
 type FileQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -440,7 +457,9 @@ type FileQuery struct {
 	// If set, the file must belong to this bucket. With "bucket/prefix", the link of the target's origin must also begin so.
 	ConfinedTo string `protobuf:"bytes,8,opt,name=confined_to,json=confinedTo,proto3" json:"confined_to,omitempty"`
 	// The target's name, or without one that prefix, must be public.
-	Public        bool `protobuf:"varint,40,opt,name=public,proto3" json:"public,omitempty"`
+	Public bool `protobuf:"varint,40,opt,name=public,proto3" json:"public,omitempty"`
+	// Add the file's description.
+	Describe      bool `protobuf:"varint,200,opt,name=describe,proto3" json:"describe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +553,13 @@ func (x *FileQuery) GetConfinedTo() string {
 func (x *FileQuery) GetPublic() bool {
 	if x != nil {
 		return x.Public
+	}
+	return false
+}
+
+func (x *FileQuery) GetDescribe() bool {
+	if x != nil {
+		return x.Describe
 	}
 	return false
 }
@@ -1087,9 +1113,13 @@ type Answer struct {
 	// The query is too long for a lookup. It has no answer yet, and must be asked as a long one.
 	Deferred bool `protobuf:"varint,24,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	// Absent if the shard has nothing on the store.
-	InventoryDigest *InventoryDigest `protobuf:"bytes,30,opt,name=inventory_digest,json=inventoryDigest,proto3" json:"inventory_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	InventoryDigest *InventoryDigest   `protobuf:"bytes,30,opt,name=inventory_digest,json=inventoryDigest,proto3" json:"inventory_digest,omitempty"`
+	Description     *entry.Description `protobuf:"bytes,200,opt,name=description,proto3" json:"description,omitempty"`
+	// To a census. The founding tells this shard from that of any other cluster, whose files have the same ids.
+	Counted       []*Counted `protobuf:"bytes,201,rep,name=counted,proto3" json:"counted,omitempty"`
+	Founding      uint64     `protobuf:"fixed64,202,opt,name=founding,proto3" json:"founding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -1339,6 +1369,105 @@ func (x *Answer) GetInventoryDigest() *InventoryDigest {
 	return nil
 }
 
+func (x *Answer) GetDescription() *entry.Description {
+	if x != nil {
+		return x.Description
+	}
+	return nil
+}
+
+func (x *Answer) GetCounted() []*Counted {
+	if x != nil {
+		return x.Counted
+	}
+	return nil
+}
+
+func (x *Answer) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
+}
+
+// Counted is enough of a file to tell whether a backup has it as it is.
+type Counted struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	File           uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	RewriteVersion uint64                 `protobuf:"varint,2,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
+	Size           int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	ModifiedAt     int64                  `protobuf:"varint,4,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
+	// A hash of the rest of its description.
+	Stamp         uint64 `protobuf:"fixed64,5,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counted) Reset() {
+	*x = Counted{}
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counted) ProtoMessage() {}
+
+func (x *Counted) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counted.ProtoReflect.Descriptor instead.
+func (*Counted) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Counted) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Counted) GetRewriteVersion() uint64 {
+	if x != nil {
+		return x.RewriteVersion
+	}
+	return 0
+}
+
+func (x *Counted) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Counted) GetModifiedAt() int64 {
+	if x != nil {
+		return x.ModifiedAt
+	}
+	return 0
+}
+
+func (x *Counted) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 type Listed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1350,7 +1479,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1491,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1504,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Listed) GetName() string {
@@ -1414,7 +1543,7 @@ type PendingGC struct {
 
 func (x *PendingGC) Reset() {
 	*x = PendingGC{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1555,7 @@ func (x *PendingGC) String() string {
 func (*PendingGC) ProtoMessage() {}
 
 func (x *PendingGC) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1568,7 @@ func (x *PendingGC) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingGC.ProtoReflect.Descriptor instead.
 func (*PendingGC) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PendingGC) GetSweep() bool {
@@ -1519,7 +1648,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1660,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1673,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Use) GetSlab() uint64 {
@@ -1579,7 +1708,7 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xe3\b\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\x94\t\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
 	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryH\x00R\tfileQuery\x12*\n" +
@@ -1607,8 +1736,9 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\tresidents\x18\x1f \x01(\v2\x19.quarry.catalog.ResidentsH\x00R\tresidents\x12?\n" +
 	"\x0fdependent_holds\x18n \x01(\v2\x14.quarry.catalog.PageH\x00R\x0edependentHolds\x125\n" +
 	"\toccupants\x18o \x01(\v2\x15.quarry.catalog.AuditH\x00R\toccupants\x129\n" +
-	"\fremote_links\x18\x18 \x01(\v2\x14.quarry.catalog.PageH\x00R\vremoteLinksB\x06\n" +
-	"\x04kind\"\xf6\x01\n" +
+	"\fremote_links\x18\x18 \x01(\v2\x14.quarry.catalog.PageH\x00R\vremoteLinks\x12/\n" +
+	"\x06census\x18\xc8\x01 \x01(\v2\x14.quarry.catalog.PageH\x00R\x06censusB\x06\n" +
+	"\x04kind\"\x93\x02\n" +
 	"\tFileQuery\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x04R\x06reader\x12\x14\n" +
@@ -1619,7 +1749,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x06detail\x18\a \x01(\bR\x06detail\x12\x1f\n" +
 	"\vconfined_to\x18\b \x01(\tR\n" +
 	"confinedTo\x12\x16\n" +
-	"\x06public\x18( \x01(\bR\x06public\"\xa9\x01\n" +
+	"\x06public\x18( \x01(\bR\x06public\x12\x1b\n" +
+	"\bdescribe\x18\xc8\x01 \x01(\bR\bdescribe\"\xa9\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -1654,7 +1785,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
-	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\xa1\t\n" +
+	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\xb0\n" +
+	"\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -1690,7 +1822,17 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x05parts\x18\x15 \x03(\v2\x14.quarry.catalog.PartR\x05parts\x129\n" +
 	"\fremote_links\x18\x19 \x03(\v2\x16.quarry.catalog.TargetR\vremoteLinks\x12\x1a\n" +
 	"\bdeferred\x18\x18 \x01(\bR\bdeferred\x12J\n" +
-	"\x10inventory_digest\x18\x1e \x01(\v2\x1f.quarry.catalog.InventoryDigestR\x0finventoryDigest\"F\n" +
+	"\x10inventory_digest\x18\x1e \x01(\v2\x1f.quarry.catalog.InventoryDigestR\x0finventoryDigest\x12<\n" +
+	"\vdescription\x18\xc8\x01 \x01(\v2\x19.quarry.entry.DescriptionR\vdescription\x122\n" +
+	"\acounted\x18\xc9\x01 \x03(\v2\x17.quarry.catalog.CountedR\acounted\x12\x1b\n" +
+	"\bfounding\x18\xca\x01 \x01(\x06R\bfounding\"\x91\x01\n" +
+	"\aCounted\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\x12'\n" +
+	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1f\n" +
+	"\vmodified_at\x18\x04 \x01(\x03R\n" +
+	"modifiedAt\x12\x14\n" +
+	"\x05stamp\x18\x05 \x01(\x06R\x05stamp\"F\n" +
 	"\x06Listed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\x9c\x03\n" +
@@ -1724,43 +1866,45 @@ func file_internal_metadata_catalog_queries_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_catalog_queries_proto_rawDescData
 }
 
-var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_metadata_catalog_queries_proto_goTypes = []any{
-	(*Query)(nil),           // 0: quarry.catalog.Query
-	(*FileQuery)(nil),       // 1: quarry.catalog.FileQuery
-	(*List)(nil),            // 2: quarry.catalog.List
-	(*ListParts)(nil),       // 3: quarry.catalog.ListParts
-	(*SlabIDs)(nil),         // 4: quarry.catalog.SlabIDs
-	(*SlabsOn)(nil),         // 5: quarry.catalog.SlabsOn
-	(*Page)(nil),            // 6: quarry.catalog.Page
-	(*Residents)(nil),       // 7: quarry.catalog.Residents
-	(*Audit)(nil),           // 8: quarry.catalog.Audit
-	(*Owner)(nil),           // 9: quarry.catalog.Owner
-	(*Answer)(nil),          // 10: quarry.catalog.Answer
-	(*Listed)(nil),          // 11: quarry.catalog.Listed
-	(*PendingGC)(nil),       // 12: quarry.catalog.PendingGC
-	(*Use)(nil),             // 13: quarry.catalog.Use
-	(*Swap)(nil),            // 14: quarry.catalog.Swap
-	(*Target)(nil),          // 15: quarry.catalog.Target
-	(*entry.Extent)(nil),    // 16: quarry.entry.Extent
-	(*Result)(nil),          // 17: quarry.catalog.Result
-	(*entry.Entry)(nil),     // 18: quarry.entry.Entry
-	(*Ending)(nil),          // 19: quarry.catalog.Ending
-	(*Hold)(nil),            // 20: quarry.catalog.Hold
-	(*Slab)(nil),            // 21: quarry.catalog.Slab
-	(*BackRef)(nil),         // 22: quarry.catalog.BackRef
-	(*Summary)(nil),         // 23: quarry.catalog.Summary
-	(*Part)(nil),            // 24: quarry.catalog.Part
-	(*InventoryDigest)(nil), // 25: quarry.catalog.InventoryDigest
-	(*Info)(nil),            // 26: quarry.catalog.Info
-	(*Lease)(nil),           // 27: quarry.catalog.Lease
-	(*OutboxMessage)(nil),   // 28: quarry.catalog.OutboxMessage
-	(entry.Code)(0),         // 29: quarry.entry.Code
+	(*Query)(nil),             // 0: quarry.catalog.Query
+	(*FileQuery)(nil),         // 1: quarry.catalog.FileQuery
+	(*List)(nil),              // 2: quarry.catalog.List
+	(*ListParts)(nil),         // 3: quarry.catalog.ListParts
+	(*SlabIDs)(nil),           // 4: quarry.catalog.SlabIDs
+	(*SlabsOn)(nil),           // 5: quarry.catalog.SlabsOn
+	(*Page)(nil),              // 6: quarry.catalog.Page
+	(*Residents)(nil),         // 7: quarry.catalog.Residents
+	(*Audit)(nil),             // 8: quarry.catalog.Audit
+	(*Owner)(nil),             // 9: quarry.catalog.Owner
+	(*Answer)(nil),            // 10: quarry.catalog.Answer
+	(*Counted)(nil),           // 11: quarry.catalog.Counted
+	(*Listed)(nil),            // 12: quarry.catalog.Listed
+	(*PendingGC)(nil),         // 13: quarry.catalog.PendingGC
+	(*Use)(nil),               // 14: quarry.catalog.Use
+	(*Swap)(nil),              // 15: quarry.catalog.Swap
+	(*Target)(nil),            // 16: quarry.catalog.Target
+	(*entry.Extent)(nil),      // 17: quarry.entry.Extent
+	(*Result)(nil),            // 18: quarry.catalog.Result
+	(*entry.Entry)(nil),       // 19: quarry.entry.Entry
+	(*Ending)(nil),            // 20: quarry.catalog.Ending
+	(*Hold)(nil),              // 21: quarry.catalog.Hold
+	(*Slab)(nil),              // 22: quarry.catalog.Slab
+	(*BackRef)(nil),           // 23: quarry.catalog.BackRef
+	(*Summary)(nil),           // 24: quarry.catalog.Summary
+	(*Part)(nil),              // 25: quarry.catalog.Part
+	(*InventoryDigest)(nil),   // 26: quarry.catalog.InventoryDigest
+	(*entry.Description)(nil), // 27: quarry.entry.Description
+	(*Info)(nil),              // 28: quarry.catalog.Info
+	(*Lease)(nil),             // 29: quarry.catalog.Lease
+	(*OutboxMessage)(nil),     // 30: quarry.catalog.OutboxMessage
+	(entry.Code)(0),           // 31: quarry.entry.Code
 }
 var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	1,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
 	2,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
-	14, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
+	15, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
 	4,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
 	4,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
 	6,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
@@ -1778,33 +1922,36 @@ var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	6,  // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
 	8,  // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
 	6,  // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
-	15, // 20: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	16, // 21: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
-	17, // 22: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	16, // 23: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	18, // 24: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	19, // 25: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	20, // 26: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	21, // 27: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	22, // 28: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	8,  // 29: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	11, // 30: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	12, // 31: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	13, // 32: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	9,  // 33: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
-	23, // 34: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	24, // 35: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	15, // 36: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
-	25, // 37: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	26, // 38: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	27, // 39: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	28, // 40: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	29, // 41: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	6,  // 20: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
+	16, // 21: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	17, // 22: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
+	18, // 23: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	17, // 24: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	19, // 25: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	20, // 26: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	21, // 27: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	22, // 28: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	23, // 29: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	8,  // 30: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	12, // 31: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	13, // 32: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	14, // 33: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	9,  // 34: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
+	24, // 35: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	25, // 36: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	16, // 37: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
+	26, // 38: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	27, // 39: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
+	11, // 40: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
+	28, // 41: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	29, // 42: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	30, // 43: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	31, // 44: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -1836,6 +1983,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_DependentHolds)(nil),
 		(*Query_Occupants)(nil),
 		(*Query_RemoteLinks)(nil),
+		(*Query_Census)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1843,7 +1991,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_queries_proto_rawDesc), len(file_internal_metadata_catalog_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -76,6 +76,8 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.occupants(q.Occupants)
 	case *Query_RemoteLinks:
 		return v.remoteLinks(q.RemoteLinks)
+	case *Query_Census:
+		return v.census(q.Census)
 	case *Query_PendingGc:
 		return v.pendingGC(q.PendingGc)
 	case *Query_Audit:

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// MaxExported is how many files one call of [Client.Export] may ask for.
+const MaxExported = 1024
+
+// Content names some bytes. They stay the same for as long as the file's id and rewrite version do.
+type Content struct {
+	FileID         uint64 `json:"file_id,string,omitempty"`
+	RewriteVersion uint64 `json:"rewrite_version,omitempty"`
+	Size           int64  `json:"size"`
+}
+
+// Counted is a file in a census.
+type Counted struct {
+	Content
+	Modified time.Time `json:"modified"`
+	// Stamp changes with the rest of the file's [Description].
+	Stamp uint64 `json:"stamp,string"`
+}
+
+// CensusPage is a part of a census.
+type CensusPage struct {
+	Files []Counted `json:"files"`
+	// Next is where the following page starts after, or "" at the end.
+	Next string `json:"next"`
+}
+
+// Census returns a page of the files of all buckets. The pages miss no file that exists throughout,
+// however it is renamed. It needs the admin token, as do exports and imports.
+func (c *Client) Census(ctx context.Context, after string) (CensusPage, error) {
+	r := c.adminRequest(http.MethodGet, "/v1/census")
+	if after != "" {
+		r.query = "after=" + escape(after)
+	}
+	return decode[CensusPage](ctx, c, r)
+}
+
+// ClusterID tells a cluster from all others, whose files have the same ids. One that was founded anew is another.
+func (c *Client) ClusterID(ctx context.Context) (string, error) {
+	r := c.adminRequest(http.MethodGet, "/v1/census")
+	r.query = "cluster"
+	answer, err := decode[struct{ Cluster string }](ctx, c, r)
+	return answer.Cluster, err
+}
+
+// Named is a name, with the file that it leads to.
+type Named struct {
+	Key    string `json:"key"`
+	FileID uint64 `json:"file_id,string"`
+}
+
+// ListIDs returns as long a page of a bucket's keys as there can be, and the key that the next starts after, or "".
+func (c *Client) ListIDs(ctx context.Context, bucket, after string) (names []Named, next string, err error) {
+	r := c.adminRequest(http.MethodGet, "/v1/files/"+bucket+"/")
+	r.query = "list&limit=10000&after=" + escape(after)
+	page, err := decode[struct {
+		Files []Named
+		Next  string
+	}](ctx, c, r)
+	return page.Files, page.Next, err
+}
+
+// Wanted asks an export for a file by its Name, or else by its id. Content is what the caller has of it.
+type Wanted struct {
+	Name string `json:"name,omitempty"`
+	Content
+	// SkipBytes asks for the description alone.
+	SkipBytes bool `json:"skip_bytes,omitempty"`
+}
+
+// Exported is one version of a file.
+type Exported struct {
+	Content
+	// Stamp is as in a census.
+	Stamp uint64 `json:"stamp,string"`
+	// From is the offset of the first byte that is sent: the caller's size if it has the bytes before that, and otherwise zero.
+	// With SkipBytes it is the file's size.
+	From int64 `json:"from,omitempty"`
+	Description
+	// Refusal is set, and nothing else, if the file cannot be read.
+	Refusal *Error `json:"error,omitempty"`
+}
+
+// Export calls take for each wanted file in turn, with the bytes that the caller lacks. If it fails, the caller
+// asks again for what it still lacks: only the beginning of the request is repeated here.
+func (c *Client) Export(ctx context.Context, wanted []Wanted, take func(*Exported, io.Reader) error) error {
+	body, err := json.Marshal(map[string][]Wanted{"files": wanted})
+	if err != nil {
+		return err
+	}
+	r := c.adminRequest(http.MethodPost, "/v1/exports")
+	r.body = bytesPayload(body)
+	response, err := c.do(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	stream := bufio.NewReaderSize(response.Body, 64<<10)
+	for range wanted {
+		file := new(Exported)
+		line, err := stream.ReadBytes('\n')
+		if err == nil {
+			err = json.Unmarshal(line, file)
+		}
+		if err != nil {
+			return brokenExport(err)
+		}
+		content := &exportedBytes{stream, file.Size - file.From}
+		if err := take(file, content); err != nil {
+			return err
+		}
+		if _, err := io.Copy(io.Discard, content); err != nil {
+			return err
+		}
+	}
+	_, _ = stream.Peek(1) // Reaching the end keeps the connection.
+	return nil
+}
+
+// exportedBytes never ends short with [io.EOF].
+type exportedBytes struct {
+	stream io.Reader
+	left   int64
+}
+
+func (b *exportedBytes) Read(into []byte) (int, error) {
+	if b.left <= 0 {
+		return 0, io.EOF
+	}
+	n, err := b.stream.Read(into[:min(int64(len(into)), b.left)])
+	if b.left -= int64(n); err != nil && b.left > 0 {
+		return n, brokenExport(err)
+	}
+	return n, nil
+}
+
+func brokenExport(cause error) error {
+	return fmt.Errorf("%w: an export broke off: %s", ErrUnavailable, cause.Error())
+}

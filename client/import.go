@@ -1,0 +1,120 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// MaxBatchedImport is the size of the largest file that [Client.ImportBatch] takes.
+const MaxBatchedImport = 1 << 20
+
+// Import puts a file that has been elsewhere, with the times and the expiry that it had there.
+type Import struct {
+	// Name is BUCKET/KEY.
+	Name string `json:"name,omitempty"`
+	Size int64  `json:"size"`
+	// Replace lets it replace a file that has no other name. One that has is refused with [ErrExists].
+	// Without it, a name that is taken is refused with [ErrPreconditionFailed].
+	Replace bool `json:"replace,omitempty"`
+	Description
+}
+
+// Imported is the result of an import.
+type Imported struct {
+	FileID string `json:"file_id,omitempty"`
+	// Present says that nothing was done, as the name had a file of the same size and time of modification.
+	Present bool `json:"present,omitempty"`
+	// Refusal is set, and nothing else, if a file of a batch was not imported.
+	Refusal *Error `json:"error,omitempty"`
+}
+
+// Import streams one file of any size. Each attempt calls open for its bytes, whose errors end the import.
+func (c *Client) Import(ctx context.Context, file Import, open func() io.Reader) (Imported, error) {
+	r := c.adminChange(http.MethodPut, "/v1/files/"+file.Name)
+	file.Name = ""
+	head, err := json.Marshal(file)
+	if err != nil {
+		return Imported{}, err
+	}
+	head = append(head, '\n')
+	r.query, r.body = "import", payload{int64(len(head)) + file.Size, func() io.Reader { return io.MultiReader(bytes.NewReader(head), open()) }}
+	return decode[Imported](ctx, c, r)
+}
+
+// ImportBatch imports files of 1 to [MaxBatchedImport] bytes, in few requests. It repeats those that fail for the moment.
+func (c *Client) ImportBatch(ctx context.Context, files []Import, contents [][]byte) ([]Imported, error) {
+	results, heads, pending := make([]Imported, len(files)), make([][]byte, len(files)), make([]int, len(files))
+	for i, file := range files {
+		head, err := json.Marshal(file)
+		if err != nil {
+			return nil, err
+		}
+		heads[i], pending[i] = append(head, '\n'), i
+	}
+	backoff := c.newBackoff()
+	defer backoff.end()
+	for len(pending) > 0 {
+		count, size := 0, 0
+		for ; count < min(len(pending), MaxExported); count++ {
+			next := len(heads[pending[count]]) + len(contents[pending[count]])
+			if count > 0 && size+next > maxBatchBytes {
+				break
+			}
+			size += next
+		}
+		body := make([]byte, 0, size)
+		for _, i := range pending[:count] {
+			body = append(append(body, heads[i]...), contents[i]...)
+		}
+		r := c.adminRequest(http.MethodPost, "/v1/imports")
+		r.body = bytesPayload(body)
+		answer, err := decode[struct{ Results []Imported }](ctx, c, r)
+		if err != nil {
+			return nil, err
+		} else if len(answer.Results) != count {
+			return nil, fmt.Errorf("a batch of %d files got %d results", count, len(answer.Results))
+		}
+		var again []int
+		for j, i := range pending[:count] {
+			if results[i] = answer.Results[j]; results[i].Refusal.passes() {
+				again = append(again, i)
+			}
+		}
+		if pending = append(again, pending[count:]...); len(again) > 0 {
+			if err := backoff.wait(ctx, results[again[0]].Refusal); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return results, nil
+}
+
+// passes is transient for a refusal that came without a status. It may be nil.
+func (e *Error) passes() bool {
+	return e != nil && (e.Code == ErrUnavailable || e.Code == ErrOverloaded)
+}
+
+// ImportLink is [File.Link] for a name that the file has had elsewhere, so its time of modification stays.
+func (c *Client) ImportLink(ctx context.Context, name, newName string, options ...WriteOption) error {
+	r := c.adminChange(http.MethodPost, "/v1/files/"+name)
+	r.query = "import-link=" + escape(newName)
+	for _, option := range options {
+		option(r)
+	}
+	return c.confirm(ctx, r)
+}
+
+// BucketDocument returns a bucket's rules and all its settings, also those that this package does not know, as JSON.
+func (c *Client) BucketDocument(ctx context.Context, bucket string) (document json.RawMessage, err error) {
+	_, err = c.getBucket(ctx, bucket, &document)
+	return document, err
+}
+
+// PutBucketDocument makes a bucket if it is missing, and gives it the rules and settings of a [Client.BucketDocument].
+func (c *Client) PutBucketDocument(ctx context.Context, bucket string, document json.RawMessage) error {
+	return c.putBucket(ctx, c.adminChange(http.MethodPut, "/v1/buckets/"+bucket), document)
+}

@@ -1,0 +1,102 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+// Census is a page of all files, shard by shard.
+type Census struct {
+	Files []*catalog.Counted
+	// Next is zero on the last page.
+	Next uint64
+}
+
+// Census returns the files behind a place, which is zero or a page's Next.
+func (s *Service) Census(ctx context.Context, after uint64) (page Census, err error) {
+	permit, err := s.lister.listings.Acquire(ctx, flowKeyOf(ctx), listingWeight(MaxListed))
+	if err != nil {
+		return page, err
+	}
+	defer permit.Release()
+	shard := max(entry.ShardOf(after), 1)
+	if int(shard) > s.meta.Shards() {
+		return page, fmt.Errorf(`%w: after must be the "next" of an earlier answer`, ErrInvalid)
+	}
+	for len(page.Files) <= MaxListed-catalog.MaxListPage {
+		answer, err := s.meta.Ask(ctx, shard, catalog.CensusQuery(after))
+		if err != nil {
+			return page, err
+		}
+		page.Files, after = append(page.Files, answer.Counted...), answer.LastId
+		if !answer.More {
+			if shard++; int(shard) > s.meta.Shards() {
+				return page, nil
+			}
+			after = entry.NewID(shard, 0)
+		}
+	}
+	page.Next = after
+	return page, nil
+}
+
+// Founding tells the cluster from all others, whose files have the same ids.
+func (s *Service) Founding(ctx context.Context) (uint64, error) {
+	answer, err := s.meta.Ask(ctx, 1, catalog.CensusQuery(math.MaxUint64-1))
+	return answer.GetFounding(), err
+}
+
+// Wanted names a file for an export, and says how much of it the caller has.
+type Wanted struct {
+	// Name, if set, finds the file. Otherwise File does, under whatever names it has.
+	Name                 string
+	File, RewriteVersion uint64
+	Size                 int64
+	SkipBytes            bool
+}
+
+// Export reads what a caller lacks of a file's current version, and describes that version.
+func (s *Service) Export(ctx context.Context, w Wanted) (*Reader, *entry.Description, error) {
+	shard := entry.ShardOf(w.File)
+	if w.Size < 0 || w.Name == "" && (shard == 0 || int(shard) > s.meta.Shards()) {
+		return nil, nil, fmt.Errorf("%w: give a name or a file's id, and no negative size", ErrInvalid)
+	}
+	if w.Name != "" {
+		if err := s.checkName(ctx, w.Name); err != nil {
+			return nil, nil, err
+		}
+	}
+	describing := func(ctx context.Context, shard uint32, query *catalog.FileQuery) (*catalog.Answer, error) {
+		query.Describe = true
+		return s.finder.ask(ctx, shard, query)
+	}
+	if w.SkipBytes {
+		w.Size = entry.MaxSize
+	}
+	for from := w.Size; ; from = 0 {
+		target := &catalog.Target{Name: w.Name}
+		if w.Name == "" {
+			target.Pointer = &catalog.Pointer{File: w.File}
+		}
+		r, err := s.fetcher.open(ctx, target, Range{From: from, To: entry.MaxSize}, describing)
+		if err != nil {
+			return nil, nil, err
+		}
+		if from == 0 || w.SkipBytes || r.Info.File == w.File && r.Info.RewriteVersion == w.RewriteVersion && r.Info.Size >= from {
+			return r, r.version.first.Description, nil
+		}
+		r.Close()
+	}
+}
+
+// pastOfPut is nil for a link, which has no dates of its own.
+func (r *Request) pastOfPut() *entry.Past {
+	if r.Verb != catalog.Verb_VERB_PUT {
+		return nil
+	}
+	return r.Past
+}

@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+const (
+	// maxExportBytes has room for the most files with the longest names.
+	maxExportBytes = 8 << 20
+	// exportsAhead is how many files an export opens before their turn, so that their lookups and first reads overlap.
+	exportsAhead = 32
+)
+
+func (x *exchange) census() error {
+	after, err := strconv.ParseUint(x.query.Get("after"), 10, 64)
+	if err != nil && x.query.Has("after") {
+		return invalid(`after must be the "next" of an earlier answer, not %.80q`, x.query.Get("after"))
+	}
+	census, err := x.Files.Census(x.ctx, after)
+	if err != nil {
+		return err
+	}
+	page := client.CensusPage{Files: make([]client.Counted, len(census.Files))}
+	for i, f := range census.Files {
+		content := client.Content{FileID: f.File, RewriteVersion: f.RewriteVersion, Size: f.Size}
+		page.Files[i] = client.Counted{Content: content, Modified: time.Unix(0, f.ModifiedAt).UTC(), Stamp: f.Stamp}
+	}
+	if census.Next != 0 {
+		page.Next = strconv.FormatUint(census.Next, 10)
+	}
+	return x.answerReport(page)
+}
+
+func (x *exchange) clusterID() error {
+	founding, err := x.Files.Founding(x.ctx)
+	if err != nil {
+		return err
+	}
+	return x.answerJSON(http.StatusOK, map[string]string{"cluster": fmt.Sprintf("%016x", founding)})
+}
+
+type openedExport struct {
+	reader      *files.Reader
+	description *entry.Description
+}
+
+func (x *exchange) export() error {
+	var request struct {
+		Files []client.Wanted `json:"files"`
+	}
+	if err := x.readJSON(&request, maxExportBytes); err != nil {
+		return err
+	} else if len(request.Files) > client.MaxExported {
+		return fmt.Errorf("%w: an export has at most %d files", files.ErrTooLarge, client.MaxExported)
+	}
+	ctx, cancel := context.WithCancel(x.ctx)
+	var opening []*task.Future[openedExport]
+	defer func() {
+		cancel()
+		for _, left := range opening {
+			if file, err := left.Result(); err == nil {
+				file.reader.Close()
+			}
+		}
+	}()
+	x.w.Header().Set("Content-Type", defaultType)
+	x.w.WriteHeader(http.StatusOK)
+	x.answering = true
+	out := bufio.NewWriterSize(x.w, 64<<10)
+	for wanted := request.Files; len(wanted)+len(opening) > 0; {
+		for ; len(wanted) > 0 && len(opening) < exportsAhead; wanted = wanted[1:] {
+			next := wanted[0]
+			w := files.Wanted{Name: next.Name, File: next.FileID, RewriteVersion: next.RewriteVersion, Size: next.Size, SkipBytes: next.SkipBytes}
+			opening = append(opening, task.Start(task.System(), func() (file openedExport, err error) {
+				file.reader, file.description, err = x.Files.Export(ctx, w)
+				return file, err
+			}))
+		}
+		file, err := opening[0].Result()
+		if opening = opening[1:]; err != nil {
+			err = json.NewEncoder(out).Encode(map[string]*client.Error{"error": refusalOf(err)})
+		} else {
+			err = file.send(out)
+		}
+		if err != nil {
+			_ = out.Flush() // The client can then tell at which file it broke.
+			_ = http.NewResponseController(x.w).Flush()
+			return err
+		}
+	}
+	return out.Flush()
+}
+
+func (file openedExport) send(out *bufio.Writer) error {
+	defer file.reader.Close()
+	info := file.reader.Info
+	content := client.Content{FileID: info.File, RewriteVersion: info.RewriteVersion, Size: info.Size}
+	if err := json.NewEncoder(out).Encode(client.Exported{
+		Content: content, Stamp: catalog.StampOf(file.description),
+		From: min(file.reader.Range.From, info.Size), Description: exportedDescription(file.description),
+	}); err != nil {
+		return err
+	}
+	_, err := file.reader.WriteTo(out)
+	return err
+}

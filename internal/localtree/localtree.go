@@ -1,0 +1,185 @@
+// Package localtree writes keys as files below a local folder. Keys are other people's text, so none
+// reaches outside the folder, by dots or by a symbolic link, and no two keys share a path.
+package localtree
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// partialPrefix begins the name of a file that is still being written.
+const partialPrefix = ".quarry-partial-"
+
+// ErrNoPath is the error of a key that is no plain path. To clean it up would give it the place of another key.
+var ErrNoPath = errors.New(`the key is no path: it has a NUL, or a part that is empty, "." or ".."`)
+
+// Existing says what becomes of a file that is in the way.
+type Existing int
+
+const (
+	// Keep leaves it, and fails with [fs.ErrExist].
+	Keep Existing = iota
+	// Replace gives its name to the new file. Its other names, or the target of a symbolic link, stay as they are.
+	Replace
+)
+
+// Tree is a folder that one program at a time writes to. It is safe for concurrent use.
+type Tree struct {
+	root *os.Root
+	lock *os.File
+
+	// mu keeps the check of a name and its use together, and guards changed.
+	mu sync.Mutex
+	// changed has the folders that exist for certain, and must be synced in the end.
+	changed map[string]bool
+}
+
+// Open makes the folder if it is missing.
+func Open(folder string) (*Tree, error) {
+	if err := os.MkdirAll(folder, 0o777); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(folder)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := root.Open(".")
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	if errors.Is(unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
+		return nil, errors.Join(fmt.Errorf("another command is writing to %s", folder), lock.Close(), root.Close())
+	}
+	return &Tree{root: root, lock: lock, changed: map[string]bool{".": true}}, nil
+}
+
+// Close makes the names that were written durable.
+func (t *Tree) Close() (err error) {
+	for name := range t.changed {
+		folder, openErr := t.root.Open(name)
+		if err = errors.Join(err, openErr); openErr == nil {
+			err = errors.Join(err, folder.Sync(), folder.Close())
+		}
+	}
+	return errors.Join(err, t.lock.Close(), t.root.Close())
+}
+
+func check(key string) error {
+	if !fs.ValidPath(key) || key == "." || strings.ContainsRune(key, 0) {
+		return ErrNoPath
+	}
+	return nil
+}
+
+// Stat describes what has a key's path, and follows no symbolic link at its end.
+func (t *Tree) Stat(key string) (fs.FileInfo, error) {
+	if err := check(key); err != nil {
+		return nil, err
+	}
+	return t.root.Lstat(key)
+}
+
+// MakeFolder makes the folder of a key, and those above it.
+func (t *Tree) MakeFolder(key string) error {
+	if err := check(key); err != nil {
+		return err
+	}
+	return t.makeFolder(key)
+}
+
+func (t *Tree) makeFolder(name string) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.changed[name] {
+		return nil
+	}
+	if err := t.root.MkdirAll(name, 0o777); errors.Is(err, fs.ErrExist) {
+		return &fs.PathError{Op: "mkdir", Path: name, Err: unix.ENOTDIR} // It is not the key's own place that is taken.
+	} else if err != nil {
+		return err
+	}
+	for ; !t.changed[name]; name = path.Dir(name) {
+		t.changed[name] = true
+	}
+	return nil
+}
+
+// Write puts content at a key's path, whole or not at all, also after a power cut.
+func (t *Tree) Write(key string, content io.Reader, modified time.Time, existing Existing) error {
+	return t.place(key, existing, func(partial string) error {
+		file, err := t.root.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if err != nil {
+			return err
+		}
+		if _, err = io.Copy(struct{ io.Writer }{file}, content); err == nil {
+			err = t.root.Chtimes(partial, modified, modified)
+		}
+		if err == nil {
+			err = file.Sync()
+		}
+		return errors.Join(err, file.Close())
+	})
+}
+
+// Link gives a file a further name, unless it has that already.
+func (t *Tree) Link(key, newKey string, existing Existing) error {
+	file, err := t.Stat(key)
+	if err != nil {
+		return err
+	}
+	if other, err := t.Stat(newKey); err == nil && os.SameFile(file, other) {
+		return nil
+	}
+	return t.place(newKey, existing, func(partial string) error { return t.root.Link(key, partial) })
+}
+
+// place makes a file under a name of its own, and then moves it. That name depends
+// only on the key, so the next attempt removes what one that was killed has left.
+func (t *Tree) place(key string, existing Existing, create func(partial string) error) error {
+	if err := check(key); err != nil {
+		return err
+	}
+	if err := t.makeFolder(path.Dir(key)); err != nil {
+		return err
+	}
+	sum := sha256.Sum256([]byte(key))
+	partial := path.Join(path.Dir(key), fmt.Sprintf("%s%x", partialPrefix, sum[:16]))
+	err := create(partial)
+	if errors.Is(err, fs.ErrExist) {
+		if err = t.root.Remove(partial); err == nil {
+			err = create(partial)
+		}
+	}
+	if err == nil {
+		err = t.move(partial, key, existing)
+	}
+	if err != nil {
+		_ = t.root.Remove(partial) // There may be none.
+	}
+	return err
+}
+
+func (t *Tree) move(partial, key string, existing Existing) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch found, err := t.root.Lstat(key); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case found.IsDir():
+		return &fs.PathError{Op: "write", Path: key, Err: unix.EISDIR}
+	case existing == Keep:
+		return &fs.PathError{Op: "write", Path: key, Err: fs.ErrExist}
+	}
+	return t.root.Rename(partial, key)
+}

@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// census returns a page of the shard's files by id. Unlike a listing by name, its pages miss no file that is renamed between them.
+func (v *View) census(q *Page) *Answer {
+	a, visited, bytes := &Answer{}, 0, 0
+	v.scanEntries(q.GetAfter()+1, func(e *entry.Entry) bool {
+		if a.More = visited >= MaxListPage || bytes >= maxLayoutBytes; a.More {
+			return false
+		}
+		a.LastId, visited, bytes = e.Id, visited+len(e.Links), bytes+e.SizeVT()
+		if e.ExpiresAt() > v.summary.Now && !entry.IsUpload(e.Links[0].Name) {
+			a.Counted = append(a.Counted, &Counted{
+				File: e.Id, RewriteVersion: v.rewriteVersion(e), Size: e.Size, ModifiedAt: e.ModifiedAt, Stamp: StampOf(v.description(e)),
+			})
+		}
+		return true
+	})
+	return a
+}
+
+// CensusQuery asks for the files behind one.
+func CensusQuery(after uint64) *Query { return &Query{Kind: &Query_Census{&Page{After: after}}} }
+
+// StampOf tells descriptions apart. A version cannot, as rules change expiries and tiers without raising it.
+// The time of modification is left out, so that a backup need not store a description again for each append.
+func StampOf(d *entry.Description) uint64 {
+	past := d.Past
+	defer func() { d.Past = past }()
+	d.Past = past.CloneVT()
+	d.Past.ModifiedAt = 0
+	encoded, _ := d.MarshalVT() // It cannot fail.
+	return xxhash.Sum64(encoded)
+}
+
+func (v *View) description(e *entry.Entry) *entry.Description {
+	d := &entry.Description{Past: e.Past(v.rules.current()), Expiry: e.Expiry, Tier: e.Tier, Attributes: e.Attributes}
+	for _, link := range e.Links {
+		switch {
+		case hasStandIn(e, link):
+		case link.Guest:
+			d.GuestNames = append(d.GuestNames, link.Name)
+		default:
+			d.Names = append(d.Names, link.Name)
+		}
+	}
+	return d
+}
+
+// checkRestore says why a put with a past cannot be made, or returns DONE. It replaces no file that has
+// other names, because those would get its content too.
+func (s *Shard) checkRestore(c *Change, existing *entry.Entry) Outcome {
+	if len(existing.GetLinks()) > 1 {
+		return Outcome_OUTCOME_EXISTS
+	}
+	trial := &entry.Entry{Expiry: s.rules.expiryOf(c, c.Target.Name)}
+	if trial.Restore(c.Past, c.Target.Name, s.rules.current(), s.summary.Now); trial.ExpiresAt() <= s.summary.Now {
+		return Outcome_OUTCOME_EXPIRY_IN_PAST
+	}
+	return Outcome_OUTCOME_DONE
+}
+
+// restore follows a put. The holds that it took stay, as one that lasts too long does no harm.
+func (s *Shard) restore(e *entry.Entry, c *Change) {
+	e.Restore(c.Past, e.Links[0].Name, s.rules.current(), s.summary.Now)
+	s.coverExpiry(e)
+	s.rules.planTransition(e)
+}

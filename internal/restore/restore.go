@@ -1,0 +1,181 @@
+// Package restore puts files that have been elsewhere into a cluster or a folder, with their names, times and
+// other attributes. It does not care where they come from. A second run skips what the first has done.
+package restore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernhill.example/quarry/client"
+)
+
+const (
+	// Small files go in batches of about this much, and any other by itself.
+	batchFiles, batchBytes = 512, 3 << 20
+	batchesAtOnce          = 16
+	// largeAtOnce is less, as each such file is a stream that reads ahead.
+	largeAtOnce, largeBytes = 4, 32 << 20
+)
+
+// File is one version of a file. It gets all names of its description, of which it has at least one.
+type File struct {
+	client.Description
+	Size int64
+	// Open returns the bytes. It may be called again, and its context ends when they are no longer needed.
+	// An error in reading them costs only this file.
+	Open func(context.Context) io.Reader
+}
+
+// Result is what became of a name.
+type Result string
+
+// The results.
+const (
+	Restored Result = "restored"
+	// Present means that the name had this version already.
+	Present Result = "present"
+	// Taken means that the name has another file, which was left as it is.
+	Taken   Result = "taken"
+	Expired Result = "expired"
+	Failed  Result = "failed"
+)
+
+// Outcome is reported once for each name.
+type Outcome struct {
+	Name   string
+	Result Result
+	// Size is the file's for its first name, and zero for the others.
+	Size int64
+	// Err says why it has Failed.
+	Err error
+}
+
+// Target is where files go: see [IntoCluster] and [IntoFolder].
+type Target interface {
+	// put reports on each name, or returns an error that would hit any file.
+	put(ctx context.Context, files []File, report func(Outcome)) error
+}
+
+// Run restores files, many at once. It calls report for one name at a time.
+func Run(ctx context.Context, target Target, files iter.Seq2[File, error], report func(Outcome)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(batchesAtOnce)
+	var reporting sync.Mutex
+	put := func(batch ...File) error {
+		return target.put(ctx, batch, func(outcome Outcome) {
+			if reporting.Lock(); outcome.Result != Failed || ctx.Err() == nil { // The end of the run is not the file's failure.
+				report(outcome)
+			}
+			reporting.Unlock()
+		})
+	}
+	var batch []File
+	var bytes int64
+	flush := func() {
+		if full := batch; len(full) > 0 {
+			group.Go(func() error { return put(full...) })
+		}
+		batch, bytes = nil, 0
+	}
+	large := make(chan struct{}, largeAtOnce)
+	for file, err := range files {
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		} else if ctx.Err() != nil {
+			break
+		}
+		switch {
+		case file.Size >= largeBytes:
+			large <- struct{}{}
+			group.Go(func() error {
+				defer func() { <-large }()
+				return put(file)
+			})
+		case file.Size > client.MaxBatchedImport:
+			group.Go(func() error { return put(file) })
+		default:
+			if batch, bytes = append(batch, file), bytes+file.Size; len(batch) == batchFiles || bytes >= batchBytes {
+				flush()
+			}
+		}
+	}
+	flush()
+	ended := context.Cause(ctx)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ended
+}
+
+// unreadable is a failure to read a file's bytes.
+type unreadable struct{ error }
+
+func (u unreadable) Unwrap() error { return u.error }
+
+// content yields exactly a file's size, or fails as unreadable.
+type content struct {
+	source io.Reader
+	left   int64
+}
+
+func (f *File) content(ctx context.Context) io.Reader { return &content{f.Open(ctx), f.Size} }
+
+func (c *content) Read(into []byte) (int, error) {
+	if c.left == 0 {
+		return 0, io.EOF
+	}
+	n, err := c.source.Read(into[:min(int64(len(into)), c.left)])
+	switch c.left -= int64(n); {
+	case err == io.EOF && c.left > 0:
+		return n, unreadable{io.ErrUnexpectedEOF}
+	case err != nil && err != io.EOF:
+		return 0, unreadable{err} // Without the last bytes, no target can take the file for whole.
+	}
+	return n, nil
+}
+
+// placeNames gives a file the first of its names that it can, and links the others to that. The steps return errors that end the run.
+func (f *File) placeNames(report func(Outcome), put func(index int, name string) (Outcome, error), link func(placed, name string) (Outcome, error)) error {
+	var placed string
+	var outcome Outcome
+	for i, name := range f.AllNames() {
+		var err error
+		switch {
+		case placed != "":
+			outcome, err = link(placed, name)
+		case outcome.Result != Expired && !errors.As(outcome.Err, new(unreadable)): // Those hold for all its names.
+			if outcome, err = put(i, name); outcome.Result == Restored || outcome.Result == Present {
+				placed = name
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if outcome.Name, outcome.Size = name, 0; i == 0 {
+			outcome.Size = f.Size
+		}
+		report(outcome)
+	}
+	return nil
+}
+
+// eachFile works on a few of a batch's files at once.
+func eachFile(ctx context.Context, count int, work func(ctx context.Context, i int) error) error {
+	const atOnce = 8
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := range count {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return work(ctx, i)
+		})
+	}
+	return group.Wait()
+}
