@@ -27,10 +27,11 @@ type Status struct {
 	SilentShards int `json:"silent_shards"`
 	// OutdatedGroups counts the metadata groups that do not start, because the meta nodes'
 	// folders are older than the stores', or another founding's. See [Client.AcceptLoss].
-	OutdatedGroups int          `json:"outdated_groups"`
-	Buckets        []string     `json:"buckets"`
-	Repack         RepackStatus `json:"repack"`
-	Cold           ColdStatus   `json:"cold"`
+	OutdatedGroups int           `json:"outdated_groups"`
+	Buckets        []string      `json:"buckets"`
+	Repack         RepackStatus  `json:"repack"`
+	Cold           ColdStatus    `json:"cold"`
+	Version        VersionStatus `json:"version"`
 }
 
 // ColdStatus is the state of the cold tier.
@@ -68,6 +69,10 @@ type NodeStatus struct {
 	Disk     string        `json:"disk,omitempty"`
 	Draining bool          `json:"draining,omitempty"`
 	Appends  *AppendCounts `json:"appends,omitempty"`
+	// Release names the node's program, which speaks the versions from the oldest to the newest. They are empty if it is not up.
+	Release       string `json:"release,omitempty"`
+	OldestVersion uint32 `json:"oldest_version,omitempty"`
+	NewestVersion uint32 `json:"newest_version,omitempty"`
 }
 
 // AppendCounts is what a gateway has acknowledged in the seconds since it started.

@@ -1070,3 +1070,9 @@ For rsyslog the test now demands every line, and the order of the requests that 
 A second model read these, and the change for rsyslog. It accepted them, and found each looser in one respect: the rule's doubling has no bound; a duplicate can hide a misplaced
 line of rsyslog; and the checksum's test was eased without a reproduction. The likely cause of that one was [found and mended afterwards](order-of-requests.md#a-batch-held-up-every-other-name).
 It also noted that the cap of a minute on a fault's length leaves no slack before repair begins.
+
+## Nodes of different versions
+
+`TestNodesOfDifferentVersionsRefuseEachOtherAndSaySo` started three nodes with a program of another version, and wanted them to run and be refused.
+Such a program now asks the meta nodes first, and ends without touching its folder; `test/upgrade/gate_test.go` holds that. So the old test now pauses the meta nodes
+until the three have started. All its checks are the same. Nobody else has checked this change yet.

@@ -39,12 +39,16 @@ func groupsSettled(list client.Membership) (string, bool) {
 	return fmt.Sprintf("%d metadata groups are moving; the meta nodes hold %d replicas", list.MovingGroups, held), list.GroupsSettled
 }
 
-// watch looks at the members until something is done, and tells on stderr how it
-// goes: a line for each change, which suits a terminal and a log alike.
+// watch looks at the members until something is done.
 func watch(cmd *cobra.Command, c *client.Client, look func(client.Membership) (progress string, done bool)) (client.Membership, error) {
+	return poll(cmd, c.Members, look)
+}
+
+// poll asks until something is done, and tells on stderr how it goes: a line for each change, which suits a terminal and a log alike.
+func poll[T any](cmd *cobra.Command, ask func(context.Context) (T, error), look func(T) (progress string, done bool)) (T, error) {
 	began, shown := time.Now(), ""
 	for ctx := cmd.Context(); ; {
-		list, err := c.Members(ctx)
+		list, err := ask(ctx)
 		progress, done := "the cluster does not answer, and may go on meanwhile", false
 		if err == nil {
 			progress, done = look(list)

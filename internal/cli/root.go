@@ -8,13 +8,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // defaultRetryFor outlasts an election, yet tells a person soon that a cluster is down.
@@ -81,7 +82,7 @@ by themselves. A file's NAME is BUCKET/KEY. A name without a slash is a bucket i
 there is one of that name, and otherwise a key in the bucket "default".
 
 ` + exitCodeHelp,
-		Version:       version(),
+		Version:       fmt.Sprintf("%s, which speaks %v of the protocol", protocol.Release(), protocol.Spoken()),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -102,18 +103,10 @@ there is one of that name, and otherwise a key in the bucket "default".
 	group("Manage files", a.lsCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
 		a.expireCommand(), a.shareCommand(), a.tierCommand(), a.bucketCommand())
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())
-	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.recoverCommand())
+	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.upgradeCommand(), a.recoverCommand())
 	group("Run one node", roleCommands()...)
 	readValuesStrictly(root)
 	return root
-}
-
-// version is the tag or the commit that Go stamped into the program.
-func version() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return build.Main.Version
-	}
-	return "unknown"
 }
 
 // untilSignal is for verbs that have something to finish or undo. The others

@@ -26,6 +26,7 @@ func (a *app) statusCommand() *cobra.Command {
 			err = a.print(cmd, status, func(w io.Writer) {
 				describeHealth(w, status)
 				describeNodes(w, status.Nodes)
+				describeVersion(w, status.Version)
 				describeRepacking(w, status)
 				describeCold(w, status.Cold)
 			})
@@ -60,10 +61,10 @@ func describeHealth(w io.Writer, status client.Status) {
 }
 
 func describeNodes(w io.Writer, nodes []client.NodeStatus) {
-	fmt.Fprintln(w, "\nNODE\tROLE\tSTATE\tLEADS\tSTORED\tFREE\tMEMORY\tCPU")
+	fmt.Fprintln(w, "\nNODE\tROLE\tSTATE\tLEADS\tSTORED\tFREE\tMEMORY\tCPU\tRELEASE")
 	for _, node := range nodes {
 		if !node.Up {
-			fmt.Fprintf(w, "%s\t%s\tDOWN\t-\t-\t-\t-\t-\n", node.Name, node.Role)
+			fmt.Fprintf(w, "%s\t%s\tDOWN\t-\t-\t-\t-\t-\t-\n", node.Name, node.Role)
 			continue
 		}
 		leads, stored, free := "-", "-", "-"
@@ -74,8 +75,8 @@ func describeNodes(w io.Writer, nodes []client.NodeStatus) {
 			stored, free = formatBytes(node.StoredBytes), formatBytes(node.FreeBytes)
 		case config.Gateway, config.Repacker:
 		}
-		fmt.Fprintf(w, "%s\t%s\tup\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Role, leads, stored, free,
-			formatBytes(node.MemoryBytes), formatSeconds(node.CPUSeconds))
+		fmt.Fprintf(w, "%s\t%s\tup\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Role, leads, stored, free,
+			formatBytes(node.MemoryBytes), formatSeconds(node.CPUSeconds), node.Release)
 	}
 }
 

@@ -20,7 +20,7 @@ var parts = []struct {
 // claim marks a node's directory as its own, and migrates it. It first checks the folders in it, so that a
 // directory which is refused stays as it was. One without a mark is not new if any folder in it is another
 // node's, and a second mark would lock that node out.
-func claim(c config.Node, dir disk.Dir, path string) error {
+func claim(c config.Node, dir disk.Dir, path string, format int) error {
 	err := disk.Check(dir, string(c.Role), c.Cluster.ID, c.Name)
 	unmarked := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !unmarked {
@@ -37,7 +37,7 @@ func claim(c config.Node, dir disk.Dir, path string) error {
 			return err
 		}
 	}
-	if err := disk.Claim(dir, string(c.Role), c.Cluster.ID, c.Name, migrations...); err != nil {
+	if err := disk.Claim(dir, format, string(c.Role), c.Cluster.ID, c.Name, migrations...); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
@@ -59,8 +59,8 @@ func checkPart(c config.Node, path string, check func(dir disk.Dir, kind, cluste
 }
 
 // pinPart is openPart for a folder with data. Only a start tells whether it can be trusted, and what it holds.
-func pinPart(c config.Node, path, part string) (disk.PinnedDir, error) {
-	if _, err := openPart(c, path, part); err != nil {
+func pinPart(w World, path, part string) (disk.PinnedDir, error) {
+	if _, err := openPart(w, path, part); err != nil {
 		return nil, err
 	}
 	return disk.OpenPinned(filepath.Join(path, part))
@@ -68,11 +68,11 @@ func pinPart(c config.Node, path, part string) (disk.PinnedDir, error) {
 
 // openPart opens a folder of a node's directory. It has a mark of its own, because it
 // may be a disk of its own, and so end up in the wrong node.
-func openPart(c config.Node, path, part string) (disk.Dir, error) {
+func openPart(w World, path, part string) (disk.Dir, error) {
 	path = filepath.Join(path, part)
 	dir, err := disk.Open(path)
 	if err == nil {
-		err = disk.ClaimWhole(dir, part, c.Cluster.ID, c.Name, migrations...)
+		err = disk.ClaimWhole(dir, w.format, part, w.Config.Cluster.ID, w.Config.Name, migrations...)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

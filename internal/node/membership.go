@@ -40,6 +40,9 @@ func (n *Node) join() {
 			if err := n.rosterCache.Save(ctx); err != nil {
 				n.Logger.Warn("the roster could not be kept with the node's identity", "cause", err)
 			}
+			if err := n.adoptVersion(); err != nil {
+				n.Logger.Warn("the node's folders could not be marked with the cluster's version", "cause", err)
+			}
 		}
 	})
 }
@@ -49,6 +52,9 @@ func (n *Node) checkMembership() error {
 	// It would look for files in the wrong shards. Not every certificate states their number, so config.Load may not have noticed.
 	if founded, own := n.Meta.Roster().Shards(), n.Config.Cluster.Shards; own != founded {
 		return fmt.Errorf("node.json says %d shards, but the cluster has %d, which cannot change: put that back", own, founded)
+	}
+	if err := n.Speaks.Check(n.Meta.Roster().ClusterVersion); err != nil {
+		return fmt.Errorf("%w: %s", err, runTheOthersRelease)
 	}
 	switch refusal := n.guard.Exclusion(); {
 	case refusal == nil:

@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/maintenance/reclaim"
 	"fernhill.example/quarry/internal/maintenance/repair"
+	"fernhill.example/quarry/internal/maintenance/upgrade"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
@@ -30,7 +31,7 @@ type MetaDisk struct {
 func NewMeta(w World, d MetaDisk) (*Node, error) {
 	n := newNode(w)
 	server, err := meta.Open(meta.Config{
-		Node: w.Config, Incarnation: n.incarnation, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store, Identity: w.RosterCacheDir,
+		Node: w.Config, Speaks: n.Speaks, Incarnation: n.incarnation, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store, Identity: w.RosterCacheDir,
 		Client: n.Meta, Witnesses: n.stores(), Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes, Limits: d.Limits,
 	})
 	if err != nil {
@@ -45,6 +46,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 		n.always(func(ctx context.Context) { n.Meta.AnnounceRevival(ctx, w.Config) })
 	}
 	n.always(members.Balancer{Operator: n.Operator(), Logger: w.Logger, Leading: server.Leading}.Run)
+	n.always(func(ctx context.Context) { upgrade.KeepShardsAtVersion(ctx, w.Runtime, n.Meta, server) })
 	n.collectors = metaMetrics{n, server, repairer}.all()
 	n.tellSyncTime(server.LogTime)
 	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Local: server}.Run)

@@ -19,7 +19,7 @@ import (
 // measureProcess registers the role's metrics, and those that only a real process has.
 func (n *Node) measureProcess(registry prometheus.Registerer) {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registry.MustRegister(n.collectors...)
+	registry.MustRegister(append(n.collectors, n.versionMetrics())...)
 	registry.MustRegister(counts("quarry_node_info", "Who this node is.", []string{"node", "role", "rack"},
 		func(yield func(int64, ...string)) { yield(1, n.Config.Name, string(n.Config.Role), n.Config.Rack) }))
 	n.reporters = append(n.reporters, reportProcess)

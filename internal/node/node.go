@@ -4,6 +4,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inspect"
@@ -34,6 +36,10 @@ type World struct {
 	RosterCacheDir disk.Dir
 	// DataMount is the mount point of a store's folder, or empty if that is not known.
 	DataMount string
+	// Speaks is zero for this program's own range.
+	Speaks protocol.Range
+	// format is what a real node's folders are migrated to.
+	format int
 }
 
 // Node is an assembled node. Serve its Handlers, and Run it.
@@ -49,6 +55,10 @@ type Node struct {
 	emptied     func() bool
 	// emptiedFolder is as in roster.Node.
 	emptiedFolder atomic.Uint64
+	// adopted is the cluster's version, once the node's disks keep out all programs that do not speak it.
+	adopted atomic.Uint32
+	// markFolders does that for a real node's data.
+	markFolders func(version uint32) error
 	// jobs run for the node's life. One that returns an error ends the node.
 	jobs []func(context.Context) error
 	// disk, slabLimit, slow and reporters add what a role has to say about itself.
@@ -67,10 +77,12 @@ type Node struct {
 }
 
 func newNode(w World) *Node {
+	w.Speaks = cmp.Or(w.Speaks, protocol.Spoken())
 	n := &Node{World: w, Mux: rpc.Mux{}, guard: policy.NewGuard(w.Runtime, w.Config, w.Logger), incarnation: w.Runtime.Random() | 1}
 	n.Meta = meta.NewClient(w.Runtime, n.guard.Watch(w.Network), w.Config.Cluster)
 	n.Network = n.Meta.RedirectedNetwork()
-	n.guard.Members = n.Meta
+	n.guard.Members, n.guard.Speaks = n.Meta, w.Speaks
+	n.markFolders = func(uint32) error { return nil }
 	n.disk = func() roster.Disk { return roster.Disk_DISK_FINE }
 	n.slabLimit = func() int64 { return 0 }
 	n.slow = func() bool { return false }
@@ -106,12 +118,13 @@ func (n *Node) describe() *roster.Node {
 		Id: c.ID, Name: c.Name, Serial: c.Serial, RevivedAt: c.RevivedAt, Role: string(c.Role), Rack: c.Rack, Address: c.Address,
 		HttpListen: c.HTTPListen, Incarnation: n.incarnation, Disk: n.disk(), Slow: n.slow(), Emptied: n.emptied != nil && n.emptied(),
 		EmptiedFolder:  n.emptiedFolder.Load(),
-		SlabLimitBytes: n.slabLimit(),
+		SlabLimitBytes: n.slabLimit(), NewestVersion: n.Speaks.Newest,
 	}
 }
 
 func (n *Node) report() *inspect.Report {
 	report := &inspect.Report{Incarnation: n.incarnation, Mismatches: n.guard.Mismatches(), OverloadedShards: n.Meta.Overloaded()}
+	report.Release, report.OldestVersion, report.NewestVersion, report.AdoptedVersion = protocol.Release(), n.Speaks.Oldest, n.Speaks.Newest, n.adopted.Load()
 	for _, add := range n.reporters {
 		add(report)
 	}

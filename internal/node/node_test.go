@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -53,7 +54,9 @@ func TestPagesLeaveTheAPIItsPaths(t *testing.T) {
 }
 
 func TestADiskMountedInTheWrongPlaceIsRefused(t *testing.T) {
-	own, other := config.Node{Name: "store-1", Cluster: config.Cluster{ID: "a"}}, config.Node{Name: "store-2", Cluster: config.Cluster{ID: "a"}}
+	own := World{Config: config.Node{Name: "store-1", Cluster: config.Cluster{ID: "a"}}, format: disk.FormatVersion}
+	other := own
+	other.Config.Name = "store-2"
 	path := t.TempDir()
 	for range 2 {
 		if _, err := openPart(own, path, "slabs"); err != nil {

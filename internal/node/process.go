@@ -34,20 +34,25 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		return err
 	}
 	defer lock.Close()
-	if err := claim(c, dir, path); err != nil {
-		return err
-	}
 	memory, err := disk.Open(identity.Dir())
 	if err != nil {
 		return err
 	}
 	network := rpc.NewClient(identity.PeerTLS())
 	defer network.Close()
+	w := World{Config: c, Runtime: task.System(), Network: network, Logger: logger, RosterCacheDir: memory}
+	if w.format, err = startingFormat(ctx, w, identity.PeerTLS()); err != nil {
+		return err
+	}
+	if err := claim(c, dir, path, w.format); err != nil {
+		return err
+	}
 	registry := prometheus.NewRegistry()
-	n, handlers, err := assemble(World{Config: c, Runtime: task.System(), Network: network, Logger: logger, RosterCacheDir: memory}, identity, path, registry)
+	n, handlers, err := assemble(w, identity, path, registry)
 	if err != nil {
 		return err
 	}
+	n.markFolders = func(version uint32) error { return raiseFormats(w, path, version) }
 	n.measureProcess(registry)
 
 	peers, err := net.Listen("tcp", c.Listen)
@@ -91,6 +96,6 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	if c.Role == config.Meta {
 		n.always(func(ctx context.Context) { limitGarbage(ctx, n.Runtime, metaMemoryLimit) })
 	}
-	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen, "protocol", protocol.Version)
+	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen, "release", protocol.Release(), "speaks", n.Speaks)
 	return n.Run(ctx)
 }

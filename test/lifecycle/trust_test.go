@@ -3,12 +3,10 @@ package lifecycle_test
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -228,36 +226,24 @@ func TestAMetaNodeHaltsAtARecordThatItDoesNotUnderstand(t *testing.T) {
 	files.want(t, cluster)
 }
 
-// buildNextVersion builds the program as it is, but for the version that it speaks.
-func buildNextVersion(t *testing.T) string {
-	t.Helper()
-	dir := t.TempDir()
-	original, pathErr := filepath.Abs("../../internal/base/protocol/version.go")
-	overlay, jsonErr := json.Marshal(map[string]any{"Replace": map[string]string{original: filepath.Join(dir, "version.go")}})
-	if err := errors.Join(pathErr, jsonErr,
-		os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600),
-		os.WriteFile(filepath.Join(dir, "version.go"), fmt.Append(nil, "package protocol\nconst Version = ", protocol.Version+1), 0o600),
-	); err != nil {
-		t.Fatal(err)
-	}
-	program := filepath.Join(dir, "quarry")
-	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, "../../cmd/quarry")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
-	return program
-}
-
 func TestNodesOfDifferentVersionsRefuseEachOtherAndSaySo(t *testing.T) {
-	next := buildNextVersion(t)
+	next := testcluster.FarProgram(t)
 	cluster := start(t, testcluster.Options{Stores: 4})
 	files := writeSample(t, cluster, "before")
 	odd := []*testcluster.Node{cluster.Node("gateway-2"), cluster.Node("meta-3"), cluster.Node("store-4")}
 	usual := odd[0].Argv[0]
+	// A program that hears of its mistake at its start ends at once. These do not hear of it.
+	others := []*testcluster.Node{cluster.Node("meta-1"), cluster.Node("meta-2"), cluster.Node("meta-3")}
+	testcluster.PauseTogether(t, others...)
 	for _, node := range odd {
 		node.Argv[0] = next
 		node.Restart(t)
 	}
+	for _, node := range odd {
+		wantLogged(t, cluster, node.Name, fmt.Sprintf(`speaks="version %d"`, protocol.Version+1))
+	}
+	others[0].Resume(t)
+	others[1].Resume(t)
 	versions := func(node string) string { return fmt.Sprint(node, " speaks version ", protocol.Version+1) }
 	for gateway, want := range []string{"cannot work with gateway-2, meta-3, store-4", "cannot work with gateway-1, meta-1, meta-2,"} {
 		testcluster.Eventually(t, testcluster.Timeout, func() error {

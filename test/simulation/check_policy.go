@@ -19,6 +19,8 @@ func (c *cluster) checkRefusal(route rpc.Route, caller rpc.Caller, refusal *rpc.
 	switch {
 	case refusal.Reason == rpc.Removed:
 		c.record.exercised["check: a removed node refused"]++
+	case refusal.Reason == rpc.Incompatible && c.mayBeUpgraded && caller.Speaks != nextProgram():
+		c.record.exercised["check: an old program refused"]++
 	case route.Name == "store.Read" && caller.Role == string(config.Store):
 		// A store forgets its grants when it restarts.
 	case route.Name == "meta.forwarded" && slices.ContainsFunc(c.machines, func(m *machine) bool {
@@ -34,6 +36,7 @@ func (c *cluster) checkRefusal(route rpc.Route, caller rpc.Caller, refusal *rpc.
 func (c *cluster) auditor(g *node.Gateway) store.Client {
 	const name = "auditor"
 	c.network.Certify(name, rpc.Identity{ID: 1 << 32, Name: name, Role: string(config.Meta)})
+	c.network.Install(name, g.Speaks)
 	return store.Client{Network: c.network.From(g.Runtime.(*sim.Process), name)}
 }
 

@@ -34,6 +34,8 @@ type cluster struct {
 	requests uint64
 	// long is set in a run that outlasts the receipts, and lull while its clients take it easy.
 	long, lull bool
+	// mayBeUpgraded is set once the operator has tried to finish an upgrade while every node had the next program.
+	mayBeUpgraded bool
 }
 
 func oneOf[T any](world *sim.World, choices ...T) T { return choices[world.Rand().IntN(len(choices))] }

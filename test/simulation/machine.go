@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/store"
@@ -32,6 +34,10 @@ type machine struct {
 	cluster  *cluster
 	founding bool
 	skew     time.Duration
+	// speaks is zero for this program's own range.
+	speaks protocol.Range
+	// outgrown is set once its program has given up for being too old.
+	outgrown bool
 	// ailing counts the faults of its disk that entitle the node to give up.
 	ailing int
 	// lost is set once it is gone for good, and unlisted if that was before the operator saw it join.
@@ -75,7 +81,8 @@ func (m *machine) start() {
 			c.network.Serve(m.process, m.Address, n.Handlers())
 			err = n.Run(context.Background())
 		}
-		if m.ailing == 0 && (!m.excluded || !errors.Is(err, node.ErrRemoved)) {
+		m.outgrown = c.mayBeUpgraded && errors.Is(err, protocol.ErrTooOld)
+		if m.ailing == 0 && !m.outgrown && (!m.excluded || !errors.Is(err, node.ErrRemoved)) {
 			c.world.Fail(fmt.Errorf("%s gave up on a sound disk: %w", m.Name, err))
 		}
 		c.note("%s gives up: %v", m.Name, err)
@@ -88,7 +95,9 @@ func (m *machine) assemble() (*node.Node, error) {
 	w := node.World{
 		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.Address, Contacts: m.contacts, Cluster: c.config},
 		Runtime: m.process, Network: straggling{c.network.From(m.process, m.Address), m}, Logger: c.logger(m.Name), RosterCacheDir: m.identity.Mount(m.process),
+		Speaks: cmp.Or(m.speaks, protocol.Spoken()),
 	}
+	c.network.Install(m.Address, w.Speaks)
 	c.network.Certify(m.Address, w.Config.Certified())
 	if m.Role == config.Gateway || m.Role == config.Repacker {
 		w.Network = stepCounter{w.Network, c.record}

@@ -137,7 +137,7 @@ func (o *operator) add(like *machine) {
 	name := fmt.Sprintf("%s-new-%d", like.Role, id)
 	m := &machine{
 		Founder: config.Founder{ID: id, Name: name, Role: like.Role, Rack: like.Rack, Address: name},
-		cluster: o.cluster, storage: newStorage(o.world), identity: o.world.NewDisk(),
+		cluster: o.cluster, storage: newStorage(o.world), identity: o.world.NewDisk(), speaks: like.speaks,
 	}
 	for _, meta := range o.with(config.Meta) {
 		m.contacts = append(m.contacts, rpc.Target{Role: string(config.Meta), Name: meta.Name, Address: meta.Address}.String())

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -208,10 +209,25 @@ func plantedOutageBugs() []plantedBug {
 	}
 }
 
+// plantedUpgradeBugs each skip the gate of the cluster's version.
+func plantedUpgradeBugs() []plantedBug {
+	return []plantedBug{
+		{"a shard adopts its leader's version, not the cluster's", `gave up on a sound disk: .*too old`, []edit{
+			{"maintenance/upgrade/upgrade.go", "version := client.Roster().ClusterVersion", "var version uint32\nfor _, n := range client.Roster().Nodes { version = max(version, n.NewestVersion) }"},
+		}},
+		{"an upgrade finishes with an old node", `has risen|too old|was refused: .* speaks`, []edit{
+			{"metadata/roster/version.go", "case n.NewestVersion < version:", "case false:"},
+		}},
+		{"a new leader raises the version by itself", `has risen|too old|was refused: .* speaks`, []edit{
+			{"metadata/meta/failuredetector.go", "LeastVersion: s.speaks.Oldest", "LeastVersion: s.speaks.Newest"},
+		}},
+	}
+}
+
 // TestPlantedBugs proves that the simulation can fail. Without the flag it only
 // checks that each bug still fits the code, as building them all takes minutes.
 func TestPlantedBugs(t *testing.T) {
-	for i, bug := range append(plantedBugs(), plantedOutageBugs()...) {
+	for i, bug := range slices.Concat(plantedBugs(), plantedOutageBugs(), plantedUpgradeBugs()) {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := bug.overlay(t)
 			if !*plant {
@@ -224,6 +240,8 @@ func TestPlantedBugs(t *testing.T) {
 			test := "TestSeeds$"
 			if strings.Contains(bug.caughtAs, wrongFolders) {
 				test = "TestWrongMetadata$"
+			} else if i >= len(plantedBugs())+len(plantedOutageBugs()) {
+				test = "TestUpgrading$"
 			} else if i >= len(plantedBugs()) {
 				test = "TestOutages$"
 			}

@@ -44,6 +44,16 @@ func RunReshaping(seed uint64, log io.Writer) Result {
 	})
 }
 
+// RunUpgrading is Run with an operator who takes the cluster to the next version, node by node.
+func RunUpgrading(seed uint64, log io.Writer) Result {
+	return run(seed, log, func(n *nemesis) []func() error {
+		u := &upgrader{nemesis: n}
+		n.director.Go(u.run)
+		n.run()
+		return []func() error{u.finished}
+	})
+}
+
 // RunMisrestoring is Run with an operator who starts all meta nodes on the wrong folders, and later on the right ones.
 func RunMisrestoring(seed uint64, log io.Writer) Result {
 	return run(seed, log, func(n *nemesis) []func() error {

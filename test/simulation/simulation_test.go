@@ -86,6 +86,19 @@ func TestWrongMetadata(t *testing.T) {
 	}
 }
 
+func TestUpgrading(t *testing.T) {
+	count := seedsToRun()
+	if *seedCount == 0 {
+		count = (count + 4) / 5
+	}
+	ran, exercised := runSeeds(t, count, RunUpgrading)
+	for _, what := range []string{"upgrade: a node put back", "upgrade: refused", "check: an old program refused"} {
+		if ran >= 40 && exercised[what] == 0 {
+			t.Errorf("never exercised: %s", what)
+		}
+	}
+}
+
 func TestGivenUpHistory(t *testing.T) {
 	count := seedsToRun()
 	if *seedCount == 0 {

@@ -96,7 +96,12 @@ func passOnNoIgnoredSignal() {
 // Binary returns the path of the program under test.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := program()
+	return built(t, program)
+}
+
+func built(t testing.TB, once func() (string, error)) string {
+	t.Helper()
+	path, err := once()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -114,15 +119,19 @@ func build() (string, error) {
 		return "", fmt.Errorf("look at the program's sources: %w", err)
 	}
 	path := filepath.Join(buildDir, "quarry")
-	build := exec.Command("go", "build", "-o", path, fmt.Sprint("-race=", RaceDetector()), "fernhill.example/quarry/cmd/quarry")
+	return path, compile(path)
+}
+
+func compile(path string, flags ...string) error {
+	build := exec.Command("go", "build", "-o", path, fmt.Sprint("-race=", RaceDetector()))
+	build.Args = append(append(build.Args, flags...), "fernhill.example/quarry/cmd/quarry")
 	if !RaceDetector() {
 		build.Env = append(build.Environ(), "CGO_ENABLED=0") // As "make build" does.
 	}
-	output, err := build.CombinedOutput()
-	if err != nil {
-		return "", fmt.Errorf("build the program: %w\n%s", err, output)
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("build the program: %w\n%s", err, output)
 	}
-	return path, nil
+	return nil
 }
 
 // dependOnSources lists the program's folders. Go caches a test's result by what the

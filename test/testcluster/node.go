@@ -1,7 +1,13 @@
 package testcluster
 
 import (
+	"context"
+	"crypto/sha256"
 	"errors"
+	"maps"
+	"os"
+	"os/exec"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -73,6 +79,39 @@ func (n *Node) Restart(t testing.TB) {
 	p, err := startProcess(n.Argv, n.logPath)
 	n.check(t, err)
 	n.process.Store(p)
+}
+
+// Install stops the node, and starts it with another program.
+func (n *Node) Install(t testing.TB, program string) {
+	t.Helper()
+	n.Stop(t)
+	n.Argv[0] = program
+	n.Restart(t)
+}
+
+// WantRefusedBy holds that a program ends with this complaint, and leaves the folder of a node that is not running as it is.
+func (n *Node) WantRefusedBy(t testing.TB, program, complaint string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	before := n.digests(t)
+	output, err := exec.CommandContext(ctx, program, n.Argv[1:]...).CombinedOutput()
+	if err == nil || ctx.Err() != nil || !strings.Contains(string(output), complaint) {
+		t.Fatalf("%s did not end with %q: %v\n%s", n.Name, complaint, err, output)
+	}
+	if !maps.Equal(n.digests(t), before) {
+		t.Fatalf("the program has changed the folder of %s", n.Name)
+	}
+}
+
+func (n *Node) digests(t testing.TB) map[string][sha256.Size]byte {
+	digests := map[string][sha256.Size]byte{}
+	for path := range n.Files() {
+		content, err := os.ReadFile(path)
+		n.check(t, err)
+		digests[path] = sha256.Sum256(content)
+	}
+	return digests
 }
 
 // Endpoint is where the node serves /metrics and /healthz.

@@ -16,11 +16,7 @@ var releases sync.Map
 func Release(t testing.TB, commit string) string {
 	t.Helper()
 	once, _ := releases.LoadOrStore(commit, sync.OnceValues(func() (string, error) { return buildRelease(commit) }))
-	path, err := once.(func() (string, error))()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return path
+	return built(t, once.(func() (string, error)))
 }
 
 func buildRelease(commit string) (string, error) {

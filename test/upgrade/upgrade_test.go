@@ -3,16 +3,11 @@
 package upgrade
 
 import (
-	"context"
-	"crypto/sha256"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +17,9 @@ import (
 
 // releases are the commits whose folders must open. None ever leaves this list.
 var releases = []string{"01c565768ec5dc738a62488501d7ee2959f95803"}
+
+// withFormat11 was no release, but clusters have run it.
+const withFormat11 = "3167bc20d98b52b7231921cea40fad77a2bd0331"
 
 func TestMain(m *testing.M) { testcluster.Main(m) }
 
@@ -45,6 +43,11 @@ func TestUpgradeAfterACleanStop(t *testing.T) {
 
 func TestUpgradeAfterAKill(t *testing.T) {
 	story{cluster: testcluster.Options{Stores: 6, Shards: 4}, stop: killAll, afterwards: (*archive).settleAndEmpty}.run(t)
+}
+
+func TestUpgradeFromFormat11(t *testing.T) {
+	t.Parallel()
+	story{cluster: testcluster.Options{Stores: 6, Shards: 4}, stop: killAll}.from(t, testcluster.Release(t, withFormat11))
 }
 
 func TestUpgradeWhoseFirstStartsAreKilled(t *testing.T) {
@@ -169,28 +172,9 @@ func (a *archive) serveWithout(absent []string) {
 
 // wantRefusedBy holds that the old program, which could misread the folders, leaves them as they are.
 func (a *archive) wantRefusedBy(old string) {
-	ctx, cancel := context.WithTimeout(a.t.Context(), testcluster.Timeout)
-	defer cancel()
 	for _, node := range a.Nodes {
-		before := a.digests(node)
-		output, err := exec.CommandContext(ctx, old, node.Argv[1:]...).CombinedOutput()
-		if err == nil || !strings.Contains(string(output), "written by a newer Quarry") {
-			a.t.Fatalf("the old program did not refuse the folder of %s: %v\n%s", node.Name, err, output)
-		}
-		if !maps.Equal(a.digests(node), before) {
-			a.t.Fatalf("the old program has changed the folder of %s", node.Name)
-		}
+		node.WantRefusedBy(a.t, old, "written by a newer Quarry")
 	}
-}
-
-func (a *archive) digests(node *testcluster.Node) map[string][sha256.Size]byte {
-	digests := map[string][sha256.Size]byte{}
-	for path := range node.Files() {
-		content, err := os.ReadFile(path)
-		a.must(err)
-		digests[path] = sha256.Sum256(content)
-	}
-	return digests
 }
 
 // readFromEachReplica moves the leaders around, because each replica has opened its own folder.

@@ -10,8 +10,8 @@ import (
 )
 
 // FormatVersion numbers the layout of everything that a node keeps in its directory:
-// slabs, the commands in the Raft log, and the records in the key-value store.
-const FormatVersion = 11
+// slabs, the commands in the Raft log, and the records in the key-value store. It is the newest that this program knows.
+const FormatVersion = 12
 
 // OldestFormat is that of the first release. It and all later ones can be migrated.
 const OldestFormat = 10
@@ -42,11 +42,12 @@ func (f format) String() string {
 	return fmt.Sprintf("%s %q of cluster %q", f.Kind, f.Node, f.Cluster)
 }
 
-// Claim marks a new directory as one node's, or checks that a used one is and migrates it to FormatVersion.
-func Claim(dir Dir, kind, clusterID, nodeName string, migrations ...Migration) error {
+// Claim marks a new directory as one node's, or checks that a used one is and migrates it to the target format.
+// One that is marked with a later format is migrated to that.
+func Claim(dir Dir, target int, kind, clusterID, nodeName string, migrations ...Migration) error {
 	switch found, err := checkFormat(dir, kind, clusterID, nodeName); {
 	case errors.Is(err, fs.ErrNotExist):
-		return writeFormat(dir, format{Version: FormatVersion, Kind: kind, Cluster: clusterID, Node: nodeName})
+		return writeFormat(dir, format{Version: target, Kind: kind, Cluster: clusterID, Node: nodeName})
 	case err != nil:
 		return err
 	default:
@@ -54,7 +55,7 @@ func Claim(dir Dir, kind, clusterID, nodeName string, migrations ...Migration) e
 		if err := dir.Sync(); err != nil {
 			return err
 		}
-		return migrate(dir, found, FormatVersion, migrations)
+		return migrate(dir, found, max(target, found.Version), migrations)
 	}
 }
 
@@ -74,7 +75,9 @@ func checkFormat(dir Dir, kind, clusterID, nodeName string) (format, error) {
 		return found, fmt.Errorf("%w: it has format %d and this program knows %d; run the newer program",
 			ErrNewerFormat, found.Version, FormatVersion)
 	case found.Version > 0 && found.Version < OldestFormat:
-		return found, fmt.Errorf("%w: it has format %d and this program reads %d to %d; run the program that wrote it",
+		return found, fmt.Errorf("%w: it has format %d and this program reads %d to %d. Nothing in it has changed. "+
+			"Its files move by copying: 1. run its cluster with the program that wrote it; 2. start a new cluster on empty folders and other ports; "+
+			`3. run "quarry --cluster NEW/cluster.json sync --from OLD/cluster.json"; 4. stop the writers, run that once more, and send them to the new cluster`,
 			ErrOlderFormat, found.Version, OldestFormat, FormatVersion)
 	case found.Version <= 0 || owner != wanted:
 		return found, fmt.Errorf("%w: it holds %v, and this is %v; give this node its own directory or an empty one",
@@ -85,11 +88,11 @@ func checkFormat(dir Dir, kind, clusterID, nodeName string) (format, error) {
 
 // ClaimWhole is Claim for a directory in which the node takes every file for its own,
 // and may delete it. It refuses one that has files and no mark.
-func ClaimWhole(dir Dir, kind, clusterID, nodeName string, migrations ...Migration) error {
+func ClaimWhole(dir Dir, target int, kind, clusterID, nodeName string, migrations ...Migration) error {
 	if err := CheckWhole(dir, kind, clusterID, nodeName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return Claim(dir, kind, clusterID, nodeName, migrations...)
+	return Claim(dir, target, kind, clusterID, nodeName, migrations...)
 }
 
 // CheckWhole is ClaimWhole without any change. If the directory is empty, the error is [fs.ErrNotExist].

@@ -24,14 +24,14 @@ func TestClaimRefusesWhatIsNotItsOwn(t *testing.T) {
 		`{"version":5,"kind":"store","cluster":"c","node":"n"}`:  disk.ErrOlderFormat,
 		`{"some":"thing"}`: disk.ErrForeign,
 		`{"version":9,"kind":"store","cluster":"c","node":"n"}`: disk.ErrOlderFormat,
-		`{"version":12,"novelty":true}`:                         disk.ErrNewerFormat,
+		`{"version":99,"novelty":true}`:                         disk.ErrNewerFormat,
 	} {
 		path := t.TempDir()
 		dir, err := disk.Open(path)
 		if err := errors.Join(err, os.WriteFile(filepath.Join(path, "FORMAT"), []byte(format), 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if err := disk.Claim(dir, "store", "c", "n"); !errors.Is(err, want) {
+		if err := disk.Claim(dir, disk.FormatVersion, "store", "c", "n"); !errors.Is(err, want) {
 			t.Errorf("%s gave %v, not %v", format, err, want)
 		}
 		if after, err := disk.ReadFile(dir, "FORMAT"); want != nil && string(after) != format {
@@ -47,14 +47,14 @@ func TestClaimSurvivesACrashAtAnyMoment(t *testing.T) {
 			device, node := world.NewDisk(), world.NewProcess("node")
 			device.ShortestSync, device.LongestSync = time.Millisecond, time.Millisecond
 			claimed := false
-			node.Go(func() { claimed = disk.Claim(device.Mount(node), "store", "c", "n") == nil })
+			node.Go(func() { claimed = disk.Claim(device.Mount(node), disk.FormatVersion, "store", "c", "n") == nil })
 			task.Sleep(t.Context(), director, world.Between(0, 3*time.Millisecond))
 			node.Kill()
 			device.Crash()
-			if claimed && disk.Claim(device.Mount(director), "store", "c", "other") == nil {
+			if claimed && disk.Claim(device.Mount(director), disk.FormatVersion, "store", "c", "other") == nil {
 				t.Errorf("seed %d: a finished claim was forgotten", seed)
 			}
-			if err := disk.Claim(device.Mount(director), "store", "c", "n"); err != nil {
+			if err := disk.Claim(device.Mount(director), disk.FormatVersion, "store", "c", "n"); err != nil {
 				t.Errorf("seed %d: the owner is locked out: %v", seed, err)
 			}
 		})

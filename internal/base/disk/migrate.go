@@ -15,6 +15,16 @@ type Migration struct {
 	Run func(Dir) error
 }
 
+// Raise marks a directory that is in use with a later format, which keeps older programs out. The next Claim migrates it.
+func Raise(dir Dir, target int) error {
+	mark, err := readFormat(dir)
+	if err != nil || mark.Version >= target {
+		return err
+	}
+	mark.Version, mark.MigratingFrom = target, cmp.Or(mark.MigratingFrom, mark.Version)
+	return writeFormat(dir, mark)
+}
+
 // migrate raises the version first, so that no older program opens a directory that is half converted.
 // The mark then records each format that has been reached.
 func migrate(dir Dir, mark format, target int, migrations []Migration) error {

@@ -106,22 +106,36 @@ func TestAMigrationSurvivesKillsAndPowerCutsAtAnyMoment(t *testing.T) {
 	}
 }
 
+func TestARaisedDirectoryIsMigratedByTheNextClaimAndNeverLowered(t *testing.T) {
+	withOldDisk(t, 1, func(_ *sim.World, director *sim.Process, device *sim.Disk) {
+		dir := device.Mount(director)
+		err := disk.ClaimWhole(dir, 10, "slabs", "c", "n", conversions...)
+		if got := contents(t, dir); err != nil || !slices.Equal(got, unmigrated) {
+			t.Errorf("held to its format, the directory holds %q: %v", got, err)
+		}
+		err = errors.Join(disk.Raise(dir, 11), disk.Raise(dir, 10), disk.ClaimWhole(dir, 10, "slabs", "c", "n", conversions...))
+		if got, want := contents(t, dir), []string{"FORMAT: " + markOf(11), "data-11: 10 11"}; err != nil || !slices.Equal(got, want) {
+			t.Errorf("the directory holds %q, not %q: %v", got, want, err)
+		}
+	})
+}
+
 func TestAMigrationThatFindsTheDiskFullGoesOnAtTheNextStart(t *testing.T) {
 	withOldDisk(t, 1, func(_ *sim.World, director *sim.Process, device *sim.Disk) {
 		dir := device.Mount(director)
 		device.Full = true
-		err := disk.ClaimWhole(dir, "slabs", "c", "n", conversions...)
+		err := disk.ClaimWhole(dir, 11, "slabs", "c", "n", conversions...)
 		if got := contents(t, dir); !errors.Is(err, syscall.ENOSPC) || !slices.Equal(got, unmigrated) {
 			t.Errorf("a full disk gave %v, and holds %q", err, got)
 		}
 		device.Full = false
-		err = disk.ClaimWhole(dir, "slabs", "c", "n", conversions...)
+		err = disk.ClaimWhole(dir, 11, "slabs", "c", "n", conversions...)
 		device.Crash()
 		if got, want := contents(t, dir), []string{"FORMAT: " + markOf(11), "data-11: 10 11"}; err != nil || !slices.Equal(got, want) {
 			t.Errorf("the directory holds %q, not %q: %v", got, want, err)
 		}
 		device.Full = true
-		if err := disk.ClaimWhole(dir, "slabs", "c", "n", conversions...); err != nil {
+		if err := disk.ClaimWhole(dir, 11, "slabs", "c", "n", conversions...); err != nil {
 			t.Errorf("a directory that has been migrated does not open on a full disk: %v", err)
 		}
 	})

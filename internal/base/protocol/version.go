@@ -1,11 +1,24 @@
-// Package protocol says which messages this program understands: the version that it
+// Package protocol says which messages this program understands: the versions that it
 // speaks with other nodes, and a strict check of encoded messages against their schema.
 package protocol
 
-// Version numbers all that nodes say to each other and put into a Raft log. Nodes of
-// different versions refuse each other's calls.
-//
-// Raise it with every change to a .proto file, and also when a command is to be applied
-// differently although it looks the same. A test notices the first kind of change
-// (see "make protocol"); only the author can notice the second.
-const Version = 8
+// A version numbers all that nodes say to each other, put into a Raft log, and write to their disks. A cluster has one
+// version, which only rises, and a program speaks several. It uses nothing of a version that its cluster has not reached,
+// so it can run beside older programs, and give way to one again. CONTRIBUTING.md says how to add a version.
+const (
+	// First is the version of a cluster that has recorded none.
+	First = 8 + iota
+
+	// afterNewest stays last.
+	afterNewest
+)
+
+const (
+	// Version is the newest that this program speaks.
+	Version = afterNewest - 1
+	// Oldest is the oldest. A cluster of an earlier one must stop all its nodes to move to this program.
+	Oldest = First
+)
+
+// raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.
+var raisingTheFormat = []uint32{}

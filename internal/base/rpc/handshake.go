@@ -16,7 +16,7 @@ import (
 
 // A connection begins with the handshake of TLS. The caller then sends a hello:
 //
-//	protocol.Version u32, TrafficClass u8
+//	protocol.Range (packed) u32, TrafficClass u8
 //
 // The server sends the same bytes back. Only that tells the caller that its certificate was
 // accepted. The hello and the records' headers are the same in every version of the
@@ -43,7 +43,7 @@ func dial(ctx context.Context, config *tls.Config, target Target, class TrafficC
 		return target.Check(found)
 	}
 	return handshake(ctx, plain, tls.Client, config, buffers, func(secure *tls.Conn) error {
-		hello := append(binary.LittleEndian.AppendUint32(nil, protocol.Version), byte(class))
+		hello := append(binary.LittleEndian.AppendUint32(nil, protocol.Spoken().Pack()), byte(class))
 		if _, err := secure.Write(hello); err != nil {
 			return err
 		}
@@ -61,7 +61,7 @@ func accept(ctx context.Context, plain net.Conn, config *tls.Config, buffers *Bu
 		if _, err := io.ReadFull(secure, hello); err != nil {
 			return err
 		}
-		if who.Protocol, class = binary.LittleEndian.Uint32(hello), TrafficClass(hello[4]); class != Small && class != Bulk {
+		if who.Speaks, class = protocol.Unpack(binary.LittleEndian.Uint32(hello)), TrafficClass(hello[4]); class != Small && class != Bulk {
 			return errMalformed
 		}
 		if who.Identity, err = identityOf(secure.ConnectionState()); err == nil {

@@ -8,6 +8,8 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // This file is all that a transport has to know about trust. It proves who is at the
@@ -46,8 +48,8 @@ func IdentityIn(certificate *x509.Certificate) (Identity, error) {
 // Caller is who made a call.
 type Caller struct {
 	Identity
-	// Protocol is the version that it says it speaks.
-	Protocol uint32
+	// Speaks is what it says it does.
+	Speaks protocol.Range
 }
 
 type callerKey struct{}
@@ -106,7 +108,7 @@ type Reason byte
 
 // The reasons. Their numbers must be the same in every version of the protocol.
 const (
-	// Incompatible means that the two nodes speak different versions of the protocol.
+	// Incompatible means that the caller does not speak the cluster's version of the protocol.
 	Incompatible Reason = 1
 	// Forbidden means that the caller has no right to make this call.
 	Forbidden Reason = 2

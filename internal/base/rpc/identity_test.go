@@ -15,7 +15,7 @@ func TestAHandlerKnowsItsCallerAndCanRefuseIt(t *testing.T) {
 		refusal := &Refusal{Reason: Removed, Message: "go away"}
 		p := newPair(t, Mux{
 			"refuse": func(ctx context.Context, _ []byte) (Message, error) {
-				if caller := CallerOf(ctx); caller != (Caller{theNode, protocol.Version}) {
+				if caller := CallerOf(ctx); caller != (Caller{theNode, protocol.Spoken()}) {
 					t.Errorf("the caller is %+v", caller)
 				}
 				return nil, refusal

@@ -54,6 +54,7 @@ type host struct {
 	mux     rpc.Mux
 	// identity is what the host's processes prove to their peers.
 	identity rpc.Identity
+	speaks   protocol.Range
 	links    map[*host]*link
 }
 
@@ -76,6 +77,9 @@ func (n *Network) Serve(p *Process, address string, mux rpc.Mux) {
 
 // Certify gives the processes at an address their identity, as a certificate would.
 func (n *Network) Certify(address string, identity rpc.Identity) { n.host(address).identity = identity }
+
+// Install has the processes at an address speak other versions than this program's.
+func (n *Network) Install(address string, speaks protocol.Range) { n.host(address).speaks = speaks }
 
 // From returns the network as a process at an address sees it.
 func (n *Network) From(p *Process, address string) rpc.Network {
@@ -100,7 +104,7 @@ func (n *Network) Heal() {
 func (n *Network) host(address string) *host {
 	h := n.hosts[address]
 	if h == nil {
-		h = &host{address: address, links: map[*host]*link{}}
+		h = &host{address: address, speaks: protocol.Spoken(), links: map[*host]*link{}}
 		n.hosts[address] = h
 	}
 	return h
@@ -134,7 +138,7 @@ func (h *host) listening() bool { return h.process != nil && !h.process.dead }
 // handler returns what a caller at one host reaches at another. Of a handler's errors,
 // a refusal crosses the network as it is, and any other as its text.
 func (n *Network) handler(from, to *host, route rpc.Route) rpc.Handler {
-	handler, caller := to.mux[route.Name], rpc.Caller{Identity: from.identity, Protocol: protocol.Version}
+	handler, caller := to.mux[route.Name], rpc.Caller{Identity: from.identity, Speaks: from.speaks}
 	return func(ctx context.Context, request []byte) (rpc.Message, error) {
 		if handler == nil {
 			return nil, &rpc.RemoteError{Message: "no handler for " + route.Name}

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/maintenance/upgrade"
 )
 
 // maxIdentityBytes keeps a removal from swelling the roster.
@@ -45,6 +46,8 @@ func (x *exchange) setReplicas() error {
 	}
 	return x.Members.SetReplicas(x.ctx, int(count))
 }
+
+func (x *exchange) finishUpgrade() error { return upgrade.Finish(x.ctx, x.Inspector) }
 
 func (x *exchange) status() error {
 	turn, err := x.statuses.Acquire(x.ctx, x.caller.FlowKey(), 1)

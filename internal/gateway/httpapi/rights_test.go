@@ -86,6 +86,7 @@ var attempts = []attempt{
 	{"change_node", "POST /v1/nodes/store-1?undrain", "", "", "cluster", ""},
 	{"remove_node", "DELETE /v1/nodes/store-99?accept-loss", "", "", "cluster", ""},
 	{"remove_node", "DELETE /v1/nodes/store-99", "", "", "cluster", ""},
+	{"finish_upgrade", "POST /v1/upgrade?finish", "", "", "cluster", ""},
 	{"set_replicas", "PUT /v1/replicas?count=3", "", "", "cluster", ""},
 }
 

@@ -89,6 +89,7 @@ var routes = map[string][]route{
 		{"remove_node", "DELETE", "accept-loss", nil, runsTheCluster, once((*exchange).removeNodeAcceptingLoss)},
 		{"remove_node", "DELETE", "", nil, runsTheCluster, once((*exchange).removeNode)},
 	},
+	"/v1/upgrade":  {{"finish_upgrade", "POST", "finish", nil, runsTheCluster, (*exchange).finishUpgrade}},
 	"/v1/replicas": {{"set_replicas", "PUT", "count", nil, runsTheCluster, once((*exchange).setReplicas)}},
 }
 

@@ -81,9 +81,15 @@ type Report struct {
 	// A gateway's folder has no room for a temporary file.
 	ScratchFull bool `protobuf:"varint,71,opt,name=scratch_full,json=scratchFull,proto3" json:"scratch_full,omitempty"`
 	// How long the disk of a meta node or a store has lately taken to save a write. Zero if that is not known yet.
-	SyncSeconds   float64 `protobuf:"fixed64,80,opt,name=sync_seconds,json=syncSeconds,proto3" json:"sync_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SyncSeconds float64 `protobuf:"fixed64,80,opt,name=sync_seconds,json=syncSeconds,proto3" json:"sync_seconds,omitempty"`
+	// Its program, and the versions that it speaks.
+	Release       string `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
+	OldestVersion uint32 `protobuf:"varint,201,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
+	NewestVersion uint32 `protobuf:"varint,202,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// The cluster's version, once the node's disks keep out all programs that do not speak it.
+	AdoptedVersion uint32 `protobuf:"varint,203,opt,name=adopted_version,json=adoptedVersion,proto3" json:"adopted_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -210,6 +216,34 @@ func (x *Report) GetScratchFull() bool {
 func (x *Report) GetSyncSeconds() float64 {
 	if x != nil {
 		return x.SyncSeconds
+	}
+	return 0
+}
+
+func (x *Report) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Report) GetOldestVersion() uint32 {
+	if x != nil {
+		return x.OldestVersion
+	}
+	return 0
+}
+
+func (x *Report) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *Report) GetAdoptedVersion() uint32 {
+	if x != nil {
+		return x.AdoptedVersion
 	}
 	return 0
 }
@@ -669,7 +703,7 @@ var File_internal_maintenance_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"*internal/maintenance/inspect/inspect.proto\x12\x0equarry.inspect\x1a%internal/base/timeline/timeline.proto\"\x0f\n" +
-	"\rReportRequest\"\xad\x04\n" +
+	"\rReportRequest\"\xc2\x05\n" +
 	"\x06Report\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -689,7 +723,11 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"mismatches\x12-\n" +
 	"\x12unconfirmed_folder\x18F \x01(\bR\x11unconfirmedFolder\x12!\n" +
 	"\fscratch_full\x18G \x01(\bR\vscratchFull\x12!\n" +
-	"\fsync_seconds\x18P \x01(\x01R\vsyncSeconds\"8\n" +
+	"\fsync_seconds\x18P \x01(\x01R\vsyncSeconds\x12\x19\n" +
+	"\arelease\x18\xc8\x01 \x01(\tR\arelease\x12&\n" +
+	"\x0eoldest_version\x18\xc9\x01 \x01(\rR\roldestVersion\x12&\n" +
+	"\x0enewest_version\x18\xca\x01 \x01(\rR\rnewestVersion\x12(\n" +
+	"\x0fadopted_version\x18\xcb\x01 \x01(\rR\x0eadoptedVersion\"8\n" +
 	"\bMismatch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\"|\n" +

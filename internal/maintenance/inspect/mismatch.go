@@ -31,7 +31,7 @@ func mismatchProblems(mismatches map[string]string) []Problem {
 	names := slices.Sorted(maps.Keys(mismatches))
 	return []Problem{{
 		fmt.Sprintf("This gateway cannot work with %s: %s.", strings.Join(names, ", "), mismatches[names[0]]),
-		"Nodes of different protocol versions refuse each other's calls. Their data is left as it is.",
+		"The calls of a node that does not speak the cluster's version are refused. Its data is left as it is.",
 		"Run the same release of Quarry on every node. Do not replace or revive a node for this.",
 	}}
 }

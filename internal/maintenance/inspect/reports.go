@@ -3,6 +3,7 @@ package inspect
 import (
 	"context"
 	"math"
+	"regexp"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
@@ -12,6 +13,8 @@ import (
 
 // mostBytes is the most that a store counts for, so that no sum overflows. Some file systems claim exabytes.
 const mostBytes = 1 << 50
+
+var releaseName = regexp.MustCompile(`^[!-~]{0,64}$`)
 
 // Reports asks nodes for their accounts. That of one which does not answer soon, or talks nonsense, is nil.
 func (in Inspector) Reports(ctx context.Context, nodes []*roster.Node) []*Report {
@@ -32,6 +35,9 @@ func (r *Report) fits(node *roster.Node) bool {
 	const mostReportBytes = 1 << 20
 	role := config.Role(node.Role)
 	if role != config.Meta && (len(r.Groups) > 0 || r.SizeVT() > mostReportBytes) || role != config.Gateway && r.Appends != nil {
+		return false
+	}
+	if !releaseName.MatchString(r.Release) { // It is shown on terminals.
 		return false
 	}
 	amounts := append([]float64{r.CpuSeconds, r.SyncSeconds, float64(r.MemoryBytes), float64(r.StoredBytes), float64(r.FreeBytes), r.Appends.GetSeconds()}, r.Appends.GetBoundsSeconds()...)

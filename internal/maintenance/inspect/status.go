@@ -28,10 +28,11 @@ type Status struct {
 	// SilentShards did not answer, and are missing from the totals.
 	SilentShards int `json:"silent_shards"`
 	// OutdatedGroups do not start, because their folders are older than the stores', or another founding's.
-	OutdatedGroups int          `json:"outdated_groups"`
-	Buckets        []string     `json:"buckets"`
-	Repack         RepackStatus `json:"repack"`
-	Cold           ColdStatus   `json:"cold"`
+	OutdatedGroups int           `json:"outdated_groups"`
+	Buckets        []string      `json:"buckets"`
+	Repack         RepackStatus  `json:"repack"`
+	Cold           ColdStatus    `json:"cold"`
+	Version        VersionStatus `json:"version"`
 }
 
 // NodeStatus is one node.
@@ -48,6 +49,10 @@ type NodeStatus struct {
 	Disk        string   `json:"disk,omitempty"`
 	Draining    bool     `json:"draining,omitempty"`
 	Appends     *Appends `json:"appends,omitempty"`
+	// Release names the node's program, which speaks the versions from the oldest to the newest. They are empty if it is not up.
+	Release       string `json:"release,omitempty"`
+	OldestVersion uint32 `json:"oldest_version,omitempty"`
+	NewestVersion uint32 `json:"newest_version,omitempty"`
 }
 
 var diskTrouble = map[roster.Disk]string{
@@ -85,7 +90,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 	}
 	status := Status{Problems: seen.problems(), Repack: RepackStatus{RefusedByCause: map[string]int64{}}}
 	status.Healthy, status.Cold = len(status.Problems) == 0, newColdStatus(seen.roster)
-	status.Buckets = seen.roster.Buckets
+	status.Buckets, status.Version = seen.roster.Buckets, seen.version()
 	for _, report := range Objections(seen.roster, seen.reports) {
 		if report.Objection >= timeline.Objection_OBJECTION_OUTDATED {
 			status.OutdatedGroups++
@@ -98,6 +103,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 			Name: node.Name, Role: node.Role, Rack: node.Rack, Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
 			MemoryBytes: report.GetMemoryBytes(), StoredBytes: report.GetStoredBytes(), FreeBytes: report.GetFreeBytes(),
 			Disk: diskTrouble[diskOf(node, report)], Draining: node.Draining(), Appends: report.GetAppends(),
+			Release: report.GetRelease(), OldestVersion: report.GetOldestVersion(), NewestVersion: report.GetNewestVersion(),
 		}
 		if slow[i] && line.Disk == "" {
 			line.Disk = "slow"

@@ -360,6 +360,7 @@ type Command struct {
 	//	*Command_RecheckRules
 	//	*Command_GiveUpRules
 	//	*Command_ContinueEdit
+	//	*Command_AdoptVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -834,6 +835,15 @@ func (x *Command) GetContinueEdit() uint64 {
 	return 0
 }
 
+func (x *Command) GetAdoptVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AdoptVersion); ok {
+			return x.AdoptVersion
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1044,6 +1054,11 @@ type Command_ContinueEdit struct {
 	ContinueEdit uint64 `protobuf:"varint,45,opt,name=continue_edit,json=continueEdit,proto3,oneof"`
 }
 
+type Command_AdoptVersion struct {
+	// The cluster has moved to this version (version.go).
+	AdoptVersion uint32 `protobuf:"varint,200,opt,name=adopt_version,json=adoptVersion,proto3,oneof"`
+}
+
 func (*Command_Change) isCommand_Kind() {}
 
 func (*Command_Replay) isCommand_Kind() {}
@@ -1139,6 +1154,8 @@ func (*Command_RecheckRules) isCommand_Kind() {}
 func (*Command_GiveUpRules) isCommand_Kind() {}
 
 func (*Command_ContinueEdit) isCommand_Kind() {}
+
+func (*Command_AdoptVersion) isCommand_Kind() {}
 
 // Target says which file a request means.
 type Target struct {
@@ -4468,7 +4485,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xfb\x13\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xa3\x14\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
@@ -4529,7 +4546,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"adoptRules\x12C\n" +
 	"\rrecheck_rules\x18% \x01(\v2\x1c.quarry.catalog.RecheckRulesH\x00R\frecheckRules\x12$\n" +
 	"\rgive_up_rules\x18x \x01(\x04H\x00R\vgiveUpRules\x12%\n" +
-	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEditB\x06\n" +
+	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEdit\x12&\n" +
+	"\radopt_version\x18\xc8\x01 \x01(\rH\x00R\fadoptVersionB\x06\n" +
 	"\x04kind\"\x8a\x02\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
@@ -5114,6 +5132,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_RecheckRules)(nil),
 		(*Command_GiveUpRules)(nil),
 		(*Command_ContinueEdit)(nil),
+		(*Command_AdoptVersion)(nil),
 	}
 	file_internal_metadata_catalog_commands_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_metadata_catalog_commands_proto_msgTypes[27].OneofWrappers = []any{}

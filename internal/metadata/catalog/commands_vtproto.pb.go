@@ -503,6 +503,15 @@ func (m *Command_ContinueEdit) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_AdoptVersion) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_AdoptVersion)(nil)
+	}
+	r := new(Command_AdoptVersion)
+	r.AdoptVersion = m.AdoptVersion
+	return r
+}
+
 func (m *Target) CloneVT() *Target {
 	if m == nil {
 		return (*Target)(nil)
@@ -2615,6 +2624,23 @@ func (this *Command_SteadyName) EqualVT(thatIface isCommand_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_AdoptVersion) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_AdoptVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AdoptVersion != that.AdoptVersion {
+		return false
 	}
 	return true
 }
@@ -5199,6 +5225,20 @@ func (m *Command_SteadyName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xda
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_AdoptVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AdoptVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdoptVersion))
+	i--
+	dAtA[i] = 0xc
+	i--
+	dAtA[i] = 0xc0
 	return len(dAtA) - i, nil
 }
 func (m *Target) MarshalVT() (dAtA []byte, err error) {
@@ -8999,6 +9039,15 @@ func (m *Command_SteadyName) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_AdoptVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.AdoptVersion))
+	return n
+}
 func (m *Target) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -12022,6 +12071,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_SteadyName{SteadyName: v}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_AdoptVersion{AdoptVersion: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21302,6 +21371,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_SteadyName{SteadyName: v}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_AdoptVersion{AdoptVersion: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -188,6 +188,8 @@ type Summary struct {
 	RecoveredFloor uint64     `protobuf:"varint,190,opt,name=recovered_floor,json=recoveredFloor,proto3" json:"recovered_floor,omitempty"`
 	SetBack        *SetBack   `protobuf:"bytes,120,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
 	Barriers       []*Barrier `protobuf:"bytes,121,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	// The version of the cluster that the shard has adopted. Zero is the first.
+	ClusterVersion uint32 `protobuf:"varint,200,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -444,6 +446,13 @@ func (x *Summary) GetBarriers() []*Barrier {
 		return x.Barriers
 	}
 	return nil
+}
+
+func (x *Summary) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Barrier makes newer writes to a name or a file wait for a request (barriers.go).
@@ -2635,7 +2644,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xa3\t\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xcd\t\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2671,7 +2680,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x05floor\x18\x1f \x01(\x04R\x05floor\x12(\n" +
 	"\x0frecovered_floor\x18\xbe\x01 \x01(\x04R\x0erecoveredFloor\x122\n" +
 	"\bset_back\x18x \x01(\v2\x17.quarry.catalog.SetBackR\asetBack\x123\n" +
-	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\"\xb2\x01\n" +
+	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\x12(\n" +
+	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\"\xb2\x01\n" +
 	"\aBarrier\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x18\n" +

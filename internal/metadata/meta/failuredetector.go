@@ -70,7 +70,7 @@ func (s *Server) markSilentNodes(ctx context.Context) {
 }
 
 func (s *Server) record(ctx context.Context, node *roster.Node) error {
-	command := &roster.Command{Kind: &roster.Command_Node{Node: node}}
+	command := &roster.Command{Kind: &roster.Command_Node{Node: node}, FoundingVersion: s.speaks.Newest, LeastVersion: s.speaks.Oldest}
 	if node.RevivedAt > s.applied.Load().Node(node.Name).GetRevivedAt() {
 		command.SealSalt = roster.SealSaltFor(node, s.rt.Random)
 	}

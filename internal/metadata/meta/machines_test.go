@@ -61,11 +61,13 @@ func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
 	return replicas, store
 }
 
+var checker Server
+
 func (r *replica) apply(firstRound int, entries [][]byte) {
 	batch := r.store.NewBatch()
 	keys := kv.WriterWithin(batch, r.prefix)
 	for i, command := range entries {
-		mustDecode(checkCommand(r.settings.Shard, command))
+		mustDecode(checker.checkCommand(r.settings.Shard, command))
 		r.machine.Apply(keys, uint64(1+firstRound+i), timeOfRound(firstRound+i), command)
 	}
 	r.machine.Flush(keys)

@@ -28,18 +28,24 @@ type RosterCache struct {
 // Load gives the client the roster that was kept, if there is one. It comes before any Save.
 func (c *RosterCache) Load() error {
 	defer func() { c.Client.kept.Store(c.Client.Roster()) }()
-	content, err := disk.ReadFile(c.Dir, rosterCacheFile)
+	kept, err := KeptRoster(c.Dir)
+	c.Client.adopt(kept)
+	return err
+}
+
+// KeptRoster reads the roster in a node's identity. It is nil if there is none, or with an error.
+func KeptRoster(identity disk.Dir) (*roster.Roster, error) {
+	content, err := disk.ReadFile(identity, rosterCacheFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	kept := &roster.Roster{}
 	if encoded, intact := disk.CutChecksum(content); !intact || kept.UnmarshalVT(encoded) != nil {
-		return fmt.Errorf("the file %q in the node's identity is damaged", rosterCacheFile)
+		return nil, fmt.Errorf("the file %q in the node's identity is damaged", rosterCacheFile)
 	}
-	c.Client.adopt(kept)
-	return nil
+	return kept, nil
 }
 
 // Save writes the client's roster if its keys, buckets or anything else have been edited,
@@ -50,7 +56,7 @@ func (c *RosterCache) Save(ctx context.Context) error {
 		len(current.Removed) == len(kept.Removed) && revivals(current) == revivals(kept) &&
 		slices.Equal(current.Buckets, kept.Buckets) && current.RuleSet.GetRevision() == kept.RuleSet.GetRevision() &&
 		slices.EqualFunc(current.Groups, kept.Groups, (*roster.Group).EqualVT) &&
-		current.EditedAt == kept.EditedAt {
+		current.EditedAt == kept.EditedAt && current.ClusterVersion == kept.ClusterVersion {
 		return nil
 	}
 	if c.Lender != nil && !c.Lender.awaitLoan(ctx, current) {

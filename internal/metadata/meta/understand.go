@@ -2,6 +2,7 @@ package meta
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"fernhill.example/quarry/internal/base/protocol"
@@ -17,20 +18,21 @@ var (
 )
 
 // checkCommand says why this program could not apply a command as its author meant it.
-func checkCommand(group uint32, command []byte) error {
+func (s *Server) checkCommand(group uint32, command []byte) error {
 	if group == roster.RootGroup {
-		return rosterCommandSchema.Check(command)
+		return rosterCommandSchema.Check(command) // A raise of the version may yet be refused. If it is not, the node ends.
 	}
-	return batchSchema.Check(command)
+	return cmp.Or(batchSchema.Check(command), s.speaks.Check(catalog.VersionInBatch(command)))
 }
 
 // checkRecord does the same for a record of a snapshot.
-func checkRecord(group uint32, key, value []byte) error {
+func (s *Server) checkRecord(group uint32, key, value []byte) error {
 	switch {
 	case group != roster.RootGroup:
-		return catalog.CheckRecord(key, value)
+		return cmp.Or(catalog.CheckRecord(key, value), s.speaks.Check(catalog.VersionInRecord(key, value)))
 	case bytes.Equal(key, rosterKey):
-		return rosterSchema.Check(value)
+		var stored roster.Roster
+		return cmp.Or(rosterSchema.Check(value), stored.UnmarshalVT(value), s.speaks.Check(stored.ClusterVersion))
 	case bytes.HasPrefix(key, []byte{receiptSpace}):
 		return receiptSchema.Check(value)
 	}

@@ -11,6 +11,7 @@ import (
 func (r *Roster) Apply(command *Command) *Roster {
 	next := r.WithNodes(r.Nodes)
 	next.Version++
+	next.ClusterVersion = max(cmp.Or(r.ClusterVersion, command.FoundingVersion), command.LeastVersion)
 	if !next.change(command) {
 		return r
 	}
@@ -28,6 +29,8 @@ func (r *Roster) Meets(command *Command) bool {
 		return r.Node(c.Drain).Draining()
 	case *Command_Undrain:
 		return r.Node(c.Undrain) != nil && !r.Node(c.Undrain).Draining()
+	case *Command_RaiseVersion:
+		return r.Allows(c.RaiseVersion)
 	default:
 		return false
 	}
@@ -64,6 +67,8 @@ func (r *Roster) change(command *Command) bool {
 	case *Command_Replicas:
 		r.Replicas = c.Replicas
 		return r.CheckReplicas(int(c.Replicas)) == nil
+	case *Command_RaiseVersion:
+		return r.raiseVersion(c.RaiseVersion)
 	case *Command_Moves:
 		moved := false
 		for _, m := range c.Moves.GetMoves() {

@@ -57,7 +57,7 @@ func (r *Roster) Reflects(account *Node) bool {
 
 // record takes in a node's account of itself, which may be its first.
 func (r *Roster) record(account *Node) bool {
-	if account.GetId() == 0 || r.ConflictingNode(account) != nil {
+	if account.GetId() == 0 || r.ConflictingNode(account) != nil || r.hasOutgrown(account) {
 		return false
 	}
 	r.Nodes = slices.Clone(r.Nodes)

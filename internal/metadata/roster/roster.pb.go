@@ -236,9 +236,11 @@ type Roster struct {
 	// In the copy of a store or a repacker: who this roster lets in, in a form that only meta nodes can read or make.
 	SealedAccess []byte `protobuf:"bytes,91,opt,name=sealed_access,json=sealedAccess,proto3" json:"sealed_access,omitempty"`
 	// Beside it, once there is a salt: the ids of the keys, sealed without the salt, for meta nodes that have gone back to an earlier one.
-	SealedKeyIds  []byte `protobuf:"bytes,92,opt,name=sealed_key_ids,json=sealedKeyIds,proto3" json:"sealed_key_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SealedKeyIds []byte `protobuf:"bytes,92,opt,name=sealed_key_ids,json=sealedKeyIds,proto3" json:"sealed_key_ids,omitempty"`
+	// The version of the protocol that all nodes must speak. Zero until the first node has reported.
+	ClusterVersion uint32 `protobuf:"varint,200,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -437,6 +439,13 @@ func (x *Roster) GetSealedKeyIds() []byte {
 		return x.SealedKeyIds
 	}
 	return nil
+}
+
+func (x *Roster) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // DeleteIntent is the intent to delete a bucket, and the roster's version that first had it.
@@ -728,8 +737,10 @@ type Node struct {
 	EmptiedFolder uint64 `protobuf:"varint,171,opt,name=emptied_folder,json=emptiedFolder,proto3" json:"emptied_folder,omitempty"`
 	// How long a slab may get on a store with a small disk. Zero for any other.
 	SlabLimitBytes int64 `protobuf:"varint,50,opt,name=slab_limit_bytes,json=slabLimitBytes,proto3" json:"slab_limit_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The newest version that its program speaks. Zero until it has said so.
+	NewestVersion uint32 `protobuf:"varint,200,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -877,6 +888,13 @@ func (x *Node) GetEmptiedFolder() uint64 {
 func (x *Node) GetSlabLimitBytes() int64 {
 	if x != nil {
 		return x.SlabLimitBytes
+	}
+	return 0
+}
+
+func (x *Node) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
 	}
 	return 0
 }
@@ -1191,7 +1209,12 @@ type Command struct {
 	//	*Command_ExcuseWitnesses
 	//	*Command_PlanPanel
 	//	*Command_RevokeIdentity
+	//	*Command_RaiseVersion
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// Beside a node's account: the newest and the oldest version that the leader speaks. A cluster without
+	// a version takes the first. One that is below the second has been restarted whole, and takes that.
+	FoundingVersion uint32 `protobuf:"varint,201,opt,name=founding_version,json=foundingVersion,proto3" json:"founding_version,omitempty"`
+	LeastVersion    uint32 `protobuf:"varint,202,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
 	// If it is set, the command takes effect only if none with this key has lately.
 	Receipt *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// Files that exist are to follow what it changes of the rules. Commands from before protocol 7 lack this.
@@ -1444,6 +1467,29 @@ func (x *Command) GetRevokeIdentity() *Node {
 	return nil
 }
 
+func (x *Command) GetRaiseVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RaiseVersion); ok {
+			return x.RaiseVersion
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetFoundingVersion() uint32 {
+	if x != nil {
+		return x.FoundingVersion
+	}
+	return 0
+}
+
+func (x *Command) GetLeastVersion() uint32 {
+	if x != nil {
+		return x.LeastVersion
+	}
+	return 0
+}
+
 func (x *Command) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
@@ -1640,6 +1686,11 @@ type Command_RevokeIdentity struct {
 	RevokeIdentity *Node `protobuf:"bytes,80,opt,name=revoke_identity,json=revokeIdentity,proto3,oneof"`
 }
 
+type Command_RaiseVersion struct {
+	// Moves the cluster to this version, if every node is up and speaks it.
+	RaiseVersion uint32 `protobuf:"varint,200,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
+}
+
 func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_PutBucket) isCommand_Kind() {}
@@ -1681,6 +1732,8 @@ func (*Command_ExcuseWitnesses) isCommand_Kind() {}
 func (*Command_PlanPanel) isCommand_Kind() {}
 
 func (*Command_RevokeIdentity) isCommand_Kind() {}
+
+func (*Command_RaiseVersion) isCommand_Kind() {}
 
 // PanelPlan names the stores that are to witness the groups of a cell.
 type PanelPlan struct {
@@ -2237,7 +2290,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xe0\a\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\x8a\b\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -2266,7 +2319,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"heldProofs\x12\x1b\n" +
 	"\tseal_salt\x18Z \x01(\tR\bsealSalt\x12#\n" +
 	"\rsealed_access\x18[ \x01(\fR\fsealedAccess\x12$\n" +
-	"\x0esealed_key_ids\x18\\ \x01(\fR\fsealedKeyIds\"a\n" +
+	"\x0esealed_key_ids\x18\\ \x01(\fR\fsealedKeyIds\x12(\n" +
+	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\"a\n" +
 	"\fDeleteIntent\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -2288,7 +2342,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\tImbalance\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xe2\x03\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\x8a\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2311,7 +2365,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
 	"emptied_at\x18\xaa\x01 \x01(\x04R\temptiedAt\x12&\n" +
 	"\x0eemptied_folder\x18\xab\x01 \x01(\x04R\remptiedFolder\x12(\n" +
-	"\x10slab_limit_bytes\x182 \x01(\x03R\x0eslabLimitBytes\"\xa2\x01\n" +
+	"\x10slab_limit_bytes\x182 \x01(\x03R\x0eslabLimitBytes\x12&\n" +
+	"\x0enewest_version\x18\xc8\x01 \x01(\rR\rnewestVersion\"\xa2\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
@@ -2333,7 +2388,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xf4\v\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xee\f\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -2359,7 +2414,10 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x10excuse_witnesses\x18) \x01(\v2\x1e.quarry.roster.ExcuseWitnessesH\x00R\x0fexcuseWitnesses\x12:\n" +
 	"\n" +
 	"plan_panel\x18\x82\x01 \x01(\v2\x18.quarry.roster.PanelPlanH\x00R\tplanPanel\x12>\n" +
-	"\x0frevoke_identity\x18P \x01(\v2\x13.quarry.roster.NodeH\x00R\x0erevokeIdentity\x120\n" +
+	"\x0frevoke_identity\x18P \x01(\v2\x13.quarry.roster.NodeH\x00R\x0erevokeIdentity\x12&\n" +
+	"\rraise_version\x18\xc8\x01 \x01(\rH\x00R\fraiseVersion\x12*\n" +
+	"\x10founding_version\x18\xc9\x01 \x01(\rR\x0ffoundingVersion\x12$\n" +
+	"\rleast_version\x18\xca\x01 \x01(\rR\fleastVersion\x120\n" +
 	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12!\n" +
 	"\ffiles_follow\x184 \x01(\bR\vfilesFollow\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12\x1a\n" +
@@ -2554,6 +2612,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_ExcuseWitnesses)(nil),
 		(*Command_PlanPanel)(nil),
 		(*Command_RevokeIdentity)(nil),
+		(*Command_RaiseVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

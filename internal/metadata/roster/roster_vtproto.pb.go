@@ -35,6 +35,7 @@ func (m *Roster) CloneVT() *Roster {
 	r.Rotations = m.Rotations
 	r.EditedAt = m.EditedAt
 	r.SealSalt = m.SealSalt
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -269,6 +270,7 @@ func (m *Node) CloneVT() *Node {
 	r.EmptiedAt = m.EmptiedAt
 	r.EmptiedFolder = m.EmptiedFolder
 	r.SlabLimitBytes = m.SlabLimitBytes
+	r.NewestVersion = m.NewestVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -385,6 +387,8 @@ func (m *Command) CloneVT() *Command {
 		return (*Command)(nil)
 	}
 	r := new(Command)
+	r.FoundingVersion = m.FoundingVersion
+	r.LeastVersion = m.LeastVersion
 	r.Receipt = m.Receipt.CloneVT()
 	r.FilesFollow = m.FilesFollow
 	r.Subject = m.Subject
@@ -599,6 +603,15 @@ func (m *Command_RevokeIdentity) CloneVT() isCommand_Kind {
 	}
 	r := new(Command_RevokeIdentity)
 	r.RevokeIdentity = m.RevokeIdentity.CloneVT()
+	return r
+}
+
+func (m *Command_RaiseVersion) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_RaiseVersion)(nil)
+	}
+	r := new(Command_RaiseVersion)
+	r.RaiseVersion = m.RaiseVersion
 	return r
 }
 
@@ -1058,6 +1071,9 @@ func (this *Roster) EqualVT(that *Roster) bool {
 	if this.EditedAt != that.EditedAt {
 		return false
 	}
+	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1258,6 +1274,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.EmptiedFolder != that.EmptiedFolder {
+		return false
+	}
+	if this.NewestVersion != that.NewestVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1462,6 +1481,12 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.Awaited != that.Awaited {
+		return false
+	}
+	if this.FoundingVersion != that.FoundingVersion {
+		return false
+	}
+	if this.LeastVersion != that.LeastVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1943,6 +1968,23 @@ func (this *Command_PlanPanel) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_RaiseVersion) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_RaiseVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RaiseVersion != that.RaiseVersion {
+		return false
+	}
+	return true
+}
+
 func (this *PanelPlan) EqualVT(that *PanelPlan) bool {
 	if this == that {
 		return true
@@ -2282,6 +2324,13 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.EditedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditedAt))
@@ -2827,6 +2876,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewestVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestVersion))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.EmptiedFolder != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptiedFolder))
 		i--
@@ -3246,6 +3302,20 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.LeastVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastVersion))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.FoundingVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FoundingVersion))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Awaited != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Awaited))
@@ -3807,6 +3877,20 @@ func (m *Command_PlanPanel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_RaiseVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RaiseVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaiseVersion))
+	i--
+	dAtA[i] = 0xc
+	i--
+	dAtA[i] = 0xc0
 	return len(dAtA) - i, nil
 }
 func (m *PanelPlan) MarshalVT() (dAtA []byte, err error) {
@@ -4467,6 +4551,9 @@ func (m *Roster) SizeVT() (n int) {
 	if m.EditedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EditedAt))
 	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4628,6 +4715,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.EmptiedFolder != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptiedFolder))
+	}
+	if m.NewestVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4792,6 +4882,12 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.Awaited != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Awaited))
+	}
+	if m.FoundingVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FoundingVersion))
+	}
+	if m.LeastVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeastVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5059,6 +5155,15 @@ func (m *Command_PlanPanel) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Command_RaiseVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RaiseVersion))
 	return n
 }
 func (m *PanelPlan) SizeVT() (n int) {
@@ -6026,6 +6131,25 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EditedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7133,6 +7257,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EmptiedFolder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestVersion", wireType)
+			}
+			m.NewestVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8909,6 +9052,64 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_PlanPanel{PlanPanel: v}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_RaiseVersion{RaiseVersion: v}
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingVersion", wireType)
+			}
+			m.FoundingVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FoundingVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastVersion", wireType)
+			}
+			m.LeastVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10921,6 +11122,25 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12052,6 +12272,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EmptiedFolder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewestVersion", wireType)
+			}
+			m.NewestVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewestVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13883,6 +14122,64 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_PlanPanel{PlanPanel: v}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_RaiseVersion{RaiseVersion: v}
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingVersion", wireType)
+			}
+			m.FoundingVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FoundingVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastVersion", wireType)
+			}
+			m.LeastVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,7 +29,7 @@ func BenchmarkAppends(b *testing.B) {
 	self := config.Node{Cluster: config.Cluster{Shards: 1}}
 	guard := policy.NewGuard(task.System(), self, slog.New(slog.DiscardHandler))
 	guard.Members = meta.NewClient(task.System(), nil, self.Cluster)
-	ctx := rpc.WithCaller(context.Background(), rpc.Caller{Identity: secondGateway, Protocol: protocol.Version})
+	ctx := rpc.WithCaller(context.Background(), rpc.Caller{Identity: secondGateway, Speaks: protocol.Spoken()})
 	guarded := func(route string, request rpc.Message) func() error {
 		serve := guard.Protect(rpc.Mux{route: func(context.Context, []byte) (rpc.Message, error) { return nil, nil }})[route]
 		encoded := rpc.Marshal(request)

@@ -34,6 +34,8 @@ type Guard struct {
 	// Members must be set before the first call arrives, and on a store Granted too.
 	Members Members
 	Granted func(reader string, id *store.CopyID) bool
+	// Speaks is this program's range, unless a simulation sets another.
+	Speaks protocol.Range
 
 	rt        task.Runtime
 	self      config.Node
@@ -44,7 +46,7 @@ type Guard struct {
 
 // NewGuard returns the guard of a node that is starting.
 func NewGuard(rt task.Runtime, self config.Node, logger *slog.Logger) *Guard {
-	return &Guard{rt: rt, self: self, waitUntil: rt.Elapsed() + startupWait, refusals: refusals{rt: rt, logger: logger}}
+	return &Guard{Speaks: protocol.Spoken(), rt: rt, self: self, waitUntil: rt.Elapsed() + startupWait, refusals: refusals{rt: rt, logger: logger}}
 }
 
 // Protect returns handlers that first check each call. They do so every time, so a
@@ -102,9 +104,9 @@ func (c *call) awaitVetting(ctx context.Context) error {
 }
 
 func (c *call) judge(name string, rule route, request []byte) *rpc.Refusal {
-	if c.caller.Protocol != protocol.Version {
-		return refuse(rpc.Incompatible, "%s speaks version %d of the protocol between nodes, and %s speaks version %d",
-			c.caller.Name, c.caller.Protocol, c.self.Name, protocol.Version)
+	if version := c.Speaks.InForce(c.Members.Roster().ClusterVersion); !c.caller.Speaks.Contains(version) {
+		return refuse(rpc.Incompatible, "%s speaks %v of the protocol between nodes, and %s speaks version %d",
+			c.caller.Name, c.caller.Speaks, c.self.Name, version)
 	}
 	if refusal := c.checkMembership(c.caller.Identity); refusal != nil && !rule.open {
 		return refusal

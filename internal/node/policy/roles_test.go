@@ -158,7 +158,7 @@ func TestACallWithoutARuleIsRefusedWithAdvice(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		n := c.Assembled("store-1")
 		n.Mux["store.New"] = func(context.Context, []byte) (rpc.Message, error) { return nil, nil }
-		ctx := rpc.WithCaller(context.Background(), rpc.Caller{Identity: c.Identity("meta-1"), Protocol: protocol.Version})
+		ctx := rpc.WithCaller(context.Background(), rpc.Caller{Identity: c.Identity("meta-1"), Speaks: protocol.Spoken()})
 		_, err := n.Handlers()["store.New"](ctx, nil)
 		c.Check(rpc.ReasonOf(err) == rpc.Forbidden && strings.Contains(err.Error(), "internal/node/policy/rules.go"), "got %v", err)
 	})

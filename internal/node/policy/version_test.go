@@ -41,7 +41,7 @@ func TestTheProtocolChangesOnlyWithItsVersion(t *testing.T) {
 		}
 	default:
 		t.Errorf("What nodes say to each other has changed:\n%s%s"+
-			"Raise protocol.Version, and run \"make protocol\". If version %d has never been released, \"make protocol-amend\" will do instead.",
+			"Add a version as CONTRIBUTING.md says, and run \"make protocol\". If version %d has never been released, \"make protocol-amend\" will do instead.",
 			onlyIn(recorded, current, "-"), onlyIn(current, recorded, "+"), recordedVersion)
 	}
 }

@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/maintenance/upgrade"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/node"
+)
+
+// nextProgram speaks one version more than this one.
+func nextProgram() protocol.Range {
+	return protocol.Range{Oldest: protocol.Version, Newest: protocol.Version + 1}
+}
+
+// upgrader replaces one program after another while the faults go on. It puts some
+// back, tries to finish too early, and puts one back while it finishes.
+//
+// Until it may have finished, no node may be refused or give up for its version: see cluster.mayBeUpgraded.
+type upgrader struct {
+	*nemesis
+	over bool
+}
+
+func (u *upgrader) run() {
+	for len(u.old()) > 0 {
+		u.install(oneOf(u.world, u.old()...), nextProgram())
+		if m := u.victim(); u.world.Elapsed() < u.end && u.world.Chance(0.15) && m.speaks == nextProgram() {
+			u.install(m, protocol.Spoken())
+			u.record.exercised["upgrade: a node put back"]++
+		}
+		if len(u.old()) > 0 && u.world.Chance(0.3) {
+			u.finishTooEarly()
+		}
+	}
+	u.mayBeUpgraded = true
+	if u.world.Chance(0.7) {
+		u.raceWithAnOldProgram()
+	}
+	for u.finish() != nil {
+		u.sleep(time.Second)
+		u.removeTheLost()
+	}
+	if u.world.Chance(0.5) {
+		u.putBackTooLate()
+	}
+	u.over = true
+}
+
+func (u *upgrader) old() []*machine {
+	return slices.DeleteFunc(slices.Clone(u.machines), func(m *machine) bool { return m.lost || m.speaks == nextProgram() })
+}
+
+// install restarts a node with another program, unless a fault keeps it down or frozen for now.
+func (u *upgrader) install(m *machine, speaks protocol.Range) {
+	defer u.disturb(m)()
+	u.note("%s gets a program that speaks %v", m.Name, speaks)
+	gaveUp := m.outgrown
+	if m.speaks, m.outgrown = speaks, false; m.running() || gaveUp {
+		m.kill()
+		m.start()
+	}
+	u.sleepBetween(0, 4*time.Second)
+}
+
+func (u *upgrader) finish() error {
+	return u.tell(func(ctx context.Context, g *node.Gateway) error { return upgrade.Finish(ctx, g.Inspector) })
+}
+
+// finishTooEarly waits for the attempt to end, as one that is still under way when the last node is replaced may succeed.
+func (u *upgrader) finishTooEarly() {
+	if errors.Is(u.finish(), roster.ErrRefused) {
+		u.record.exercised["upgrade: refused"]++
+	}
+	for _, m := range u.machines {
+		if m.node != nil && len(u.old()) > 0 && m.node.Meta.Roster().Allows(nextProgram().Newest) {
+			u.world.Fail(fmt.Errorf("the version has risen, though %s has the old program", u.old()[0].Name))
+		}
+	}
+}
+
+// raceWithAnOldProgram may end either way: the version stays, or the old program is kept out.
+func (u *upgrader) raceWithAnOldProgram() {
+	m := u.victim()
+	u.director.Go(func() { _ = u.finish() })
+	u.sleepBetween(0, 10*time.Millisecond)
+	u.install(m, protocol.Spoken())
+	u.install(m, nextProgram())
+}
+
+func (u *upgrader) putBackTooLate() {
+	m := u.victim()
+	u.install(m, protocol.Spoken())
+	u.sleepBetween(0, 10*time.Second)
+	u.install(m, nextProgram())
+}
+
+// removeTheLost takes out the stores that are gone for good, as the refusal advises.
+func (u *upgrader) removeTheLost() {
+	lost := slices.DeleteFunc(u.with(config.Store), func(m *machine) bool { return !m.lost })
+	for _, m := range lost {
+		m.speaks = nextProgram() // So does its successor.
+	}
+	for _, m := range lost {
+		(&operator{nemesis: u.nemesis}).replace(m)
+	}
+}
+
+func (u *upgrader) finished() error {
+	if !u.over {
+		return fmt.Errorf("the upgrade has still not ended: %w", u.finish())
+	}
+	status, err := u.status()
+	if v := status.Version; err == nil && (v.Cluster != nextProgram().Newest || v.AdoptingShards+len(v.AdoptingNodes) > 0) {
+		return fmt.Errorf("the upgrade has not reached every shard and node: %+v", v)
+	}
+	return err
+}

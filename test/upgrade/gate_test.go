@@ -1,0 +1,110 @@
+package upgrade
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"fernhill.example/quarry/test/testcluster"
+)
+
+const tooNew = "cannot work with the running cluster"
+
+// oneOfEach are nodes that a cluster can do without, one at a time.
+var oneOfEach = []string{"meta-2", "store-2", "gateway-2", "repacker-1"}
+
+func TestThisProgramLeavesANodeOfARunningOlderReleaseAlone(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2, Program: testcluster.Release(t, releases[0])})
+	refuseEach(t, cluster, testcluster.Binary(t), tooNew)
+}
+
+// refuseEach tries a program on some nodes, each of which then goes on with its own.
+func refuseEach(t *testing.T, cluster *testcluster.Cluster, program, complaint string) {
+	t.Helper()
+	for _, name := range oneOfEach {
+		node := cluster.Node(name)
+		node.Stop(t)
+		node.WantRefusedBy(t, program, complaint)
+		node.Restart(t)
+		cluster.WaitHealthy(t)
+	}
+}
+
+func TestTheGateOfTheClustersVersion(t *testing.T) {
+	t.Parallel()
+	present, next, far := testcluster.Binary(t), testcluster.NextProgram(t), testcluster.FarProgram(t)
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2})
+	file := testcluster.FilePath("kept")
+	cluster.Gateway(0).Do(t, "PUT", file, []byte("kept")).Want(t, http.StatusOK)
+	first := cluster.WaitHealthy(t).Version.Cluster
+	wantOutput(t, cluster, 0, "which is the newest", "upgrade", "finish")
+
+	for _, node := range cluster.Nodes[1:] {
+		node.Install(t, next)
+	}
+	cluster.WaitHealthy(t)
+	last := cluster.Nodes[0]
+	wantOutput(t, cluster, 0, "still need the new program: "+last.Name, "status")
+	wantOutput(t, cluster, 1, "first replace the program of "+last.Name, "upgrade", "finish")
+	last.Install(t, next)
+	refuseEach(t, cluster, far, tooNew)
+	absent := cluster.Node("store-1")
+	absent.Kill(t)
+	wantOutput(t, cluster, 1, "nothing is heard of store-1", "upgrade", "finish")
+	absent.Restart(t)
+	cluster.WaitHealthy(t)
+	wantOutput(t, cluster, 0, `"quarry upgrade finish" moves there`, "status")
+
+	wantOutput(t, cluster, 0, "which is the newest", "upgrade", "finish")
+	if version := cluster.Status(t).Version.Cluster; version != first+1 {
+		t.Fatalf("the cluster went from version %d to %d", first, version)
+	}
+	for _, node := range cluster.Nodes {
+		if metrics := node.Endpoint().Do(t, "GET", "/metrics", nil).Body; !adopted(first + 1).Match(metrics) {
+			t.Errorf("the metrics of %s lack the version:\n%s", node.Name, metrics)
+		}
+	}
+	refuseEach(t, cluster, present, "this program is too old")
+	// The folders are marked too, in case an identity goes back.
+	absent.Kill(t)
+	if err := os.Remove(filepath.Join(cluster.Dir, "identity", absent.Name, "roster")); err != nil {
+		t.Fatal(err)
+	}
+	cluster.KillAll(t)
+	absent.WantRefusedBy(t, present, "written by a newer Quarry")
+
+	cluster.UseProgram(next)
+	cluster.Up(t)
+	if got := cluster.Gateway(0).Do(t, "GET", file, nil).Want(t, http.StatusOK).Body; string(got) != "kept" {
+		t.Errorf("the file holds %q", got)
+	}
+}
+
+func adopted(version uint32) *regexp.Regexp {
+	return regexp.MustCompile(fmt.Sprintf(`(?m)^quarry_node_cluster_version\{release="v.+"\} %d$`, version))
+}
+
+func TestAWholeClusterRestartsIntoAVersionThatIsTooNewForOneNode(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2})
+	first := cluster.WaitHealthy(t).Version.Cluster
+	cluster.KillAll(t)
+	cluster.UseProgram(testcluster.FarProgram(t))
+	cluster.Up(t)
+	cluster.WaitStatus(t, "the next version in every shard", func(s testcluster.Status) bool {
+		return s.Healthy && s.Version.Cluster == first+1 && s.Version.AdoptingShards == 0
+	})
+}
+
+func wantOutput(t *testing.T, cluster *testcluster.Cluster, wantCode int, text string, arguments ...string) {
+	t.Helper()
+	stdout, stderr, code := cluster.Run(t, arguments...)
+	if output := string(stdout) + string(stderr); min(code, 1) != wantCode || !strings.Contains(output, text) {
+		t.Fatalf("quarry %v exited with %d, and did not say %q:\n%s", arguments, code, text, output)
+	}
+}
