@@ -1,6 +1,6 @@
 //go:build tools
 
-// Package proxies follows files through Debian's nginx and haproxy: make test-tools.
+// Package proxies uses a cluster through Debian's nginx and haproxy: make test-tools.
 package proxies
 
 import (
@@ -36,14 +36,18 @@ var proxies = map[string]struct{ flags, settings string }{
 	"haproxy": {"-db -f", "listen quarry\n mode http\n bind %s/s\n server gateway %s\n timeout server %[3]v\n timeout client %[3]v\n timeout connect %[3]v\n"},
 }
 
-func connectThrough(t *testing.T, proxy string, gateway testcluster.Endpoint) *client.Client {
-	dir := t.TempDir()
-	settings := fmt.Appendf(nil, proxies[proxy].settings, dir, strings.TrimPrefix(gateway.URL, "http://"), patience)
+func start(t *testing.T, proxy, dir string, settings []byte) {
 	check(t, os.WriteFile(filepath.Join(dir, "settings"), settings, 0o600))
 	command := exec.CommandContext(t.Context(), proxy, strings.Fields(proxies[proxy].flags+" settings")...)
 	command.Dir, command.Stderr = dir, t.Output()
 	check(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The test's end has killed it.
+}
+
+func connectThrough(t *testing.T, proxy string, gateway testcluster.Endpoint) *client.Client {
+	dir := t.TempDir()
+	settings := fmt.Appendf(nil, proxies[proxy].settings, dir, strings.TrimPrefix(gateway.URL, "http://"), patience)
+	start(t, proxy, dir, settings)
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(dir, "s"))
 	}
@@ -60,6 +64,14 @@ func check(t *testing.T, err error) {
 	}
 }
 
+func wantNext(t *testing.T, follower io.Reader, line string) {
+	t.Helper()
+	got := make([]byte, len(line))
+	if _, err := io.ReadFull(follower, got); err != nil || string(got) != line {
+		t.Fatalf("followed %q and %v, want %q", got, err, line)
+	}
+}
+
 // After the rename, a follower that had to connect again would not find its file.
 func TestFollow(t *testing.T) {
 	for proxy := range proxies {
@@ -72,20 +84,13 @@ func TestFollow(t *testing.T) {
 			follower, err := connectThrough(t, proxy, file.Gateway).File(client.DefaultBucket, file.Key).Follow(ctx, 0)
 			check(t, err)
 			defer follower.Close()
-			want := func(line string) {
-				t.Helper()
-				got := make([]byte, len(line))
-				if _, err := io.ReadFull(follower, got); err != nil || string(got) != line {
-					t.Fatalf("followed %q and %v, want %q", got, err, line)
-				}
-			}
-			want("one\n")
+			wantNext(t, follower, "one\n")
 
 			rotated := file.Beside(".1")
 			file.Post("?rename=" + rotated.Argument())
 			time.Sleep(patience * 3 / 2)
 			rotated.Append([]byte("two\n"))
-			want("two\n")
+			wantNext(t, follower, "two\n")
 
 			rotated.Delete()
 			if rest, err := io.ReadAll(follower); len(rest) > 0 || !errors.Is(err, client.ErrNotFound) {
