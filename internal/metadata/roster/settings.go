@@ -2,7 +2,7 @@ package roster
 
 import "fernhill.example/quarry/internal/base/entry"
 
-// A bucket's settings are part of the rule set, so every shard has them once their change is answered.
+// A bucket's settings are part of the rule set, so every shard has their revision once their change is answered.
 
 func (r *Roster) changeSettings(command *Command) bool {
 	c := command.GetPutBucket()
