@@ -54,7 +54,7 @@ func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *c
 	lostAt, _ := lru.New[chunks.Place, time.Duration](rememberedLost) // It fails only for a size of zero.
 	return &Repacker{
 		lostAt: lostAt,
-		rt:     rt, meta: metadata, session: session, chunks: data, logger: logger,
+		rt:     rt, meta: metadata, session: session, chunks: data.ForBulk(), logger: logger,
 		rounds: flow.NewSemaphore(rt, roundsAtOnce), reserves: flow.NewSemaphore(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
 		requested: flow.NewSemaphore(rt, requestedAtOnce),
 	}

@@ -48,7 +48,7 @@ func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset
 		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
 			request.Durability = synced
 		}
-		if err := c.stores.Append(ctx, c.address(held.Store), request); err != nil {
+		if err := c.up.carry(len(request.Frames), func() error { return c.stores.Append(ctx, c.address(held.Store), request) }); err != nil {
 			return err
 		}
 		offset += int64(len(request.Frames))

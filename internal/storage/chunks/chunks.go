@@ -60,7 +60,8 @@ type Client struct {
 	rebuilds   *flow.Limit
 	longBlocks *flow.Limit
 	logger     *slog.Logger
-	buffers    rpc.BufferPool
+	buffers    *rpc.BufferPool
+	up, down   *link
 
 	places *lru.Cache[uint64, []*catalog.Copy]
 	// suspected holds when each slab was last reported to repair.
@@ -83,9 +84,16 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
 		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
-		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce),
-		places:     places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone,
+		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce), buffers: &rpc.BufferPool{}, up: &link{rt: rt}, down: &link{rt: rt},
+		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone,
 	}
+}
+
+// ForBulk returns a Client for work that moves many bytes and can wait. It is slower to go around a store, and copes with a slow link.
+func (c *Client) ForBulk() *Client {
+	bulk := *c
+	bulk.up, bulk.down = newMeasuredLink(c.rt), newMeasuredLink(c.rt)
+	return &bulk
 }
 
 func (c *Client) address(store string) string { return c.meta.Roster().Node(store).Target() }

@@ -9,8 +9,8 @@ import (
 
 // hedgedRead asks copies of one slab for the same spans, each in the background. Its caller decides when to ask one more.
 type hedgedRead struct {
-	slab             uint64
-	offsets, lengths []int64
+	slab uint64
+	spanList
 	// arrived can be received from once for each of the replies, which have room for all copies.
 	replies chan reply
 	arrived chan struct{}
@@ -24,7 +24,7 @@ type reply struct {
 }
 
 func newHedgedRead(slab uint64, wanted spanList, copies int) hedgedRead {
-	return hedgedRead{slab, wanted.offsets, wanted.lengths, make(chan reply, copies), make(chan struct{}, copies)}
+	return hedgedRead{slab, wanted, make(chan reply, copies), make(chan struct{}, copies)}
 }
 
 // spanList is what a read asks for. The pieces that overwrites have left of one frame all need that frame, and share it.
@@ -44,7 +44,11 @@ func (s *spanList) add(offset, length int64) int64 {
 func (c *Client) ask(ctx context.Context, q hedgedRead, held *catalog.Copy) {
 	c.rt.Go(func() {
 		request := &store.ReadRequest{Id: &store.CopyID{Slab: q.slab, Copy: held.Id}, Offsets: q.offsets, Lengths: q.lengths}
-		pooled, err := c.readOn(ctx, held.Store, request)
+		var pooled *store.PooledBuffer
+		err := c.down.carry(q.bytes, func() (err error) {
+			pooled, err = c.readOn(ctx, held.Store, request)
+			return err
+		})
 		q.replies <- reply{held.Store, pooled, err}
 		q.arrived <- struct{}{}
 	})

@@ -44,7 +44,8 @@ type hedgedWrite struct {
 func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 	c, failed := w.client, task.NewSignal()
 	// A success ends the context, and so the wait for a slab that is no longer needed.
-	ctx, end := c.rt.WithTimeout(ctx, retryTimeout)
+	bytes := storedLength(w.payloads)
+	ctx, end := c.up.withTimeout(ctx, retryTimeout, bytes)
 	defer func() {
 		end()
 		for _, a := range w.attempts {
@@ -62,13 +63,13 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		w.attempts = append(w.attempts, c.launch(ctx, w.current, w.payloads, w.pace, over))
 	}
 	w.backoff = task.Backoff{First: time.Millisecond, Longest: time.Second}
-	for slow := slowAfter(storedLength(w.payloads)); ; {
-		if len(w.attempts) > 0 && !c.rt.Wait(ctx, failed, slow) && ctx.Err() == nil {
+	for slow := slowAfter(bytes); ; {
+		if len(w.attempts) > 0 && !c.up.wait(ctx, failed, slow, bytes/w.code.Needed()) && ctx.Err() == nil {
 			waiting, _ := w.attempts[len(w.attempts)-1].state()
 			c.picker.Avoid(waiting...)
 			slow, w.timeouts = 2*slow, w.timeouts+1
 		}
-		ended := ctx.Err() // This comes first, or a success in between would pass for the timeout.
+		ended := context.Cause(ctx) // This comes first, or a success in between would pass for the timeout.
 		if finished := w.takeFinished(); finished != nil {
 			return finished, nil
 		}

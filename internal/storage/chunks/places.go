@@ -4,16 +4,54 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
-var errForgotten = errors.New("the slab's home shard has forgotten it")
+var (
+	errForgotten = errors.New("the slab's home shard has forgotten it")
+	errMoved     = errors.New("its copies have moved")
+)
+
+// placesInUse is where one try at a read believes a slab's copies to be.
+type placesInUse struct {
+	client  *Client
+	chunk   *entry.Chunk
+	copies  []*catalog.Copy
+	abandon context.CancelCauseFunc
+	doubted atomic.Bool
+}
+
+// doubt is for a read that has no copy left to ask. While it waits, the slab is looked up again and again,
+// and the read is abandoned with errMoved once there is a copy that it does not know of.
+func (p *placesInUse) doubt(ctx context.Context) {
+	if p.doubted.Swap(true) {
+		return
+	}
+	c := p.client
+	isNew := func(held *catalog.Copy) bool {
+		return held.Store != "" && !slices.ContainsFunc(p.copies, func(known *catalog.Copy) bool { return known.Store == held.Store && known.Id == held.Id })
+	}
+	c.rt.Go(func() {
+		const sharedFor = 250 * time.Millisecond // The reads that wait for one slab share a look.
+		for backoff := (task.Backoff{First: 20 * time.Millisecond, Longest: time.Second}); backoff.Sleep(ctx, c.rt); {
+			copies, known := c.places.Get(p.chunk.Slab)
+			if !slices.ContainsFunc(copies, isNew) && (!known || c.due(c.refreshed, p.chunk.Slab, sharedFor)) {
+				copies, _ = c.locateAnew(ctx, p.chunk) // If that fails, the known copies are the only hope.
+			}
+			if slices.ContainsFunc(copies, isNew) {
+				p.abandon(errMoved)
+			}
+		}
+	})
+}
 
 func (c *Client) lookUp(ctx context.Context, id uint64) ([]*catalog.Copy, error) {
 	records, err := c.meta.Slabs(ctx, []uint64{id})

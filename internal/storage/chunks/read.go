@@ -180,7 +180,11 @@ func (c *Client) Read(ctx context.Context, parts []Part) error {
 // readStored fills parts that count their chunks' stored bytes. It makes every request
 // once before it repeats any, or a lost slab would use up the time that the others have.
 func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadError) {
-	ctx, cancel := task.WithRunningTime(ctx, c.rt, retryTimeout)
+	bytes := 0
+	for _, part := range parts {
+		bytes += int(part.Length)
+	}
+	ctx, cancel := c.down.withRunningTime(ctx, retryTimeout, bytes)
 	defer cancel()
 	backoff := task.Backoff{First: 20 * time.Millisecond, Longest: time.Second}
 	var cut []Part
@@ -275,12 +279,17 @@ func requestsFor(parts []Part) (requests [][]Part) {
 func (c *Client) readSlab(ctx context.Context, parts []Part) ([]Part, error) {
 	chunk := parts[0].Chunk
 	copies, err := c.locate(ctx, chunk)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	places := &placesInUse{client: c, chunk: chunk, copies: copies, abandon: cancel}
 	if err == nil && chunk.Code.Striped() {
-		err = c.readStripe(ctx, copies, parts)
+		err = c.readStripe(ctx, places, parts)
 	} else if err == nil {
-		parts, err = c.readCopies(ctx, copies, parts)
+		parts, err = c.readCopies(ctx, places, parts)
 	}
-	if err != nil {
+	if err != nil && errors.Is(context.Cause(ctx), errMoved) {
+		return parts, errMoved
+	} else if err != nil {
 		c.places.Remove(chunk.Slab)
 	}
 	return parts, err

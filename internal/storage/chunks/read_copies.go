@@ -6,22 +6,21 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/task"
-	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
 // readCopies is a hedged read: it asks one copy after another, the next as soon as the last
 // has failed or is slow. It returns the parts that none of them had intact.
-func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts []Part) (_ []Part, err error) {
+func (c *Client) readCopies(ctx context.Context, places *placesInUse, parts []Part) (_ []Part, err error) {
 	var wanted spanList
 	starts := make([]int64, len(parts))
 	for i, part := range parts {
 		offset, length, _ := part.frames()
 		starts[i] = wanted.add(offset, length)
 	}
-	id, bytes := parts[0].Chunk.Slab, wanted.bytes
-	ctx, cancel := c.rt.WithTimeout(ctx, silentAfter(bytes))
+	id, bytes, copies := parts[0].Chunk.Slab, wanted.bytes, places.copies
+	ctx, cancel := c.down.withTimeout(ctx, silentAfter(bytes), bytes)
 	defer cancel()
 	first := warmCopy
 	if parts[0].Chunk.Staged {
@@ -36,7 +35,10 @@ func (c *Client) readCopies(ctx context.Context, copies []*catalog.Copy, parts [
 			c.ask(ctx, q, copies[asked])
 			asked, timeout = asked+1, slowAfter(bytes)
 		}
-		if !c.rt.Wait(ctx, q.arrived, timeout) {
+		if asked == len(copies) {
+			places.doubt(ctx)
+		}
+		if !c.down.wait(ctx, q.arrived, timeout, bytes) {
 			if ctx.Err() == nil {
 				c.picker.Avoid(copies[asked-1].Store)
 			}

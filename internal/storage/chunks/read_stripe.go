@@ -22,7 +22,7 @@ const rebuildsAtOnce = 16
 type fragmentRead struct {
 	stripe slab.Stripe
 	slabID uint64
-	copies []*catalog.Copy
+	*placesInUse
 	needed int
 
 	cuts []slab.Cut
@@ -36,8 +36,8 @@ type fragmentRead struct {
 
 // readStripe fills parts of a striped slab. Each data fragment is a plain run of
 // its chunk, so while the stores are well nothing is decoded, and no parity read.
-func (c *Client) readStripe(ctx context.Context, copies []*catalog.Copy, parts []Part) error {
-	id, code := parts[0].Chunk.Slab, parts[0].Chunk.Code
+func (c *Client) readStripe(ctx context.Context, places *placesInUse, parts []Part) error {
+	id, code, copies := parts[0].Chunk.Slab, parts[0].Chunk.Code, places.copies
 	if len(copies) != code.Width() {
 		return fmt.Errorf("a chunk in %s lies in a slab of %d copies", code.Label(), len(copies))
 	}
@@ -45,7 +45,7 @@ func (c *Client) readStripe(ctx context.Context, copies []*catalog.Copy, parts [
 	for _, part := range parts {
 		for _, cut := range part.cuts(stripe) {
 			if reads[cut.Fragment] == nil {
-				reads[cut.Fragment] = &fragmentRead{stripe: stripe, slabID: id, copies: copies, needed: code.Needed(), frames: make([][]byte, len(copies))}
+				reads[cut.Fragment] = &fragmentRead{stripe: stripe, slabID: id, placesInUse: places, needed: code.Needed(), frames: make([][]byte, len(copies))}
 			}
 			r := reads[cut.Fragment]
 			r.cuts, r.into = append(r.cuts, cut), append(r.into, part.Into[cut.From:cut.To])
@@ -84,7 +84,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		r.starts = append(r.starts, wanted.add(cut.Offset, cut.Length))
 	}
 	bytes := wanted.bytes
-	ctx, cancel := c.rt.WithTimeout(ctx, silentAfter(bytes))
+	ctx, cancel := c.down.withTimeout(ctx, silentAfter(bytes), bytes)
 	defer cancel()
 	own := r.copies[r.cuts[0].Fragment]
 	order, count, timeout := c.fragmentOrder(r, own, 2*slowAfter(bytes))
@@ -106,7 +106,10 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 			waiting = append(waiting, order[asked].Store)
 			c.ask(ctx, q, order[asked])
 		}
-		if !c.rt.Wait(ctx, q.arrived, timeout) {
+		if asked == len(order) {
+			r.doubt(ctx)
+		}
+		if !c.down.wait(ctx, q.arrived, timeout, bytes) {
 			if ctx.Err() == nil {
 				c.picker.Avoid(waiting...)
 			}

@@ -31,6 +31,10 @@ func (c *Client) locate(ctx context.Context, chunk *entry.Chunk) ([]*catalog.Cop
 	if copies, ok := c.places.Get(chunk.Slab); ok {
 		return copies, nil
 	}
+	return c.locateAnew(ctx, chunk)
+}
+
+func (c *Client) locateAnew(ctx context.Context, chunk *entry.Chunk) ([]*catalog.Copy, error) {
 	if !c.meta.IsDown(entry.ShardOf(chunk.Slab)) {
 		if copies, err := c.lookUpBriefly(ctx, chunk.Slab); !errors.Is(err, meta.ErrUnavailable) && !errors.Is(err, errForgotten) {
 			return copies, err

@@ -99,7 +99,7 @@ func (w *SlabWriter) Write(ctx context.Context, payloads [][]byte) ([]Written, e
 // WriteAtPace is Write for background work.
 func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pace) ([]Written, error) {
 	c := w.client
-	ctx, cancel := c.rt.WithTimeout(ctx, retryTimeout)
+	ctx, cancel := c.up.withTimeout(ctx, retryTimeout, storedLength(payloads))
 	defer cancel()
 	turn, err := w.turn.Acquire(ctx, flow.NoKey, 1)
 	if err != nil {
