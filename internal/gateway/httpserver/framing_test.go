@@ -1,8 +1,11 @@
 package httpserver
 
 import (
+	"io"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/internal/base/task"
 )
@@ -47,13 +50,23 @@ func TestABodyWhoseEndIsInDoubtIsRefused(t *testing.T) {
 	}
 }
 
+// Only a header's own name says where a body ends: not a value, and not the body.
 func TestFramingIsSeenHoweverAHeadIsCut(t *testing.T) {
-	const sent = "PUT / HTTP/1.1\r\nX: content-length: 1\r\nTRANSFER-ENCODING: chunked\r\n\r\nContent-Length: 1\r\n"
-	for cut := range len(sent) {
-		var f framing
-		_, _ = f.Write([]byte(sent[:cut]))
-		if _, _ = f.Write([]byte(sent[cut:])); !f.ended || !f.hasEncoding || f.hasLength {
-			t.Errorf("cut at %d: %+v", cut, f)
+	l, _ := listen(t)
+	serve(t, l, &witness{})
+	for sent, want := range map[string]int{
+		"PUT / HTTP/1.1\r\nHost: h\r\nX: content-length: 1\r\nTRANSFER-ENCODING: chunked\r\n\r\n13\r\nContent-Length: 1\r\n\r\n0\r\n\r\n": http.StatusOK,
+		"PUT / HTTP/1.1\r\nHost: h\r\ncontent-LENGTH: 5\r\nTRANSFER-ENCODING: chunked\r\n\r\n0\r\n\r\n":                                   http.StatusBadRequest,
+	} {
+		for cut := range strings.Index(sent, "\r\n\r\n") + len("\r\n\r\n") {
+			v := (&site{t: t, address: l.Addr().String()}).dial()
+			_, _ = io.WriteString(v, sent[:cut])
+			time.Sleep(time.Millisecond) // As a rule the server reads the two parts apart.
+			_, _ = io.WriteString(v, sent[cut:])
+			if answer, err := http.ReadResponse(v.answers, nil); err != nil || answer.StatusCode != want {
+				t.Errorf("%q, cut at %d, got %v, %v", sent, cut, answer, err)
+			}
+			_ = v.Close()
 		}
 	}
 }
