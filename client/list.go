@@ -4,16 +4,12 @@ import (
 	"context"
 	"iter"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 )
 
-const (
-	pageSize = 1000
-	// longestKey also bounds what a page starts after.
-	longestKey = 1024
-)
+const pageSize = 1000
 
 // Entry is one line of a listing.
 type Entry struct {
@@ -30,51 +26,53 @@ type Page struct {
 	Next string `json:"next"`
 }
 
+// foldedPage is a page as a gateway sends it.
+type foldedPage struct {
+	Page
+	Prefixes []string `json:"prefixes"`
+}
+
 // ListPage returns at most limit of the keys that begin with prefix and sort after after.
 func (c *Client) ListPage(ctx context.Context, bucket, prefix, after string, limit int) (Page, error) {
-	query := "list&prefix=" + escape(prefix) + "&after=" + escape(after) + "&limit=" + strconv.Itoa(limit)
-	return decode[Page](ctx, c, c.File(bucket, "").request(http.MethodGet, query))
+	return c.listPage(ctx, bucket, "prefix="+escape(prefix), after, limit)
+}
+
+func (c *Client) listPage(ctx context.Context, bucket, selection, after string, limit int) (Page, error) {
+	query := "list&" + selection + "&after=" + escape(after) + "&limit=" + strconv.Itoa(limit)
+	page, err := decode[foldedPage](ctx, c, c.File(bucket, "").request(http.MethodGet, query))
+	for _, folder := range page.Prefixes {
+		page.Files = append(page.Files, Entry{Key: folder, Folder: true})
+	}
+	slices.SortFunc(page.Files, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
+	return page.Page, err
 }
 
 // List yields the files whose keys begin with prefix, in key order. An error ends it.
 func (c *Client) List(ctx context.Context, bucket, prefix string) iter.Seq2[Entry, error] {
-	return c.walk(ctx, bucket, prefix, func(entry Entry) Entry { return entry })
+	return c.walk(ctx, bucket, "prefix="+escape(prefix))
 }
 
 // ListFolder is List with the keys that have a "/" beyond the prefix folded
-// into one entry for each folder. A large folder costs no more than one page.
+// into one entry for each folder. A folder costs the same however many files it has.
 func (c *Client) ListFolder(ctx context.Context, bucket, prefix string) iter.Seq2[Entry, error] {
-	return c.walk(ctx, bucket, prefix, func(entry Entry) Entry {
-		if folder, _, nested := strings.Cut(strings.TrimPrefix(entry.Key, prefix), "/"); nested {
-			return Entry{Key: prefix + folder + "/", Folder: true}
-		}
-		return entry
-	})
+	return c.walk(ctx, bucket, "prefix="+escape(prefix)+"&delimiter=%2F")
 }
 
-func (c *Client) walk(ctx context.Context, bucket, prefix string, fold func(Entry) Entry) iter.Seq2[Entry, error] {
+func (c *Client) walk(ctx context.Context, bucket, selection string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		var last Entry
 		for after := ""; ; {
-			page, err := c.ListPage(ctx, bucket, prefix, after, pageSize)
+			page, err := c.listPage(ctx, bucket, selection, after, pageSize)
 			if err != nil {
 				yield(Entry{}, err)
 				return
 			}
-			for _, file := range page.Files {
-				if entry := fold(file); entry != last {
-					if last = entry; !yield(entry, nil) {
-						return
-					}
+			for _, entry := range page.Files {
+				if !yield(entry, nil) {
+					return
 				}
 			}
 			if after = page.Next; after == "" {
 				return
-			}
-			if last.Folder {
-				// If that character is cut, its first bytes still sort after all that would fit.
-				end := last.Key + string(unicode.MaxRune)
-				after = max(after, end[:min(len(end), longestKey)])
 			}
 		}
 	}

@@ -53,3 +53,8 @@ at 16 shards, where it is held to one query a shard at a time. These runs had no
 Reading every query for its bounds found four more things. A page of a layout had no bound in bytes, though an extent of a compressed chunk can have a kilobyte.
 The chores went through all holds that could not be released yet. The view of a long layout cached the holds of all its pages. And each follower of a file
 that stopped waiting went through the list of all the others.
+
+## `quarry ls` among a million names
+
+1,000 folders of 1,000 files, in 64 shards on four cores. The HTTP API took 0.16 to 0.20 s for the page, and both APIs took 0.24 to 1.1 s while all million files were being repacked.
+But `quarry ls` took 17.8 s: the Go client folded the keys itself, and fetched a page of 1,000 files for each folder. It now sends the delimiter, and takes 0.1 s.
