@@ -57,8 +57,11 @@ The first version read each record once for each name. Now one scan serves all n
 | one name | 24 ms | 8 ms |
 | 256 names of 1,000 bytes | 9.2 s | 28 ms |
 
-That is still paid once for each file, so a batch of a thousand files under such a backlog holds its shard for seconds. It takes an admin who changes one
-prefix's lifetime thousands of times within one walk. Merging such records is not simple, as each file may have died between any two of them.
+That is paid once for each file, so a batch of a thousand files under such a backlog held its shard for seconds. Merging such records is not simple, as each
+file may have died between any two of them. So following has a budget in each log entry and query (`catalog/followbudget.go`): about 4,096 records, and one file more.
+Further commands on files that are behind get BUSY, and sweeps and pages end early. A file's first 32 records are free, so an ordinary change turns nobody away.
+Old logs must replay as they were applied, so the budget begins with the first sweep that asks for it.
+*The price:* under such a backlog, a shard takes only a few files in each log entry until they have caught up.
 
 ## Settings that S3 cannot see
 

@@ -10,7 +10,7 @@ import (
 func (v *View) census(q *Page) *Answer {
 	a, visited, bytes := &Answer{}, 0, 0
 	v.scanEntries(q.GetAfter()+1, func(e *entry.Entry) bool {
-		if a.More = visited >= MaxListPage || bytes >= maxLayoutBytes; a.More {
+		if a.More = visited >= MaxListPage || bytes >= maxLayoutBytes || visited > 0 && v.rules.followedEnough(); a.More {
 			return false
 		}
 		a.LastId, visited, bytes = e.Id, visited+len(e.Links), bytes+e.SizeVT()

@@ -63,7 +63,7 @@ func TestManyMissedChangesOfRulesHoldNoLogEntryOrQueryForLong(t *testing.T) {
 	check("freezes", 0, freezes)
 	check("walks", 0, sweeps)
 	check("expiries", 2*time.Hour, sweeps)
-	for _, query := range []isQuery_Kind{&Query_List{&List{Limit: filesBehind}}, &Query_Audit{&Audit{}}, &Query_RemoteLinks{&Page{}}} {
+	for _, query := range []isQuery_Kind{&Query_List{&List{Limit: filesBehind}}, &Query_Audit{&Audit{}}, &Query_RemoteLinks{&Page{}}, CensusQuery(0).Kind} {
 		keys := &changeCounter{Writer: h.store.NewBatch()}
 		if a := NewView(h.settings, keys, h.now, h.now).Ask(&Query{Kind: query}); !a.More || keys.read == 0 || keys.read > most {
 			t.Errorf("%T read %d changes, and has more: %v", query, keys.read, a.More)
