@@ -27,11 +27,12 @@ type Status struct {
 	SilentShards int `json:"silent_shards"`
 	// OutdatedGroups counts the metadata groups that do not start, because the meta nodes'
 	// folders are older than the stores', or another founding's. See [Client.AcceptLoss].
-	OutdatedGroups int           `json:"outdated_groups"`
-	Buckets        []string      `json:"buckets"`
-	Repack         RepackStatus  `json:"repack"`
-	Cold           ColdStatus    `json:"cold"`
-	Version        VersionStatus `json:"version"`
+	OutdatedGroups int            `json:"outdated_groups"`
+	Buckets        []string       `json:"buckets"`
+	Repack         RepackStatus   `json:"repack"`
+	Cold           ColdStatus     `json:"cold"`
+	Backups        []BackupStatus `json:"backups"`
+	Version        VersionStatus  `json:"version"`
 }
 
 // ColdStatus is the state of the cold tier.

@@ -154,3 +154,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: There is more garbage than data. Look for stalled readers with "quarry fsck".
+
+      - alert: QuarryBackupOverdue
+        expr: max by (backup) (quarry_backup_overdue) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Backup {{ $labels.backup }} lags by more than its limit. "quarry status" says where it goes.

@@ -308,3 +308,16 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: There is more garbage than data. Look for stalled readers with "quarry fsck".
+
+  - interval: 1m
+    input_series:
+      - {series: 'quarry_backup_overdue{backup="a"}', values: 0x9 1x10}
+      - {series: 'quarry_backup_overdue{backup="b"}', values: 0x20}
+    alert_rule_test:
+      - {alertname: QuarryBackupOverdue, eval_time: 11m}
+      - alertname: QuarryBackupOverdue
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: warning, backup: a}
+            exp_annotations:
+              summary: Backup a lags by more than its limit. "quarry status" says where it goes.

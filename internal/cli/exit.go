@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/backup"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 const exitCodeHelp = `Exit codes:
   0  done                  3  no such file or bucket    6  cluster unavailable
   1  any other failure     4  conflict or condition     7  a write's outcome is unknown
-  2  wrong command line    5  token refused             8  status or fsck found trouble
+  2  wrong command line    5  token refused             8  a check found trouble or damage
                                                         9  append left some input unstored
                                                        10  a file's bytes are lost`
 
@@ -57,7 +58,7 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return exitDataLost, `Save the rest with "quarry cat --offset --length", and replace or delete the file.`
 	case is(client.ErrNoSuchBucket):
 		return exitNotFound, `A name's first part is its bucket: begin it with "default/", or run "quarry bucket create".`
-	case is(client.ErrNotFound):
+	case is(client.ErrNotFound, backup.ErrNoPoint):
 		return exitNotFound, ""
 	case is(client.ErrInputsChanged, client.ErrChanged):
 		return exitConflict, "Someone else wrote to the file meanwhile; try again."
@@ -75,7 +76,7 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return exitUnavailable, `"quarry status" says what is wrong.`
 	case is(syscall.EADDRINUSE):
 		return exitFailure, "Stop what has the port. A new cluster can take other ports, with --listen."
-	case is(errUnhealthy):
+	case is(errUnhealthy, backup.ErrDamaged):
 		return exitUnhealthy, ""
 	case cmd.Name() == "grep": // Its 1 means that no line matches.
 		return exitUsage, ""

@@ -56,6 +56,12 @@ func (p progress) set(done int64) {
 	}
 }
 
+func (p progress) add(done int64) {
+	if p.bar != nil {
+		p.bar.IncrInt64(done)
+	}
+}
+
 // Write counts bytes as done.
 func (p progress) Write(data []byte) (int, error) {
 	if p.bar != nil {

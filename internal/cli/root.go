@@ -103,6 +103,7 @@ there is one of that name, and otherwise a key in the bucket "default".
 	group("Manage files", a.lsCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
 		a.expireCommand(), a.shareCommand(), a.tierCommand(), a.bucketCommand())
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())
+	group("Back up", a.backupCommand(), a.restoreCommand())
 	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.upgradeCommand(), a.recoverCommand())
 	group("Run one node", roleCommands()...)
 	readValuesStrictly(root)

@@ -29,6 +29,7 @@ func (a *app) statusCommand() *cobra.Command {
 				describeVersion(w, status.Version)
 				describeRepacking(w, status)
 				describeCold(w, status.Cold)
+				describeBackups(w, status)
 			})
 			if err == nil && !status.Healthy {
 				return errUnhealthy

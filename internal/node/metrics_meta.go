@@ -25,7 +25,7 @@ type metaMetrics struct {
 }
 
 func (m metaMetrics) all() []prometheus.Collector {
-	return []prometheus.Collector{m.replicas(), m.shards(), m.refusals(), m.repairs(), m.nodes()}
+	return []prometheus.Collector{m.replicas(), m.shards(), m.refusals(), m.repairs(), m.nodes(), m.backups()}
 }
 
 func (m metaMetrics) replicas() prometheus.Collector {

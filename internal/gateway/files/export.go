@@ -100,3 +100,9 @@ func (r *Request) pastOfPut() *entry.Past {
 	}
 	return r.Past
 }
+
+// NoteBackup records how far a backup has come, in the first shard. It returns false if there was none to forget.
+func (s *Service) NoteBackup(ctx context.Context, note *catalog.NoteBackup) (bool, error) {
+	result, err := s.meta.Do(ctx, 1, &catalog.Command{Kind: &catalog.Command_NoteBackup{NoteBackup: note}})
+	return result.GetOutcome() == catalog.Outcome_OUTCOME_DONE, err
+}

@@ -60,6 +60,8 @@ var attempts = []attempt{
 	{"import_link", "POST /v1/files/{A}/file?import-link={A}/new", "", "", "cluster", ""},
 	{"import_batch", "POST /v1/imports", `{"name": "{A}/new", "size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}` + "\nx", "", "cluster", ""},
 	{"export", "POST /v1/exports", `{"files": [{"name": "{A}/file"}]}`, "", "cluster", ""},
+	{"report_backup", "PUT /v1/backups/any", `{"target": "t", "lag_seconds": 1, "overdue_after_seconds": 60}`, "", "cluster", ""},
+	{"forget_backup", "DELETE /v1/backups/any", "", "", "cluster", ""},
 	{"census", "GET /v1/census", "", "", "cluster", ""},
 	{"create_bucket", "PUT /v1/buckets/{A}", "", "", "admin", "{A}"},
 	{"create_bucket", "PUT /v1/buckets/{B}", `{"rules": [{"prefix": "other", "ttl_seconds": 1}]}`, "", "admin", "{B}"},

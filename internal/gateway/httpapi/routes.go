@@ -46,6 +46,10 @@ var routes = map[string][]route{
 	},
 	"/v1/shares/": {{"share", "POST", "", []string{"seconds"}, readsTheFile, (*exchange).share}},
 	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},
+	"/v1/backups/": {
+		{"report_backup", "PUT", "", nil, runsTheCluster, (*exchange).reportBackup},
+		{"forget_backup", "DELETE", "", nil, runsTheCluster, (*exchange).forgetBackup},
+	},
 	"/v1/imports": {{"import_batch", "POST", "", nil, runsTheCluster, (*exchange).importBatch}},
 	"/v1/exports": {{"export", "POST", "", nil, runsTheCluster, whileAwaited((*exchange).export)}},
 	"/v1/census": {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
@@ -28,11 +29,12 @@ type Status struct {
 	// SilentShards did not answer, and are missing from the totals.
 	SilentShards int `json:"silent_shards"`
 	// OutdatedGroups do not start, because their folders are older than the stores', or another founding's.
-	OutdatedGroups int           `json:"outdated_groups"`
-	Buckets        []string      `json:"buckets"`
-	Repack         RepackStatus  `json:"repack"`
-	Cold           ColdStatus    `json:"cold"`
-	Version        VersionStatus `json:"version"`
+	OutdatedGroups int                   `json:"outdated_groups"`
+	Buckets        []string              `json:"buckets"`
+	Repack         RepackStatus          `json:"repack"`
+	Cold           ColdStatus            `json:"cold"`
+	Backups        []client.BackupStatus `json:"backups"`
+	Version        VersionStatus         `json:"version"`
 }
 
 // NodeStatus is one node.
@@ -91,6 +93,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 	status := Status{Problems: seen.problems(), Repack: RepackStatus{RefusedByCause: map[string]int64{}}}
 	status.Healthy, status.Cold = len(status.Problems) == 0, newColdStatus(seen.roster)
 	status.Buckets, status.Version = seen.roster.Buckets, seen.version()
+	status.Backups = backupsOf(seen.summaries[0])
 	for _, report := range Objections(seen.roster, seen.reports) {
 		if report.Objection >= timeline.Objection_OBJECTION_OUTDATED {
 			status.OutdatedGroups++

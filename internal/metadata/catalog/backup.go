@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"slices"
+	"time"
+
 	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -71,3 +74,25 @@ func (s *Shard) restore(e *entry.Entry, c *Change) {
 	s.coverExpiry(e)
 	s.rules.planTransition(e)
 }
+
+// maxBackups bounds the reports in a summary. The one that was made longest ago gives way.
+const maxBackups = 16
+
+func (s *Shard) noteBackup(c *NoteBackup) *Result {
+	others := slices.DeleteFunc(slices.Clone(s.summary.Backups), func(b *Backup) bool { return b.Id == c.Id })
+	switch {
+	case c.OverdueAfter > 0:
+		noted := &Backup{Id: c.Id, Target: c.Target, Reached: s.summary.Now - c.Lag, OverdueAfter: c.OverdueAfter}
+		others = append(others[max(len(others)+1-maxBackups, 0):], noted)
+	case len(others) == len(s.summary.Backups):
+		return ended(Outcome_OUTCOME_NOT_FOUND)
+	}
+	s.summary.Backups = others
+	return &Result{}
+}
+
+// Lag is the age of the oldest change that a backup may lack.
+func (b *Backup) Lag(now int64) time.Duration { return time.Duration(max(now-b.Reached, 0)) }
+
+// Overdue reports whether the lag has passed the backup's own limit.
+func (b *Backup) Overdue(now int64) bool { return b.Lag(now) > time.Duration(b.OverdueAfter) }

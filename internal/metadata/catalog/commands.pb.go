@@ -360,6 +360,7 @@ type Command struct {
 	//	*Command_RecheckRules
 	//	*Command_GiveUpRules
 	//	*Command_ContinueEdit
+	//	*Command_NoteBackup
 	//	*Command_AdoptVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -835,6 +836,15 @@ func (x *Command) GetContinueEdit() uint64 {
 	return 0
 }
 
+func (x *Command) GetNoteBackup() *NoteBackup {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NoteBackup); ok {
+			return x.NoteBackup
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAdoptVersion() uint32 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AdoptVersion); ok {
@@ -1054,6 +1064,10 @@ type Command_ContinueEdit struct {
 	ContinueEdit uint64 `protobuf:"varint,45,opt,name=continue_edit,json=continueEdit,proto3,oneof"`
 }
 
+type Command_NoteBackup struct {
+	NoteBackup *NoteBackup `protobuf:"bytes,210,opt,name=note_backup,json=noteBackup,proto3,oneof"`
+}
+
 type Command_AdoptVersion struct {
 	// The cluster has moved to this version (version.go).
 	AdoptVersion uint32 `protobuf:"varint,200,opt,name=adopt_version,json=adoptVersion,proto3,oneof"`
@@ -1155,7 +1169,78 @@ func (*Command_GiveUpRules) isCommand_Kind() {}
 
 func (*Command_ContinueEdit) isCommand_Kind() {}
 
+func (*Command_NoteBackup) isCommand_Kind() {}
+
 func (*Command_AdoptVersion) isCommand_Kind() {}
+
+// NoteBackup records a backup's lag for the status. Without overdue_after it forgets the backup.
+type NoteBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Target        string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Lag           int64                  `protobuf:"varint,3,opt,name=lag,proto3" json:"lag,omitempty"`
+	OverdueAfter  int64                  `protobuf:"varint,4,opt,name=overdue_after,json=overdueAfter,proto3" json:"overdue_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackup) Reset() {
+	*x = NoteBackup{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackup) ProtoMessage() {}
+
+func (x *NoteBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackup.ProtoReflect.Descriptor instead.
+func (*NoteBackup) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NoteBackup) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *NoteBackup) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *NoteBackup) GetLag() int64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *NoteBackup) GetOverdueAfter() int64 {
+	if x != nil {
+		return x.OverdueAfter
+	}
+	return 0
+}
 
 // Target says which file a request means.
 type Target struct {
@@ -1182,7 +1267,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1279,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1292,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Target) GetName() string {
@@ -1328,7 +1413,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1425,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1438,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Change) GetVerb() Verb {
@@ -1602,7 +1687,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1699,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1712,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Timing) GetProcess() uint64 {
@@ -1698,7 +1783,7 @@ type SteadyName struct {
 
 func (x *SteadyName) Reset() {
 	*x = SteadyName{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1795,7 @@ func (x *SteadyName) String() string {
 func (*SteadyName) ProtoMessage() {}
 
 func (x *SteadyName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1808,7 @@ func (x *SteadyName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteadyName.ProtoReflect.Descriptor instead.
 func (*SteadyName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SteadyName) GetName() string {
@@ -1751,7 +1836,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1848,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1861,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Replay) GetKey() []byte {
@@ -1810,7 +1895,7 @@ type Remember struct {
 
 func (x *Remember) Reset() {
 	*x = Remember{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1907,7 @@ func (x *Remember) String() string {
 func (*Remember) ProtoMessage() {}
 
 func (x *Remember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1920,7 @@ func (x *Remember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remember.ProtoReflect.Descriptor instead.
 func (*Remember) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Remember) GetKey() []byte {
@@ -1886,7 +1971,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1983,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1996,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Recall) GetKey() []byte {
@@ -1952,7 +2037,7 @@ type SwitchRepack struct {
 
 func (x *SwitchRepack) Reset() {
 	*x = SwitchRepack{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2049,7 @@ func (x *SwitchRepack) String() string {
 func (*SwitchRepack) ProtoMessage() {}
 
 func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2062,7 @@ func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRepack.ProtoReflect.Descriptor instead.
 func (*SwitchRepack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SwitchRepack) GetPaused() bool {
@@ -2055,7 +2140,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2152,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2165,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -2162,7 +2247,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2259,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2272,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -2301,7 +2386,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2398,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2411,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -2461,7 +2546,7 @@ type Assembly struct {
 
 func (x *Assembly) Reset() {
 	*x = Assembly{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2558,7 @@ func (x *Assembly) String() string {
 func (*Assembly) ProtoMessage() {}
 
 func (x *Assembly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2571,7 @@ func (x *Assembly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
 func (*Assembly) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Assembly) GetParts() []*ChosenPart {
@@ -2556,7 +2641,7 @@ type Lifespan struct {
 
 func (x *Lifespan) Reset() {
 	*x = Lifespan{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2653,7 @@ func (x *Lifespan) String() string {
 func (*Lifespan) ProtoMessage() {}
 
 func (x *Lifespan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2666,7 @@ func (x *Lifespan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifespan.ProtoReflect.Descriptor instead.
 func (*Lifespan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lifespan) GetExpiry() *entry.Expiry {
@@ -2678,7 +2763,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2775,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2788,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -2732,7 +2817,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2829,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2842,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -2787,7 +2872,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2884,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2897,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -2857,7 +2942,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2954,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2967,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -2926,7 +3011,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3023,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3036,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Unbind) GetName() string {
@@ -2996,7 +3081,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3093,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3106,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -3115,7 +3200,7 @@ type RepackReport struct {
 
 func (x *RepackReport) Reset() {
 	*x = RepackReport{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3212,7 @@ func (x *RepackReport) String() string {
 func (*RepackReport) ProtoMessage() {}
 
 func (x *RepackReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3225,7 @@ func (x *RepackReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepackReport.ProtoReflect.Descriptor instead.
 func (*RepackReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RepackReport) GetFile() uint64 {
@@ -3233,7 +3318,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3330,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3343,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -3292,7 +3377,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3389,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3402,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -3349,7 +3434,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3446,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3459,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -3418,7 +3503,7 @@ type DemandCheck struct {
 
 func (x *DemandCheck) Reset() {
 	*x = DemandCheck{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3515,7 @@ func (x *DemandCheck) String() string {
 func (*DemandCheck) ProtoMessage() {}
 
 func (x *DemandCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3528,7 @@ func (x *DemandCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandCheck.ProtoReflect.Descriptor instead.
 func (*DemandCheck) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DemandCheck) GetWriter() uint64 {
@@ -3482,7 +3567,7 @@ type LeaveSlab struct {
 
 func (x *LeaveSlab) Reset() {
 	*x = LeaveSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3579,7 @@ func (x *LeaveSlab) String() string {
 func (*LeaveSlab) ProtoMessage() {}
 
 func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3592,7 @@ func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
 func (*LeaveSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaveSlab) GetSlab() uint64 {
@@ -3553,7 +3638,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3650,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3663,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -3625,7 +3710,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3637,7 +3722,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3650,7 +3735,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -3670,7 +3755,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3767,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3780,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -3724,7 +3809,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3821,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3834,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -3786,7 +3871,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +3883,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +3896,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -3853,7 +3938,7 @@ type KeptCopy struct {
 
 func (x *KeptCopy) Reset() {
 	*x = KeptCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3950,7 @@ func (x *KeptCopy) String() string {
 func (*KeptCopy) ProtoMessage() {}
 
 func (x *KeptCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +3963,7 @@ func (x *KeptCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
 func (*KeptCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeptCopy) GetSlab() uint64 {
@@ -3906,7 +3991,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +4003,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +4016,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -3959,7 +4044,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4056,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4069,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Sweep) GetBudgetsFollowing() bool {
@@ -4005,7 +4090,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4017,7 +4102,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4030,7 +4115,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -4059,7 +4144,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4156,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4169,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -4120,7 +4205,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4217,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4230,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -4217,7 +4302,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4314,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4242,7 +4327,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -4423,7 +4508,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4520,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4533,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Rival) GetAge() int64 {
@@ -4485,7 +4570,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xa3\x14\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xe3\x14\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
@@ -4546,9 +4631,17 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"adoptRules\x12C\n" +
 	"\rrecheck_rules\x18% \x01(\v2\x1c.quarry.catalog.RecheckRulesH\x00R\frecheckRules\x12$\n" +
 	"\rgive_up_rules\x18x \x01(\x04H\x00R\vgiveUpRules\x12%\n" +
-	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEdit\x12&\n" +
+	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEdit\x12>\n" +
+	"\vnote_backup\x18\xd2\x01 \x01(\v2\x1a.quarry.catalog.NoteBackupH\x00R\n" +
+	"noteBackup\x12&\n" +
 	"\radopt_version\x18\xc8\x01 \x01(\rH\x00R\fadoptVersionB\x06\n" +
-	"\x04kind\"\x8a\x02\n" +
+	"\x04kind\"k\n" +
+	"\n" +
+	"NoteBackup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\tR\x06target\x12\x10\n" +
+	"\x03lag\x18\x03 \x01(\x03R\x03lag\x12#\n" +
+	"\roverdue_after\x18\x04 \x01(\x03R\foverdueAfter\"\x8a\x02\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x18\n" +
@@ -4918,163 +5011,165 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                // 0: quarry.catalog.Verb
 	(Outcome)(0),             // 1: quarry.catalog.Outcome
 	(*Batch)(nil),            // 2: quarry.catalog.Batch
 	(*Command)(nil),          // 3: quarry.catalog.Command
-	(*Target)(nil),           // 4: quarry.catalog.Target
-	(*Change)(nil),           // 5: quarry.catalog.Change
-	(*Timing)(nil),           // 6: quarry.catalog.Timing
-	(*SteadyName)(nil),       // 7: quarry.catalog.SteadyName
-	(*Replay)(nil),           // 8: quarry.catalog.Replay
-	(*Remember)(nil),         // 9: quarry.catalog.Remember
-	(*Recall)(nil),           // 10: quarry.catalog.Recall
-	(*SwitchRepack)(nil),     // 11: quarry.catalog.SwitchRepack
-	(*Lock)(nil),             // 12: quarry.catalog.Lock
-	(*Freeze)(nil),           // 13: quarry.catalog.Freeze
-	(*Decide)(nil),           // 14: quarry.catalog.Decide
-	(*Assembly)(nil),         // 15: quarry.catalog.Assembly
-	(*Lifespan)(nil),         // 16: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),       // 17: quarry.catalog.ChosenPart
-	(*Resolve)(nil),          // 18: quarry.catalog.Resolve
-	(*Thaw)(nil),             // 19: quarry.catalog.Thaw
-	(*Unlock)(nil),           // 20: quarry.catalog.Unlock
-	(*Unbind)(nil),           // 21: quarry.catalog.Unbind
-	(*Swap)(nil),             // 22: quarry.catalog.Swap
-	(*RepackReport)(nil),     // 23: quarry.catalog.RepackReport
-	(*Renew)(nil),            // 24: quarry.catalog.Renew
-	(*ExpireLease)(nil),      // 25: quarry.catalog.ExpireLease
-	(*Fence)(nil),            // 26: quarry.catalog.Fence
-	(*DemandCheck)(nil),      // 27: quarry.catalog.DemandCheck
-	(*LeaveSlab)(nil),        // 28: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),        // 29: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),       // 30: quarry.catalog.MarkSealed
-	(*Released)(nil),         // 31: quarry.catalog.Released
-	(*ReserveCopy)(nil),      // 32: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),      // 33: quarry.catalog.ReplaceCopy
-	(*KeptCopy)(nil),         // 34: quarry.catalog.KeptCopy
-	(*AbandonCopy)(nil),      // 35: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),            // 36: quarry.catalog.Sweep
-	(*RecheckRules)(nil),     // 37: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),    // 38: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),          // 39: quarry.catalog.Blocker
-	(*Result)(nil),           // 40: quarry.catalog.Result
-	(*Rival)(nil),            // 41: quarry.catalog.Rival
-	(entry.Code)(0),          // 42: quarry.entry.Code
-	(*Slab)(nil),             // 43: quarry.catalog.Slab
-	(*CordonedStores)(nil),   // 44: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),    // 45: quarry.entry.RuleSet
-	(*Pointer)(nil),          // 46: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),   // 47: quarry.entry.Arrivals
-	(*Conditions)(nil),       // 48: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 49: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 50: quarry.entry.Expiry
-	(entry.Tier)(0),          // 51: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 52: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 53: quarry.entry.Field
-	(*entry.Past)(nil),       // 54: quarry.entry.Past
-	(*Info)(nil),             // 55: quarry.catalog.Info
-	(entry.ExpirySource)(0),  // 56: quarry.entry.ExpirySource
-	(*Relabel)(nil),          // 57: quarry.catalog.Relabel
-	(*Lease)(nil),            // 58: quarry.catalog.Lease
-	(*Binding)(nil),          // 59: quarry.catalog.Binding
-	(*Transaction)(nil),      // 60: quarry.catalog.Transaction
-	(*Hold)(nil),             // 61: quarry.catalog.Hold
-	(*Receipt)(nil),          // 62: quarry.catalog.Receipt
+	(*NoteBackup)(nil),       // 4: quarry.catalog.NoteBackup
+	(*Target)(nil),           // 5: quarry.catalog.Target
+	(*Change)(nil),           // 6: quarry.catalog.Change
+	(*Timing)(nil),           // 7: quarry.catalog.Timing
+	(*SteadyName)(nil),       // 8: quarry.catalog.SteadyName
+	(*Replay)(nil),           // 9: quarry.catalog.Replay
+	(*Remember)(nil),         // 10: quarry.catalog.Remember
+	(*Recall)(nil),           // 11: quarry.catalog.Recall
+	(*SwitchRepack)(nil),     // 12: quarry.catalog.SwitchRepack
+	(*Lock)(nil),             // 13: quarry.catalog.Lock
+	(*Freeze)(nil),           // 14: quarry.catalog.Freeze
+	(*Decide)(nil),           // 15: quarry.catalog.Decide
+	(*Assembly)(nil),         // 16: quarry.catalog.Assembly
+	(*Lifespan)(nil),         // 17: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),       // 18: quarry.catalog.ChosenPart
+	(*Resolve)(nil),          // 19: quarry.catalog.Resolve
+	(*Thaw)(nil),             // 20: quarry.catalog.Thaw
+	(*Unlock)(nil),           // 21: quarry.catalog.Unlock
+	(*Unbind)(nil),           // 22: quarry.catalog.Unbind
+	(*Swap)(nil),             // 23: quarry.catalog.Swap
+	(*RepackReport)(nil),     // 24: quarry.catalog.RepackReport
+	(*Renew)(nil),            // 25: quarry.catalog.Renew
+	(*ExpireLease)(nil),      // 26: quarry.catalog.ExpireLease
+	(*Fence)(nil),            // 27: quarry.catalog.Fence
+	(*DemandCheck)(nil),      // 28: quarry.catalog.DemandCheck
+	(*LeaveSlab)(nil),        // 29: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),        // 30: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),       // 31: quarry.catalog.MarkSealed
+	(*Released)(nil),         // 32: quarry.catalog.Released
+	(*ReserveCopy)(nil),      // 33: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),      // 34: quarry.catalog.ReplaceCopy
+	(*KeptCopy)(nil),         // 35: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),      // 36: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),            // 37: quarry.catalog.Sweep
+	(*RecheckRules)(nil),     // 38: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),    // 39: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),          // 40: quarry.catalog.Blocker
+	(*Result)(nil),           // 41: quarry.catalog.Result
+	(*Rival)(nil),            // 42: quarry.catalog.Rival
+	(entry.Code)(0),          // 43: quarry.entry.Code
+	(*Slab)(nil),             // 44: quarry.catalog.Slab
+	(*CordonedStores)(nil),   // 45: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),    // 46: quarry.entry.RuleSet
+	(*Pointer)(nil),          // 47: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),   // 48: quarry.entry.Arrivals
+	(*Conditions)(nil),       // 49: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 50: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 51: quarry.entry.Expiry
+	(entry.Tier)(0),          // 52: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 53: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 54: quarry.entry.Field
+	(*entry.Past)(nil),       // 55: quarry.entry.Past
+	(*Info)(nil),             // 56: quarry.catalog.Info
+	(entry.ExpirySource)(0),  // 57: quarry.entry.ExpirySource
+	(*Relabel)(nil),          // 58: quarry.catalog.Relabel
+	(*Lease)(nil),            // 59: quarry.catalog.Lease
+	(*Binding)(nil),          // 60: quarry.catalog.Binding
+	(*Transaction)(nil),      // 61: quarry.catalog.Transaction
+	(*Hold)(nil),             // 62: quarry.catalog.Hold
+	(*Receipt)(nil),          // 63: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
-	5,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
-	8,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
-	9,  // 3: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
-	10, // 4: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
-	6,  // 5: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
-	7,  // 6: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
-	12, // 7: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	13, // 8: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	14, // 9: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	18, // 10: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	19, // 11: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	20, // 12: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	21, // 13: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	22, // 14: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	23, // 15: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	42, // 16: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	11, // 17: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	24, // 18: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	25, // 19: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	26, // 20: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	27, // 21: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	43, // 22: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	28, // 23: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	29, // 24: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	30, // 25: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	31, // 26: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	32, // 27: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	33, // 28: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	35, // 29: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	34, // 30: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	34, // 31: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	34, // 32: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	44, // 33: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	36, // 34: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	45, // 35: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	37, // 36: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	46, // 37: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	47, // 38: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	0,  // 39: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	4,  // 40: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	48, // 41: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	49, // 42: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	50, // 43: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	51, // 44: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	52, // 45: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	53, // 46: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	6,  // 47: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	54, // 48: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	6,  // 49: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	6,  // 50: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	6,  // 51: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	46, // 52: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	48, // 53: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	6,  // 54: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	46, // 55: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	15, // 56: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	6,  // 57: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	17, // 58: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	52, // 59: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	16, // 60: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	55, // 61: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	50, // 62: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	56, // 63: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	46, // 64: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	57, // 65: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	47, // 66: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	49, // 67: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	42, // 68: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	58, // 69: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	43, // 70: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 71: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	46, // 72: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 73: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	55, // 74: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	46, // 75: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	39, // 76: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	59, // 77: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	60, // 78: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	43, // 79: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	61, // 80: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	16, // 81: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	62, // 82: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	47, // 83: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	41, // 84: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	6,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
+	9,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
+	10, // 3: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
+	11, // 4: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
+	7,  // 5: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
+	8,  // 6: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
+	13, // 7: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	14, // 8: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	15, // 9: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	19, // 10: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	20, // 11: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	21, // 12: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	22, // 13: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	23, // 14: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	24, // 15: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	43, // 16: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	12, // 17: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	25, // 18: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	26, // 19: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	27, // 20: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	28, // 21: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	44, // 22: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	29, // 23: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	30, // 24: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	31, // 25: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	32, // 26: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	33, // 27: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	34, // 28: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	36, // 29: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	35, // 30: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	35, // 31: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	35, // 32: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	45, // 33: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	37, // 34: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	46, // 35: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	38, // 36: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	4,  // 37: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
+	47, // 38: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	48, // 39: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	0,  // 40: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	5,  // 41: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	49, // 42: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	50, // 43: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	51, // 44: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	52, // 45: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	53, // 46: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	54, // 47: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	7,  // 48: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	55, // 49: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	7,  // 50: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	7,  // 51: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	7,  // 52: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	47, // 53: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	49, // 54: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	7,  // 55: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	47, // 56: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	16, // 57: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	7,  // 58: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	18, // 59: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	53, // 60: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	17, // 61: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	56, // 62: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	51, // 63: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	57, // 64: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	47, // 65: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	58, // 66: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	48, // 67: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	50, // 68: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	43, // 69: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	59, // 70: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	44, // 71: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 72: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	47, // 73: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 74: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	56, // 75: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	47, // 76: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	40, // 77: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	60, // 78: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	61, // 79: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	44, // 80: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	62, // 81: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	17, // 82: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	63, // 83: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	48, // 84: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	42, // 85: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -5132,17 +5227,18 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_RecheckRules)(nil),
 		(*Command_GiveUpRules)(nil),
 		(*Command_ContinueEdit)(nil),
+		(*Command_NoteBackup)(nil),
 		(*Command_AdoptVersion)(nil),
 	}
-	file_internal_metadata_catalog_commands_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_metadata_catalog_commands_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -188,6 +188,8 @@ type Summary struct {
 	RecoveredFloor uint64     `protobuf:"varint,190,opt,name=recovered_floor,json=recoveredFloor,proto3" json:"recovered_floor,omitempty"`
 	SetBack        *SetBack   `protobuf:"bytes,120,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
 	Barriers       []*Barrier `protobuf:"bytes,121,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	// Only in the first shard, in the order of their last reports.
+	Backups []*Backup `protobuf:"bytes,210,rep,name=backups,proto3" json:"backups,omitempty"`
 	// The version of the cluster that the shard has adopted. Zero is the first.
 	ClusterVersion uint32 `protobuf:"varint,200,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -448,9 +450,86 @@ func (x *Summary) GetBarriers() []*Barrier {
 	return nil
 }
 
+func (x *Summary) GetBackups() []*Backup {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
 func (x *Summary) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+// Backup is a backup's last report.
+type Backup struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Target string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	// It has all that was committed before this time.
+	Reached       int64 `protobuf:"varint,3,opt,name=reached,proto3" json:"reached,omitempty"`
+	OverdueAfter  int64 `protobuf:"varint,4,opt,name=overdue_after,json=overdueAfter,proto3" json:"overdue_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backup) Reset() {
+	*x = Backup{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backup) ProtoMessage() {}
+
+func (x *Backup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backup.ProtoReflect.Descriptor instead.
+func (*Backup) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Backup) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Backup) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *Backup) GetReached() int64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
+func (x *Backup) GetOverdueAfter() int64 {
+	if x != nil {
+		return x.OverdueAfter
 	}
 	return 0
 }
@@ -475,7 +554,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +566,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +579,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Barrier) GetName() string {
@@ -568,7 +647,7 @@ type RuleWalk struct {
 
 func (x *RuleWalk) Reset() {
 	*x = RuleWalk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +659,7 @@ func (x *RuleWalk) String() string {
 func (*RuleWalk) ProtoMessage() {}
 
 func (x *RuleWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +672,7 @@ func (x *RuleWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleWalk.ProtoReflect.Descriptor instead.
 func (*RuleWalk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RuleWalk) GetPass() uint64 {
@@ -635,7 +714,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +726,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +739,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pointer) GetFile() uint64 {
@@ -689,7 +768,7 @@ type PreviousShard struct {
 
 func (x *PreviousShard) Reset() {
 	*x = PreviousShard{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +780,7 @@ func (x *PreviousShard) String() string {
 func (*PreviousShard) ProtoMessage() {}
 
 func (x *PreviousShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +793,7 @@ func (x *PreviousShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousShard.ProtoReflect.Descriptor instead.
 func (*PreviousShard) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PreviousShard) GetShard() uint32 {
@@ -745,7 +824,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +836,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +849,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Binding) GetPointer() *Pointer {
@@ -835,7 +914,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +926,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +939,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Info) GetFile() uint64 {
@@ -996,7 +1075,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1087,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1100,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ending) GetSize() int64 {
@@ -1068,7 +1147,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1159,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1172,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -1148,7 +1227,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1239,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1252,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -1195,7 +1274,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1286,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1299,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -1256,7 +1335,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1347,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1360,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -1320,7 +1399,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1411,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1424,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -1392,7 +1471,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1483,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1496,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -1482,7 +1561,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1573,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1586,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -1623,7 +1702,7 @@ type Relabel struct {
 
 func (x *Relabel) Reset() {
 	*x = Relabel{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1714,7 @@ func (x *Relabel) String() string {
 func (*Relabel) ProtoMessage() {}
 
 func (x *Relabel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1727,7 @@ func (x *Relabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
 func (*Relabel) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Relabel) GetVersion() uint64 {
@@ -1705,7 +1784,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1796,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1809,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -1836,7 +1915,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1927,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1940,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -1980,7 +2059,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2071,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2084,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -2036,7 +2115,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2127,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2140,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -2102,7 +2181,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2193,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2206,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Copy) GetStore() string {
@@ -2155,7 +2234,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2246,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2259,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -2235,7 +2314,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2326,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2339,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -2408,7 +2487,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2499,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2512,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -2466,7 +2545,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2557,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2570,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -2535,7 +2614,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2626,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2639,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -2591,7 +2670,7 @@ type SetBack struct {
 
 func (x *SetBack) Reset() {
 	*x = SetBack{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2682,7 @@ func (x *SetBack) String() string {
 func (*SetBack) ProtoMessage() {}
 
 func (x *SetBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2695,7 @@ func (x *SetBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
 func (*SetBack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetBack) GetFrom() int64 {
@@ -2644,7 +2723,8 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xcd\t\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\x80\n" +
+	"\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2680,8 +2760,14 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x05floor\x18\x1f \x01(\x04R\x05floor\x12(\n" +
 	"\x0frecovered_floor\x18\xbe\x01 \x01(\x04R\x0erecoveredFloor\x122\n" +
 	"\bset_back\x18x \x01(\v2\x17.quarry.catalog.SetBackR\asetBack\x123\n" +
-	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\x12(\n" +
-	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\"\xb2\x01\n" +
+	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\x121\n" +
+	"\abackups\x18\xd2\x01 \x03(\v2\x16.quarry.catalog.BackupR\abackups\x12(\n" +
+	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\"o\n" +
+	"\x06Backup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\tR\x06target\x12\x18\n" +
+	"\areached\x18\x03 \x01(\x03R\areached\x12#\n" +
+	"\roverdue_after\x18\x04 \x01(\x03R\foverdueAfter\"\xb2\x01\n" +
 	"\aBarrier\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x18\n" +
@@ -2915,82 +3001,84 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
 	(*Summary)(nil),          // 2: quarry.catalog.Summary
-	(*Barrier)(nil),          // 3: quarry.catalog.Barrier
-	(*RuleWalk)(nil),         // 4: quarry.catalog.RuleWalk
-	(*Pointer)(nil),          // 5: quarry.catalog.Pointer
-	(*PreviousShard)(nil),    // 6: quarry.catalog.PreviousShard
-	(*Binding)(nil),          // 7: quarry.catalog.Binding
-	(*Info)(nil),             // 8: quarry.catalog.Info
-	(*Ending)(nil),           // 9: quarry.catalog.Ending
-	(*Part)(nil),             // 10: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 11: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 12: quarry.catalog.Edit
-	(*Move)(nil),             // 13: quarry.catalog.Move
-	(*Receipt)(nil),          // 14: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 15: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 16: quarry.catalog.Transaction
-	(*Relabel)(nil),          // 17: quarry.catalog.Relabel
-	(*Lease)(nil),            // 18: quarry.catalog.Lease
-	(*Hold)(nil),             // 19: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 20: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 21: quarry.catalog.BackRef
-	(*Copy)(nil),             // 22: quarry.catalog.Copy
-	(*Gap)(nil),              // 23: quarry.catalog.Gap
-	(*Slab)(nil),             // 24: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 25: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 26: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 27: quarry.catalog.CordonedStores
-	(*SetBack)(nil),          // 28: quarry.catalog.SetBack
-	(*entry.Arrivals)(nil),   // 29: quarry.entry.Arrivals
-	(entry.Tier)(0),          // 30: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 31: quarry.entry.Attributes
-	(*entry.Content)(nil),    // 32: quarry.entry.Content
-	(*entry.Extent)(nil),     // 33: quarry.entry.Extent
-	(entry.Code)(0),          // 34: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 35: quarry.entry.Chunk
+	(*Backup)(nil),           // 3: quarry.catalog.Backup
+	(*Barrier)(nil),          // 4: quarry.catalog.Barrier
+	(*RuleWalk)(nil),         // 5: quarry.catalog.RuleWalk
+	(*Pointer)(nil),          // 6: quarry.catalog.Pointer
+	(*PreviousShard)(nil),    // 7: quarry.catalog.PreviousShard
+	(*Binding)(nil),          // 8: quarry.catalog.Binding
+	(*Info)(nil),             // 9: quarry.catalog.Info
+	(*Ending)(nil),           // 10: quarry.catalog.Ending
+	(*Part)(nil),             // 11: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 12: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 13: quarry.catalog.Edit
+	(*Move)(nil),             // 14: quarry.catalog.Move
+	(*Receipt)(nil),          // 15: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 16: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 17: quarry.catalog.Transaction
+	(*Relabel)(nil),          // 18: quarry.catalog.Relabel
+	(*Lease)(nil),            // 19: quarry.catalog.Lease
+	(*Hold)(nil),             // 20: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 21: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 22: quarry.catalog.BackRef
+	(*Copy)(nil),             // 23: quarry.catalog.Copy
+	(*Gap)(nil),              // 24: quarry.catalog.Gap
+	(*Slab)(nil),             // 25: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 26: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 27: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 28: quarry.catalog.CordonedStores
+	(*SetBack)(nil),          // 29: quarry.catalog.SetBack
+	(*entry.Arrivals)(nil),   // 30: quarry.entry.Arrivals
+	(entry.Tier)(0),          // 31: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 32: quarry.entry.Attributes
+	(*entry.Content)(nil),    // 33: quarry.entry.Content
+	(*entry.Extent)(nil),     // 34: quarry.entry.Extent
+	(entry.Code)(0),          // 35: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 36: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
-	4,  // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
-	29, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
-	28, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
-	3,  // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
-	5,  // 4: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
-	6,  // 5: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	30, // 6: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	31, // 7: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	32, // 8: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
-	31, // 9: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	29, // 10: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
-	33, // 11: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	13, // 12: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	8,  // 13: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	5,  // 14: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	15, // 15: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	5,  // 16: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	17, // 17: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	31, // 18: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	30, // 19: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	29, // 20: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	34, // 21: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	20, // 22: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 23: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 24: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	22, // 25: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	22, // 26: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	23, // 27: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	34, // 28: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	22, // 29: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	35, // 30: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
+	30, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
+	29, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	4,  // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
+	3,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
+	6,  // 5: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
+	7,  // 6: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
+	31, // 7: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	32, // 8: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	33, // 9: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
+	32, // 10: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	30, // 11: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	34, // 12: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	14, // 13: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	9,  // 14: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	6,  // 15: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	16, // 16: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	6,  // 17: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	18, // 18: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	32, // 19: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	31, // 20: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	30, // 21: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	35, // 22: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	21, // 23: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 24: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 25: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	23, // 26: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	23, // 27: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	24, // 28: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	35, // 29: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	23, // 30: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	36, // 31: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -2998,15 +3086,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,172 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/restore"
+)
+
+var errLostIndex = fmt.Errorf("an index that says where some of its bytes lie is %w", ErrDamaged)
+
+// Point is all files as one round of a backup left them.
+type Point struct {
+	// Finished names the point. Each file is of some moment between Began and then.
+	Finished, Began time.Time
+	// Damage has the indexes that are lost. Files that changed in those may be older here, or missing, or back from deletion.
+	Damage []error
+	// Unread are the files of which the cluster had lost bytes. The point has their last good versions, if any.
+	Unread []string
+
+	archive *Archive
+	state   *state
+}
+
+// Points returns when each kept point was finished, oldest first.
+func (a *Archive) Points(ctx context.Context) (finished []time.Time, _ error) {
+	h, err := a.readHistory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, point := range h.points() {
+		finished = append(finished, point.time())
+	}
+	return finished, nil
+}
+
+// Point reads the last point that was finished by a time, so it has no later change. The zero time means the newest.
+func (a *Archive) Point(ctx context.Context, at time.Time) (*Point, error) {
+	for {
+		h, err := a.readHistory(ctx)
+		if err != nil {
+			return nil, err
+		}
+		points := h.points()
+		if len(points) == 0 {
+			return nil, a.errNoPoints()
+		}
+		oldest := points[0].time()
+		if points = slices.DeleteFunc(points, func(i id) bool { return !at.IsZero() && i.time().After(at) }); len(points) == 0 {
+			return nil, fmt.Errorf("%s has %w from before %s", a, ErrNoPoint, oldest.Format(time.RFC3339Nano))
+		}
+		last, s := points[len(points)-1], newState()
+		if err := a.replay(ctx, h, last, s); err != nil {
+			return nil, err
+		}
+		if len(s.damage) > 0 {
+			if mark, err := a.readMark(ctx); err != nil {
+				return nil, err
+			} else if mark != h.prunedBefore { // That was no damage, but a prune.
+				continue
+			} else if s.Cluster == "" {
+				return nil, fmt.Errorf("no index can be read, so the key may be wrong or missing: %w", s.damage[0])
+			}
+		}
+		return &Point{Finished: last.time(), Began: s.Began, Damage: s.damage, Unread: s.Unread, archive: a, state: s}, nil
+	}
+}
+
+// Selection is the part of a point that has names with some prefix.
+type Selection struct {
+	// Buckets has the rules and settings of those that are selected, or have a file that is.
+	Buckets map[string]json.RawMessage
+	Bytes   int64
+
+	point *Point
+	files []selected
+}
+
+type selected struct {
+	id uint64
+	*file
+	names, guestNames []string
+}
+
+// Select takes BUCKET/ or BUCKET/PREFIX, or "" for everything.
+func (p *Point) Select(prefix string) *Selection {
+	s := &Selection{Buckets: map[string]json.RawMessage{}, point: p}
+	for bucket, document := range p.state.Buckets {
+		if prefix == "" || prefix == bucket+"/" {
+			s.Buckets[bucket] = json.RawMessage(document)
+		}
+	}
+	owners, _ := p.state.owners()
+	for _, id := range slices.SortedFunc(maps.Keys(p.state.files), censusOrder) {
+		f := selected{id: id, file: p.state.files[id]}
+		if f.Description == nil {
+			continue
+		}
+		lost := func(name string) bool { return owners[name] != id }
+		f.names, f.guestNames = slices.DeleteFunc(slices.Clone(f.Description.Names), lost), slices.DeleteFunc(slices.Clone(f.Description.GuestNames), lost)
+		if len(f.names)+len(f.guestNames) == 0 && len(f.file.names()) > 0 { // It may have been renamed, and not replaced.
+			f.names = []string{fmt.Sprintf("%s.~%d~", f.file.names()[0], id)}
+		}
+		outside := func(name string) bool { return !strings.HasPrefix(name, prefix) }
+		if f.names, f.guestNames = slices.DeleteFunc(f.names, outside), slices.DeleteFunc(f.guestNames, outside); len(f.names)+len(f.guestNames) == 0 {
+			continue
+		}
+		for _, name := range slices.Concat(f.names, f.guestNames) {
+			if bucket := entry.BucketOf(name); s.Buckets[bucket] == nil {
+				if s.Buckets[bucket] = json.RawMessage(p.state.Buckets[bucket]); s.Buckets[bucket] == nil {
+					s.Buckets[bucket] = json.RawMessage(`{"rules": []}`) // It was deleted before the round ended.
+				}
+			}
+		}
+		s.files, s.Bytes = append(s.files, f), s.Bytes+f.Size
+	}
+	return s
+}
+
+// censusOrder is that in which the files were packed.
+func censusOrder(a, b uint64) int {
+	return cmp.Or(cmp.Compare(entry.ShardOf(a), entry.ShardOf(b)), cmp.Compare(a, b))
+}
+
+// Restore writes the files to a target. Damage costs the files that it hits, while a store that cannot be reached ends the run.
+// Many goroutines tell progress of the bytes that they are done with.
+func (s *Selection) Restore(ctx context.Context, target restore.Target, progress func(bytes int64), report func(restore.Outcome)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	blocks := newBlockCache(func(b *block) ([]byte, error) {
+		plain, err := s.point.archive.readBlock(ctx, b)
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			cancel(err)
+		}
+		return plain, err
+	})
+	err := restore.Run(ctx, target, func(yield func(restore.File, error) bool) {
+		for _, f := range s.files {
+			file := restore.File{Description: *f.Description, Size: f.Size, Open: func(context.Context) io.Reader {
+				return counting{f.open(blocks), progress}
+			}}
+			if file.Names, file.GuestNames, file.Modified = f.names, f.guestNames, f.Modified; !yield(file, nil) {
+				return
+			}
+		}
+	}, func(outcome restore.Outcome) {
+		if report(outcome); outcome.Result == restore.Present || outcome.Result == restore.Taken {
+			progress(outcome.Size)
+		}
+	})
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (f *file) open(blocks *blockCache) io.Reader {
+	if f.size < f.Size {
+		return failingReader{errLostIndex}
+	}
+	return blocks.open(f.needed())
+}
+
+type failingReader struct{ err error }
+
+func (r failingReader) Read([]byte) (int, error) { return 0, r.err }

@@ -1,0 +1,257 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"fernhill.example/quarry/client"
+)
+
+// ErrOtherCluster keeps a new, empty cluster from becoming the newest point of the backup that is to fill it.
+var ErrOtherCluster = errors.New("the backup is of another cluster")
+
+// Job backs a cluster up, one round after another.
+type Job struct {
+	Archive *Archive
+	Client  *client.Client
+	// RetryFor is how long a round waits for files that the cluster cannot serve.
+	RetryFor time.Duration
+	// Full has the first round copy everything, whatever the backup has, and of whichever cluster.
+	Full bool
+	// SkipIdle has a round in which nothing has changed end without a new point.
+	SkipIdle bool
+	Warn     func(error)
+	// Progress, if set, is told the bytes read so far in a round, by many goroutines.
+	Progress func(read int64)
+
+	chain *chain
+}
+
+// Summary is what a round has done.
+type Summary struct {
+	// Point is when the newest point was finished. All that was committed before Began is in it.
+	Point time.Time `json:"point"`
+	Began time.Time `json:"began"`
+	Files int64     `json:"files"`
+	// ChangedFiles were stored or dropped. That took ReadBytes from the cluster, which became SentBytes.
+	ChangedFiles int64 `json:"changed_files"`
+	ReadBytes    int64 `json:"read_bytes"`
+	SentBytes    int64 `json:"sent_bytes"`
+	// Unread are the files whose bytes the cluster has lost. The backup keeps their last good versions.
+	Unread []string `json:"unread,omitempty"`
+}
+
+// Round brings the backup up to date. After a failure, the next goes on where this one was.
+func (j *Job) Round(ctx context.Context) (Summary, error) {
+	const attempts = 3
+	for attempt := 1; ; attempt++ {
+		if j.chain == nil {
+			h, err := j.Archive.readHistory(ctx)
+			if err == nil && j.Full {
+				j.chain, j.Full = j.Archive.beginChain(h), false
+			} else if err == nil {
+				j.chain, err = j.Archive.resume(ctx, h, j.Warn)
+			}
+			if err != nil {
+				j.chain = nil
+				return Summary{}, err
+			}
+		}
+		r := &round{Job: j, changes: scan{j.Client}, unread: map[client.Wanted]bool{}, free: map[string]bool{}}
+		summary, err := r.run(ctx)
+		if errors.Is(err, errStartOver) {
+			if j.chain = nil; attempt < attempts {
+				continue
+			}
+		} else if err != nil {
+			saving, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+			_ = j.chain.saveStep(saving) // It only spares the next run some work.
+			cancel()
+		}
+		return summary, err
+	}
+}
+
+type round struct {
+	*Job
+	changes changes
+
+	changed, read atomic.Int64
+
+	mu sync.Mutex
+	// unread has files by their name or their id alone. free has the names that were found to have no file.
+	unread map[client.Wanted]bool
+	free   map[string]bool
+}
+
+func (r *round) noteRead(bytes int64) {
+	if read := r.read.Add(bytes); r.Progress != nil {
+		r.Progress(read)
+	}
+}
+
+func (r *round) noteUnread(w client.Wanted) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unread[client.Wanted{Name: w.Name, Content: client.Content{FileID: w.FileID}}] = true
+}
+
+func (r *round) noteFree(name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.free[name] = true
+}
+
+func (r *round) run(ctx context.Context) (Summary, error) {
+	c, began := r.chain, r.Archive.now()
+	c.roundBegan, c.savedAt, c.sent = began, began, 0
+	if err := r.checkCluster(ctx); err != nil {
+		return Summary{}, err
+	}
+	changed, gone, err := r.changes.files(ctx, c.state)
+	if err != nil {
+		return Summary{}, err
+	}
+	wants := make([]want, len(changed))
+	for i, file := range changed {
+		file.Size = c.has(file.FileID, file.RewriteVersion)
+		wants[i] = want{client.Wanted{Content: file.Content}, max(changed[i].Size-file.Size, 0)}
+	}
+	if err := r.fetch(ctx, wants, exportsAtOnce); err != nil {
+		return Summary{}, err
+	}
+	if err := r.checkCluster(ctx); err != nil {
+		return Summary{}, err
+	}
+	for _, id := range gone {
+		if err := c.add(ctx, line{File: id, Gone: true}); err != nil {
+			return Summary{}, err
+		}
+	}
+	listed, err := r.settleNames(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Unread: r.unreadNames(listed)}
+	if h.Buckets, err = r.buckets(ctx); err == nil {
+		err = r.checkCluster(ctx)
+	}
+	if err == nil && r.SkipIdle && c.head.kind == pointKind && len(c.pending.text) == 0 && h.sameAs(c.state.header) {
+		err = c.check(ctx, c.head)
+	} else if err == nil {
+		err = c.save(ctx, pointKind, h)
+	}
+	return Summary{
+		Point: c.head.id.time(), Began: h.Began, Files: int64(len(c.state.files)), Unread: h.Unread,
+		ChangedFiles: r.changed.Load() + int64(len(gone)), ReadBytes: r.read.Load(), SentBytes: c.sent,
+	}, err
+}
+
+func (h header) sameAs(other header) bool {
+	return slices.Equal(h.Unread, other.Unread) && maps.EqualFunc(h.Buckets, other.Buckets, slices.Equal)
+}
+
+func (r *round) checkCluster(ctx context.Context) error {
+	cluster, err := r.Client.ClusterID(ctx)
+	if s := r.chain.state; err == nil && s.Cluster == "" {
+		s.Cluster = cluster
+	} else if err == nil && s.Cluster != cluster {
+		return ErrOtherCluster
+	}
+	return err
+}
+
+// settleNames looks at those files again that were renamed or replaced while the round went on: until
+// each name that is listed has a file or has been found free, and no name has two. It returns the listing.
+func (r *round) settleNames(ctx context.Context) (listed map[string]uint64, _ error) {
+	const looks = 6
+	listed = make(map[string]uint64, len(r.chain.state.files))
+	if err := r.changes.names(ctx, func(name string, file uint64) { listed[name] = file }); err != nil {
+		return nil, err
+	}
+	for look := range looks {
+		owners, disputed := r.chain.state.owners()
+		var byName []want
+		for name, file := range listed {
+			switch _, owned := owners[name]; {
+			case owners[name] == file || r.free[name] || r.isUnread(name, file):
+			case look == 0:
+				disputed[file] = true
+			case !owned:
+				byName = append(byName, want{Wanted: client.Wanted{Name: name}})
+			}
+		}
+		var byID []want
+		for _, id := range slices.Sorted(maps.Keys(disputed)) {
+			w := want{Wanted: client.Wanted{Content: client.Content{FileID: id}}}
+			if f := r.chain.state.files[id]; f != nil {
+				w.RewriteVersion, w.Size = f.rewrite, f.size
+			}
+			byID = append(byID, w)
+		}
+		if len(byID)+len(byName) == 0 {
+			break
+		}
+		if look < looks-1 { // A look by id may cost a name, so the last is by name.
+			if err := r.fetch(ctx, byID, exportsAtOnce); err != nil {
+				return nil, err
+			}
+		}
+		if err := r.fetch(ctx, byName, 1); err != nil {
+			return nil, err
+		}
+	}
+	return listed, nil
+}
+
+func (r *round) isUnread(name string, file uint64) bool {
+	return len(r.unread) > 0 && (r.unread[client.Wanted{Name: name}] || r.unread[client.Wanted{Content: client.Content{FileID: file}}])
+}
+
+func (r *round) unreadNames(listed map[string]uint64) (names []string) {
+	for name, file := range listed {
+		if r.isUnread(name, file) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (r *round) buckets(ctx context.Context) (map[string]jsontext.Value, error) {
+	names, err := r.Client.Buckets(ctx)
+	documents := map[string]jsontext.Value{}
+	for _, name := range names {
+		if document, err := r.Client.BucketDocument(ctx, name); err == nil {
+			documents[name] = jsontext.Value(document)
+		} else if !errors.Is(err, client.ErrNoSuchBucket) {
+			return nil, fmt.Errorf("bucket %s: %w", name, err)
+		}
+	}
+	return documents, err
+}
+
+// owners gives each name to the file that was last seen with it. It also returns all files that share a name.
+func (s *state) owners() (owners map[string]uint64, disputed map[uint64]bool) {
+	owners, disputed = make(map[string]uint64, len(s.files)), map[uint64]bool{}
+	for id, f := range s.files {
+		for _, name := range f.names() {
+			other, taken := owners[name]
+			if !taken || s.files[other].seen < f.seen {
+				owners[name] = id
+			}
+			if taken && other != id {
+				disputed[id], disputed[other] = true, true
+			}
+		}
+	}
+	return owners, disputed
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	// requestTimeout ends a request to a service that hangs. Several packs may share a link of a few Mbit/s in that time.
+	requestTimeout = 10 * time.Minute
+	// readAttempts is for answers that break off. The library repeats only requests that get none.
+	readAttempts = 3
+)
+
+// Service says how to reach an S3 service. Nothing is looked up anywhere else, and no other host is asked.
+type Service struct {
+	Endpoint, Region                   string
+	AccessKey, SecretKey, SessionToken string
+}
+
+// S3 is a Store under a prefix of a bucket.
+type S3 struct {
+	client minio.Core
+	Bucket string
+	// Prefix is empty, or ends in a slash.
+	Prefix string
+}
+
+// NewS3 takes BUCKET or BUCKET/PREFIX. It does not contact the service.
+func NewS3(service Service, location string) (*S3, error) {
+	endpoint, err := url.Parse(service.Endpoint)
+	if err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("the S3 endpoint %q is not of the form https://HOST or http://HOST:PORT", service.Endpoint)
+	}
+	bucket, prefix, _ := strings.Cut(location, "/")
+	if bucket == "" {
+		return nil, errors.New("an S3 location is s3://BUCKET/PREFIX")
+	}
+	if prefix = strings.Trim(prefix, "/"); prefix != "" {
+		prefix += "/"
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.NewStaticV4(service.AccessKey, service.SecretKey, service.SessionToken), Secure: endpoint.Scheme == "https", Region: service.Region,
+	})
+	return &S3{minio.Core{Client: client}, bucket, prefix}, err
+}
+
+func (s *S3) String() string { return "s3://" + s.Bucket + "/" + s.Prefix }
+
+// Prepare implements [Store]. The bucket must exist.
+func (s *S3) Prepare(context.Context, ...string) error { return nil }
+
+// Put implements [Store]. Every service checks an MD5, and those that lock objects demand one.
+func (s *S3) Put(ctx context.Context, name string, content []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	sum := md5.Sum(content)
+	_, err := s.client.PutObject(ctx, s.Bucket, s.Prefix+name, bytes.NewReader(content), int64(len(content)),
+		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+	return s.explain("write", name, err)
+}
+
+// Get implements [Store].
+func (s *S3) Get(ctx context.Context, name string, offset, length int64) (_ []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var options minio.GetObjectOptions
+	if length != Whole {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	}
+	for range readAttempts {
+		body, info, _, getErr := s.client.GetObject(ctx, s.Bucket, s.Prefix+name, options)
+		if minio.ToErrorResponse(getErr).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+			return nil, nil
+		} else if getErr != nil {
+			return nil, s.explain("read", name, getErr)
+		}
+		content := bytes.NewBuffer(make([]byte, 0, max(info.Size, 0)+bytes.MinRead))
+		_, err = io.Copy(content, body)
+		if _ = body.Close(); err == nil {
+			return content.Bytes(), nil
+		}
+	}
+	return nil, s.explain("read", name, err)
+}
+
+// List implements [Store].
+func (s *S3) List(ctx context.Context, folder string) (names []string, _ error) {
+	prefix := s.Prefix + folder + "/"
+	for object := range s.client.ListObjectsIter(ctx, s.Bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+		if object.Err != nil {
+			return nil, s.explain("list", folder, object.Err)
+		}
+		names = append(names, strings.TrimPrefix(object.Key, prefix))
+	}
+	return names, ctx.Err() // The library ends a listing that is cancelled as if it were whole.
+}
+
+// Delete implements [Store].
+func (s *S3) Delete(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.explain("delete", name, s.client.RemoveObject(ctx, s.Bucket, s.Prefix+name, minio.RemoveObjectOptions{}))
+}
+
+func (s *S3) explain(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	} else if response := minio.ToErrorResponse(err); response.Code == minio.NoSuchKey || response.StatusCode == http.StatusGone {
+		err = fs.ErrNotExist // Gone is Quarry's answer for bytes that it has lost.
+	}
+	return &fs.PathError{Op: operation, Path: s.String() + name, Err: err}
+}

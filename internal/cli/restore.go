@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/backup"
+	"fernhill.example/quarry/internal/localtree"
+	"fernhill.example/quarry/internal/restore"
+)
+
+// restoreRetryFor is longer than other commands', as a restore keeps a cluster as busy as it can be.
+const restoreRetryFor = time.Minute
+
+type restoreRun struct {
+	*app
+	at             time.Time
+	prefix, folder string
+	overwrite      bool
+
+	counts  map[restore.Result]int64
+	damaged bool
+}
+
+func (a *app) restoreCommand() *cobra.Command {
+	r := &restoreRun{app: a, counts: map[restore.Result]int64{}}
+	cmd := archiveCommand(&cobra.Command{
+		Use:   "restore SOURCE",
+		Short: "Bring files back from a backup, into the cluster or a folder",
+		Long: `Bring files back with their names, links, times, expiry, tier and metadata, and their buckets'
+rules and settings. It deletes nothing, and replaces nothing without --overwrite. To go on after
+an interruption, run it again. It names each file that it leaves out: one that has expired
+since, one whose name is taken (exit code 4), and one that damage has cost (exit code 8).
+
+` + backupPlaceHelp,
+	}, r.run)
+	flags := cmd.Flags()
+	flags.Var((*pastTime)(&r.at), "at", "take the last point that was finished by this `time`: RFC 3339, a date, or how long ago, such as 2h")
+	flags.StringVar(&r.prefix, "prefix", "", "only the names that begin with this `BUCKET/PREFIX`")
+	flags.StringVar(&r.folder, "to", "", "write each file as `FOLDER`/BUCKET/KEY, also if it has expired, and need no cluster")
+	flags.BoolVar(&r.overwrite, "overwrite", false, "replace the files that are in the way, and the rules and settings of buckets that are restored whole")
+	return cmd
+}
+
+func (r *restoreRun) run(cmd *cobra.Command, archive *backup.Archive) error {
+	ctx, cancel := untilSignal(cmd.Context())
+	defer cancel()
+	if r.prefix != "" && !strings.Contains(r.prefix, "/") {
+		r.prefix += "/"
+	}
+	spinner := waitProgress(cmd, "reading the index")
+	point, err := archive.Point(ctx, r.at)
+	if spinner.finish(); err != nil {
+		return err
+	}
+	for _, damage := range point.Damage {
+		warnf(cmd, "%v. Files that changed in it may be older, missing, or back from deletion", damage)
+		r.damaged = true
+	}
+	for _, name := range point.Unread {
+		if strings.HasPrefix(name, r.prefix) {
+			warnf(cmd, "%q: the cluster had lost some of its bytes, so the backup has an older version or none", name)
+			r.damaged = true
+		}
+	}
+	selection := point.Select(r.prefix)
+	if len(selection.Buckets) == 0 && !r.damaged {
+		return fmt.Errorf("the point %s has no name that begins with %q: %w", formatPoint(point.Finished), r.prefix, client.ErrNotFound)
+	}
+	if err := r.restore(ctx, cmd, selection); err != nil {
+		return fmt.Errorf("stopped after %s; the same command goes on from there: %w", formatCount(r.counts[restore.Restored], "name"), err)
+	}
+	return r.conclude(cmd, point)
+}
+
+func (r *restoreRun) restore(ctx context.Context, cmd *cobra.Command, selection *backup.Selection) error {
+	existing := restore.Keep
+	if r.overwrite {
+		existing = restore.Overwrite
+	}
+	if r.folder != "" {
+		tree, err := localtree.Open(r.folder)
+		if err != nil {
+			return err
+		}
+		return errors.Join(r.restoreFiles(ctx, cmd, selection, restore.IntoFolder(tree, existing)), tree.Close())
+	}
+	options := r.clientOptions()
+	if !cmd.Flags().Changed("retry-for") {
+		options.RetryFor = restoreRetryFor
+	}
+	return r.withClientOf(options, func(c *client.Client) error {
+		for _, bucket := range slices.Sorted(maps.Keys(selection.Buckets)) {
+			settings := existing
+			if r.prefix != "" && r.prefix != bucket+"/" {
+				settings = restore.Keep
+			}
+			if result, err := restore.Bucket(ctx, c, bucket, selection.Buckets[bucket], settings); err != nil {
+				return fmt.Errorf("bucket %s: %w", bucket, err)
+			} else if result == restore.Taken {
+				warnf(cmd, "bucket %s keeps its rules and settings, which differ from the backup's", bucket)
+			}
+		}
+		return r.restoreFiles(ctx, cmd, selection, restore.IntoCluster(c, existing))
+	})
+}
+
+// leftOut is how --json names a file that was not restored.
+type leftOut struct {
+	Name   string         `json:"name"`
+	Result restore.Result `json:"result"`
+	Reason string         `json:"reason"`
+}
+
+func (r *restoreRun) restoreFiles(ctx context.Context, cmd *cobra.Command, selection *backup.Selection, target restore.Target) (printErr error) {
+	bar := transferProgress(cmd, "restoring", selection.Bytes)
+	defer bar.finish()
+	err := selection.Restore(ctx, target, bar.add, func(o restore.Outcome) {
+		r.counts[o.Result]++
+		left := leftOut{Name: o.Name, Result: o.Result}
+		switch o.Result {
+		case restore.Restored, restore.Present:
+			return
+		case restore.Taken:
+			left.Reason = "another file has this name"
+		case restore.Expired:
+			left.Reason = "its life has ended since; --to FOLDER brings it"
+		case restore.Failed:
+			left.Reason, r.damaged = o.Err.Error(), r.damaged || errors.Is(o.Err, backup.ErrDamaged)
+		}
+		printErr = cmp.Or(printErr, r.print(cmd, left, func(w io.Writer) { fmt.Fprintf(w, "%s %q: %s\n", left.Result, left.Name, left.Reason) }))
+	})
+	return cmp.Or(err, printErr)
+}
+
+func (r *restoreRun) conclude(cmd *cobra.Command, point *backup.Point) error {
+	summary := map[string]any{"point": point.Finished, "began": point.Began}
+	var parts []string
+	for _, result := range []restore.Result{restore.Restored, restore.Present, restore.Taken, restore.Expired, restore.Failed} {
+		if summary[string(result)] = r.counts[result]; result == restore.Restored || r.counts[result] > 0 {
+			parts = append(parts, fmt.Sprint(r.counts[result], " ", result))
+		}
+	}
+	switch err := r.print(cmd, summary, func(w io.Writer) {
+		fmt.Fprintf(w, "point %s: %s\n", formatPoint(point.Finished), strings.Join(parts, ", "))
+	}); {
+	case err != nil:
+		return err
+	case r.damaged:
+		return fmt.Errorf("the backup is %w; an earlier point may have the files that it costs", backup.ErrDamaged)
+	case r.counts[restore.Failed] > 0:
+		return fmt.Errorf("%s could not be restored", formatCount(r.counts[restore.Failed], "name"))
+	case r.counts[restore.Taken] > 0:
+		return &client.Error{Code: client.ErrExists, Message: "other files have some of the names; --overwrite replaces them"}
+	}
+	return nil
+}
