@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"time"
 )
 
 // File is a name in a cluster, whether or not a file has it.
@@ -44,6 +45,13 @@ func (f File) Rename(ctx context.Context, name File, options ...WriteOption) (In
 func (f File) SetExpiry(ctx context.Context, expiry Expiry, options ...WriteOption) (Info, error) {
 	r := f.change(http.MethodPost, "expiry", options)
 	WithExpiry(expiry)(r)
+	return f.describe(ctx, r)
+}
+
+// SetMtime is [WithMtime] without a change of content.
+func (f File) SetMtime(ctx context.Context, moment time.Time, options ...WriteOption) (Info, error) {
+	r := f.change(http.MethodPost, "mtime", options)
+	WithMtime(moment)(r)
 	return f.describe(ctx, r)
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -91,7 +92,7 @@ type fileInfo struct {
 
 func (i fileInfo) Name() string       { return i.name }
 func (i fileInfo) Size() int64        { return i.info.Size }
-func (i fileInfo) ModTime() time.Time { return i.info.Modified }
+func (i fileInfo) ModTime() time.Time { return cmp.Or(i.info.Mtime, i.info.Modified) }
 func (i fileInfo) IsDir() bool        { return i.kind.IsDir() }
 func (i fileInfo) Sys() any           { return i.info }
 

@@ -20,6 +20,8 @@ type Info struct {
 	ETag           string    `json:"etag"`
 	Size           int64     `json:"size"`
 	Modified       time.Time `json:"modified"`
+	// Mtime is the time that a client has set for this content, or zero. Only reads report it.
+	Mtime time.Time `json:"mtime,omitzero"`
 	// Expires is zero for a permanent file.
 	Expires time.Time `json:"expires,omitzero"`
 	// Extents is how many separately stored pieces the file has. Only reads report it.
@@ -46,7 +48,7 @@ func parseInfo(header http.Header) (Info, error) {
 	if mediaType := header.Get("Content-Type"); mediaType != "application/octet-stream" { // That is what a file without one gets.
 		info.ContentType = mediaType
 	}
-	var errs [6]error
+	var errs [7]error
 	info.Version, errs[0] = strconv.ParseInt(header.Get("Quarry-Version"), 10, 64)
 	info.Size, errs[1] = strconv.ParseInt(header.Get("Quarry-Size"), 10, 64)
 	info.Modified, errs[2] = http.ParseTime(header.Get("Last-Modified"))
@@ -58,6 +60,9 @@ func parseInfo(header http.Header) (Info, error) {
 	}
 	if rewritten := header.Get("Quarry-Rewrite-Version"); rewritten != "" {
 		info.RewriteVersion, errs[5] = strconv.ParseInt(rewritten, 10, 64)
+	}
+	if mtime := header.Get(mtimeHeader); mtime != "" {
+		info.Mtime, errs[6] = time.Parse(time.RFC3339Nano, mtime)
 	}
 	if err := errors.Join(errs[:]...); err != nil {
 		return Info{}, fmt.Errorf("the answer does not describe a file: %w", err)

@@ -1,23 +1,35 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
-const pageSize = 1000
+// A listing begins with a page that comes quickly, and goes on with the longest.
+const firstPage, longestPage = 1000, 10_000
 
 // Entry is one line of a listing.
 type Entry struct {
 	Key  string `json:"key"`
 	Size int64  `json:"size"`
+	// These are as in an [Info], but Modified has fractions of a second. A folder has none of them.
+	Modified       time.Time `json:"modified,omitzero"`
+	Mtime          time.Time `json:"mtime,omitzero"`
+	Expires        time.Time `json:"expires,omitzero"`
+	FileID         string    `json:"file_id,omitempty"`
+	RewriteVersion int64     `json:"rewrite_version,omitempty"`
 	// Folder marks a key that ends in "/" and stands for all keys that begin with it.
 	Folder bool `json:"folder,omitempty"`
 }
+
+// Time is what to show as the file's time of modification: the one that a client has set, or else the cluster's.
+func (e Entry) Time() time.Time { return cmp.Or(e.Mtime, e.Modified) }
 
 // Page is a part of a listing.
 type Page struct {
@@ -60,8 +72,8 @@ func (c *Client) ListFolder(ctx context.Context, bucket, prefix string) iter.Seq
 
 func (c *Client) walk(ctx context.Context, bucket, selection string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		for after := ""; ; {
-			page, err := c.listPage(ctx, bucket, selection, after, pageSize)
+		for after, limit := "", firstPage; ; limit = longestPage {
+			page, err := c.listPage(ctx, bucket, selection, after, limit)
 			if err != nil {
 				yield(Entry{}, err)
 				return

@@ -39,7 +39,7 @@ func TestListingFoldersTakesPagesOfFoldersAndNotOfTheirFiles(t *testing.T) {
 		}
 	}
 	for entry, err := range c.ListFolder(t.Context(), bucket, "top/") {
-		got = append(got, must(entry, err))
+		got = append(got, client.Entry{Key: must(entry, err).Key, Size: entry.Size, Folder: entry.Folder})
 	}
 	if !slices.Equal(got, want) || counted.pages.Load() != 2 {
 		t.Errorf("%d pages had %d entries, which begin with %v", counted.pages.Load(), len(got), got[:min(len(got), 4)])

@@ -55,6 +55,12 @@ func WithContentDisposition(value string) WriteOption {
 // and is stored decoded.
 func WithContentEncoding(encoding string) WriteOption { return withHeader(encodingHeader, encoding) }
 
+// WithMtime gives the content that a Put, an append, an Overwrite or a Truncate leaves a time of the caller's
+// choice. That is kept until the content changes again, and decides nothing: expiry counts from the cluster's own times.
+func WithMtime(moment time.Time) WriteOption {
+	return withHeader(mtimeHeader, moment.UTC().Format(time.RFC3339Nano))
+}
+
 // WithProgress reports how much of the body has been sent, from another
 // goroutine. The count starts over with each attempt.
 func WithProgress(report func(sentBytes int64)) WriteOption {

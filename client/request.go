@@ -19,6 +19,7 @@ import (
 const (
 	idempotencyHeader = "Idempotency-Key"
 	encodingHeader    = "Content-Encoding"
+	mtimeHeader       = "Quarry-Mtime"
 	batchPath         = "/v1/appends"
 )
 

@@ -29,6 +29,14 @@ func (f File) Put(ctx context.Context, content io.Reader, options ...WriteOption
 	return f.describe(ctx, r)
 }
 
+// PutFrom is Put for content of a known size that can be read again. Each attempt calls open.
+// If its reader fails, even in place of the last byte, that attempt stores nothing and the Put ends.
+func (f File) PutFrom(ctx context.Context, size int64, open func() io.Reader, options ...WriteOption) (Info, error) {
+	r := f.change(http.MethodPut, "", options)
+	r.body = payload{size, open}
+	return f.describe(ctx, r)
+}
+
 // Appended says where an append landed, and describes the version that it made.
 type Appended struct {
 	Info

@@ -13,7 +13,7 @@ func (a *app) lsCommand() *cobra.Command {
 	var recursive bool
 	cmd := &cobra.Command{
 		Use:               "ls [BUCKET[/PREFIX]]",
-		Short:             "List files in key order",
+		Short:             "List files and folders, with size, time of modification and expiry",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeEach(a.completeName),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -43,9 +43,9 @@ func (a *app) lsCommand() *cobra.Command {
 }
 
 func describeEntry(w io.Writer, bucket string, entry client.Entry) {
-	size := "-"
+	size, modified, expires := "-", "-", "-"
 	if !entry.Folder {
-		size = formatBytes(entry.Size)
+		size, modified, expires = formatBytes(entry.Size), formatTime(entry.Time()), formatTime(entry.Expires)
 	}
-	fmt.Fprintf(w, "%9s  %s\n", size, printableName(bucket+"/"+entry.Key))
+	fmt.Fprintf(w, "%9s  %-20s  %-20s  %s\n", size, modified, expires, printableName(bucket+"/"+entry.Key))
 }

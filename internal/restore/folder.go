@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/localtree"
 )
 
@@ -38,16 +40,17 @@ func (f folder) write(ctx context.Context, file *File, name string) (Outcome, er
 	if marked, isMarker := strings.CutSuffix(name, "/"); isMarker && file.Size == 0 { // That is how S3's tools show an empty folder.
 		return outcomeOf(f.tree.MakeFolder(marked))
 	}
+	modified := cmp.Or(entry.ParseMtime(file.Headers[entry.MtimeField]), file.Modified)
 	switch found, err := f.tree.Stat(name); {
 	case err != nil || found.IsDir():
-	case found.Mode().IsRegular() && found.Size() == file.Size && sameTime(found.ModTime(), file.Modified):
+	case found.Mode().IsRegular() && found.Size() == file.Size && sameTime(found.ModTime(), modified):
 		return Outcome{Result: Present}, nil
 	case f.existing == localtree.Keep:
 		return Outcome{Result: Taken}, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return outcomeOf(f.tree.Write(name, file.content(ctx), file.Modified, f.existing))
+	return outcomeOf(f.tree.Write(name, file.content(ctx), modified, f.existing))
 }
 
 // sameTime allows for the file systems that keep only tenths of microseconds. With a coarser one,

@@ -67,7 +67,7 @@ func TestAnImportKeepsEveryAttribute(t *testing.T) {
 			t.Errorf("%d bytes came back as %d, and\n%+v as\n%+v", size, len(bytesFound), file.Description, found.Description)
 		}
 		info, err := c.File("default", name).Stat(t.Context())
-		if must(t, err); !info.Expires.Equal(yesterday.Add(49*time.Hour)) || !info.Modified.Equal(file.Named.Truncate(time.Second)) {
+		if must(t, err); !info.Expires.Equal(yesterday.Add(49*time.Hour)) || !info.Modified.Equal(file.Named.Truncate(time.Second)) || info.Mtime.Unix() != 5 {
 			t.Errorf("a reader sees %+v", info)
 		}
 	}

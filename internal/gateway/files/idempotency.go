@@ -57,7 +57,9 @@ func (s *Service) hashKey(request *Request) []byte {
 	case catalog.Verb_VERB_SET_TIER:
 		tier = request.Tier // For the other verbs it comes from a header.
 	case catalog.Verb_VERB_SET_ATTRIBUTES:
-		verb = catalog.Verb_VERB_PUT // An S3 copy is either, depending on what it finds.
+		if request.Fields == nil {
+			verb = catalog.Verb_VERB_PUT // An S3 copy is either, depending on what it finds.
+		}
 	}
 	text := binary.AppendVarint(append(make([]byte, 0, 256), byte(verb), byte(tier)), request.Offset)
 	for _, field := range [...]string{request.Name, request.Destination, request.IdempotencyKey} {

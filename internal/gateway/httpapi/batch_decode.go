@@ -28,7 +28,7 @@ var appendHeaders = slices.Concat(decidingHeaders, []string{"Content-Type", "Cac
 
 // decidingHeaders are those that the batch's own request must not have.
 var decidingHeaders = []string{
-	keyHeader, "If-Match", "If-None-Match", "Quarry-If-Size", "Quarry-If-File-Id", "Quarry-Ttl", "Quarry-Ttl-Anchor", "Quarry-Expires-At",
+	keyHeader, "If-Match", "If-None-Match", "Quarry-If-Size", "Quarry-If-File-Id", "Quarry-Ttl", "Quarry-Ttl-Anchor", "Quarry-Expires-At", mtimeHeader,
 }
 
 // decodeBatch finds the appends in a body, and refuses those that the caller may not

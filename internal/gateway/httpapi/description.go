@@ -95,7 +95,7 @@ func importRequest(file *client.Import) (*files.Request, error) {
 func importedAttributes(file *client.Import) (*entry.Attributes, error) {
 	headers, headerBytes, headersFit := importedFields(file.Headers)
 	sums, sumBytes, sumsFit := importedFields(file.Checksums)
-	if !headersFit || !sumsFit || headerBytes > entry.MaxFieldBytes || sumBytes+len(file.ETag) > maxSumBytes ||
+	if !headersFit || !sumsFit || headerBytes > entry.MaxFieldBytes+maxMtimeBytes || sumBytes+len(file.ETag) > maxSumBytes ||
 		slices.ContainsFunc(headers, func(f *entry.Field) bool { return f.Name != strings.ToLower(f.Name) }) ||
 		strings.ContainsFunc(file.ETag, func(c rune) bool { return c == '"' || !unicode.IsGraphic(c) }) {
 		return nil, invalid("headers have names in lower case and at most %d bytes, and like etag and checksums no control characters", entry.MaxFieldBytes)

@@ -52,7 +52,8 @@ func (f fields) description(verb catalog.Verb) (kept []*entry.Field, err error) 
 	if bytes > entry.MaxFieldBytes {
 		return nil, invalid("the headers that are kept with a file have at most %d bytes together", entry.MaxFieldBytes)
 	}
-	return kept, nil
+	mtime, err := f.mtime()
+	return append(kept, mtime...), err
 }
 
 // showDescription is the reverse of description.
@@ -63,6 +64,9 @@ func (x *exchange) showDescription(attributes *entry.Attributes) {
 		if value := attributes.Field(d.field); value != "" {
 			header.Set(d.header, value)
 		}
+	}
+	if mtime := formatMtime(attributes); mtime != "" {
+		header.Set(mtimeHeader, mtime)
 	}
 	httpheader.ForbidScript(header)
 }

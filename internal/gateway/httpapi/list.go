@@ -21,6 +21,7 @@ type listedJSON struct {
 	Key            string `json:"key"`
 	Size           int64  `json:"size"`
 	Modified       string `json:"modified"`
+	Mtime          string `json:"mtime,omitempty"`
 	Expires        string `json:"expires,omitempty"`
 	FileID         uint64 `json:"file_id,string,omitempty"`
 	RewriteVersion uint64 `json:"rewrite_version,omitempty"`
@@ -54,7 +55,7 @@ func (x *exchange) list() error {
 			page.Prefixes = append(page.Prefixes, item.Key)
 			continue
 		}
-		file := listedJSON{Key: item.Key, Size: item.Size, Modified: formatTime(item.Info.ChangedAt())}
+		file := listedJSON{Key: item.Key, Size: item.Size, Modified: formatTime(item.Info.ChangedAt()), Mtime: formatMtime(item.Info.Attributes)}
 		file.FileID, file.RewriteVersion = item.Info.File, item.Info.RewriteVersion
 		if item.Info.ExpiresAt != 0 {
 			file.Expires = formatTime(item.Info.ExpiresAt)

@@ -48,6 +48,7 @@ var attempts = []attempt{
 	{"truncate", "POST /v1/files/{A}/file?truncate=0", "", "", "write", "{A}"},
 	{"delete", "DELETE /v1/files/{A}/file", "", "", "write", "{A}"},
 	{"expiry", "POST /v1/files/{A}/file?expiry", "", "Quarry-TTL: 1000", "write", "{A}"},
+	{"mtime", "POST /v1/files/{A}/file?mtime", "", "Quarry-Mtime: 2001-01-01T00:00:00Z", "write", "{A}"},
 	{"tier", "POST /v1/files/{A}/file?tier=cold", "", "", "write", "{A}"},
 	{"repack", "POST /v1/files/{A}/file?repack", "", "", "write", "{A}"},
 	{"link", "POST /v1/files/{A}/file?link={A}/new", "", "", "write", "{A}"},

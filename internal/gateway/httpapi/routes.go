@@ -31,6 +31,7 @@ var routes = map[string][]route{
 		{"truncate", "POST", "truncate", nil, needs(keyring.Write), (*exchange).truncate},
 		{"delete", "DELETE", "", nil, needs(keyring.Write), (*exchange).delete},
 		{"expiry", "POST", "expiry", nil, needs(keyring.Write), (*exchange).setExpiry},
+		{"mtime", "POST", "mtime", nil, needs(keyring.Write), (*exchange).setMtime},
 		{"tier", "POST", "tier", nil, needs(keyring.Write), (*exchange).setTier},
 		{"link", "POST", "link", nil, needs(keyring.Write), (*exchange).link},
 		{"rename", "POST", "rename", nil, needs(keyring.Write), (*exchange).rename},

@@ -86,7 +86,7 @@ func (x *exchange) overwrite() (err error) {
 	if request.Offset, err = x.number("offset", 0); err != nil {
 		return err
 	}
-	return x.change(request)
+	return x.edit(request)
 }
 
 func (x *exchange) truncate() error {
@@ -94,7 +94,7 @@ func (x *exchange) truncate() error {
 	if err != nil {
 		return err
 	}
-	return x.change(&files.Request{Verb: catalog.Verb_VERB_TRUNCATE, Offset: size})
+	return x.edit(&files.Request{Verb: catalog.Verb_VERB_TRUNCATE, Offset: size})
 }
 
 func (x *exchange) delete() error { return x.change(&files.Request{Verb: catalog.Verb_VERB_DELETE}) }

@@ -164,6 +164,9 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 		e.TierSetAt = s.summary.Now
 		s.rules.planTransition(e)
 	case Verb_VERB_SET_ATTRIBUTES:
+		if len(c.Fields) > 0 { // It sets only the client's time.
+			break
+		}
 		if e.Attributes = e.Attributes.Amended(c.Attributes); c.Tier != e.Tier {
 			s.repacks.setTier(e, c.Tier)
 		}
@@ -174,6 +177,8 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 	}
 	if c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_APPEND && c.Attributes != nil {
 		s.setAttributes(e, c)
+	} else if mtime := entry.FindMtime(c.Fields); mtime != nil {
+		e.Attributes = e.Attributes.With(mtime)
 	}
 	if c.Past != nil {
 		s.restore(e, c)

@@ -83,9 +83,7 @@ func (v *View) describeName(name string, binding *Binding) *Listed {
 		return &Listed{Name: name}
 	case e != nil:
 		info := v.describeAs(e, link)
-		if sums := e.Attributes.GetSums(); sums != nil {
-			info.Attributes = &entry.Attributes{Sums: sums}
-		}
+		info.Attributes = e.Attributes.Listed()
 		return &Listed{Name: name, Info: info}
 	default:
 		return nil
