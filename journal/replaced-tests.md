@@ -1076,3 +1076,6 @@ It also noted that the cap of a minute on a fault's length leaves no slack befor
 `TestNodesOfDifferentVersionsRefuseEachOtherAndSaySo` started three nodes with a program of another version, and wanted them to run and be refused.
 Such a program now asks the meta nodes first, and ends without touching its folder; `test/upgrade/gate_test.go` holds that. So the old test now pauses the meta nodes
 until the three have started. All its checks are the same. Nobody else has checked this change yet.
+
+`TestPromisesHoldThroughAnUpgrade` failed in its first run, though it broke no promise in 52,138 operations: orderly restarts left no shipment in doubt, so "lines once" was never
+put to the test. It now also kills the leader, a gateway and then all nodes while the programs are mixed. Its load, seed, checkers and other steps are the same. This is unchecked too.

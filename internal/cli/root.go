@@ -104,7 +104,7 @@ there is one of that name, and otherwise a key in the bucket "default".
 		a.expireCommand(), a.shareCommand(), a.tierCommand(), a.bucketCommand())
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())
 	group("Back up", a.backupCommand(), a.restoreCommand())
-	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.upgradeCommand(), a.recoverCommand())
+	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.upgradeCommand(), a.syncCommand(), a.recoverCommand())
 	group("Run one node", roleCommands()...)
 	readValuesStrictly(root)
 	return root

@@ -19,7 +19,8 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 	}.run(t)
 }
 
-// upgrade takes the cluster to the next version as the runbook says, and puts a node of each role back on the way.
+// upgrade takes the cluster to the next version as the runbook says, and puts some nodes back on the way.
+// Some are killed while the programs are mixed, as an orderly restart leaves no request in doubt.
 func (n *nemesis) upgrade(present, next string) (steps []fault) {
 	install := func(kind string, victim *node, program string) {
 		steps = append(steps, fault{kind + " a " + victim.Role, func() func() { return func() { victim.Install(n.t, program) } }})
@@ -42,6 +43,10 @@ func (n *nemesis) upgrade(present, next string) (steps []fault) {
 	for _, victim := range back {
 		install("put back", victim, present)
 	}
+	steps = append(steps,
+		fault{"kill the leader of mixed nodes", func() func() { return n.kill(n.leader()) }},
+		fault{"kill a gateway of mixed nodes", func() func() { return n.kill(n.any("gateway")) }},
+		fault{"kill all mixed nodes", func() func() { return n.kill(n.cluster.Nodes...) }})
 	for _, victim := range back {
 		finish("finish too early", "first replace the program of", first)
 		install("upgrade", victim, next)

@@ -63,6 +63,17 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	slots <- struct{}{}
 	t.Cleanup(func() { <-slots })
+	return startUntilCleanup(t, options)
+}
+
+// Beside runs a second cluster for a test that has started this one. It waits for no others, as they might be waiting too.
+func (c *Cluster) Beside(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	return startUntilCleanup(t, options)
+}
+
+func startUntilCleanup(t testing.TB, options Options) *Cluster {
+	t.Helper()
 	cluster, err := Launch(options)
 	if err != nil {
 		t.Fatal(err)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/input"
 )
 
@@ -59,6 +60,8 @@ func readJSON(path, kind string, value interface{ validate() error }) error {
 		err = cmp.Or(input.JSON(content, value), err) // That names the line.
 	case head.Format.Kind != kind:
 		err = fmt.Errorf("it is not marked as a %s; if an older Quarry wrote it, run that", kind)
+	case head.Format.Version > 0 && head.Format.Version < formatVersion:
+		err = fmt.Errorf("it has format %d and this program reads only %d. %s", head.Format.Version, formatVersion, disk.MoveByCopying)
 	case head.Format.Version != formatVersion:
 		err = fmt.Errorf("it has format %d and this program reads only %d; run the program that wrote it", head.Format.Version, formatVersion)
 	default:

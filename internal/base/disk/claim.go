@@ -16,6 +16,13 @@ const FormatVersion = 12
 // OldestFormat is that of the first release. It and all later ones can be migrated.
 const OldestFormat = 10
 
+// MoveByCopying says what to do with a cluster that is older than that.
+const MoveByCopying = `Nothing has changed. Such a cluster moves by copying:
+  1. Run it with the program that wrote it.
+  2. Start a new cluster with this program, on empty folders and other ports.
+  3. Run "quarry --cluster NEW/cluster.json sync --from OLD/cluster.json".
+  4. Stop the writers, run that again with "--overwrite --delete --quick", and send them to the new cluster`
+
 const (
 	formatName     = "FORMAT"
 	draftName      = formatName + draftSuffix
@@ -75,10 +82,8 @@ func checkFormat(dir Dir, kind, clusterID, nodeName string) (format, error) {
 		return found, fmt.Errorf("%w: it has format %d and this program knows %d; run the newer program",
 			ErrNewerFormat, found.Version, FormatVersion)
 	case found.Version > 0 && found.Version < OldestFormat:
-		return found, fmt.Errorf("%w: it has format %d and this program reads %d to %d. Nothing in it has changed. "+
-			"Its files move by copying: 1. run its cluster with the program that wrote it; 2. start a new cluster on empty folders and other ports; "+
-			`3. run "quarry --cluster NEW/cluster.json sync --from OLD/cluster.json"; 4. stop the writers, run that once more, and send them to the new cluster`,
-			ErrOlderFormat, found.Version, OldestFormat, FormatVersion)
+		return found, fmt.Errorf("%w: it has format %d and this program reads %d to %d. %s",
+			ErrOlderFormat, found.Version, OldestFormat, FormatVersion, MoveByCopying)
 	case found.Version <= 0 || owner != wanted:
 		return found, fmt.Errorf("%w: it holds %v, and this is %v; give this node its own directory or an empty one",
 			ErrForeign, found, wanted)

@@ -1,0 +1,170 @@
+package migrate
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"github.com/minio/minio-go/v7/pkg/signer"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// The releases up to 01c5657 have no exports. A file's description is pieced together from three answers:
+// its version from the HTTP API, its tier and the count of its names from its layout, and its headers from S3.
+
+const (
+	s3Timeout, s3Pause = 15 * time.Second, 250 * time.Millisecond
+	// describeTries allows for a file that is replaced between the answers.
+	describeTries = 5
+)
+
+var (
+	errRestless = errors.New("it keeps being replaced: stop its writers, and run this again")
+	// s3ETag tells the MD5 of a put or an upload from the ETags that are made of a file's id.
+	s3ETag      = regexp.MustCompile(`^"([0-9a-f]{32}(?:-\d+)?)"$`)
+	keptHeaders = []string{"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires"}
+)
+
+type earlierRelease struct {
+	client *client.Client
+	s3     *http.Client
+	door   client.S3
+	// retryFor is that of the client.
+	retryFor time.Duration
+	rules    *entry.RuleSet
+}
+
+func newEarlierRelease(c *client.Client, cluster client.Cluster, options client.Options, documents map[string]json.RawMessage) (*earlierRelease, error) {
+	if cluster.S3.Endpoint == "" || cluster.S3.SecretKey == "" {
+		return nil, errors.New(`its release shows types and metadata only through S3, and its cluster.json has no "s3" endpoint and key`)
+	}
+	tlsConfig, err := cluster.TLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	e := &earlierRelease{client: c, door: cluster.S3, retryFor: options.RetryFor}
+	e.s3 = &http.Client{Timeout: s3Timeout, Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: atOnce, DisableCompression: true}}
+	for bucket, document := range documents {
+		var content struct{ Rules []client.Rule }
+		if err := json.Unmarshal(document, &content); err != nil {
+			return nil, fmt.Errorf("the rules of %s: %w", bucket, err)
+		}
+		e.rules = e.rules.With(bucket, lifetimesOf(bucket, content.Rules))
+	}
+	return e, nil
+}
+
+func lifetimesOf(bucket string, rules []client.Rule) (lifetimes []*entry.Rule) {
+	for _, rule := range rules {
+		expiry := &entry.Expiry{Ttl: rule.TTLSeconds * int64(time.Second)}
+		if rule.TTLAnchor == "modified" {
+			expiry.Anchor = entry.Anchor_ANCHOR_MODIFIED
+		} else if rule.NeverExpires {
+			expiry = entry.Permanent()
+		}
+		if !rule.Disabled {
+			lifetimes = append(lifetimes, &entry.Rule{Bucket: bucket, Prefix: rule.Prefix, Expiry: expiry})
+		}
+	}
+	return lifetimes
+}
+
+func (e *earlierRelease) describe(ctx context.Context, name string) (*original, error) {
+	file := fileOf(e.client, name)
+	for range describeTries {
+		info, err := file.Stat(ctx)
+		if err != nil {
+			return nil, err
+		}
+		layout, err := file.Layout(ctx)
+		if err != nil {
+			return nil, err
+		}
+		header, err := e.headThroughS3(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		// An append changes the ETag too, but no header, and must not keep a busy log from being copied.
+		if etag := header.Get("Etag"); etag != info.ETag && (s3ETag.MatchString(etag) || s3ETag.MatchString(info.ETag)) {
+			continue
+		}
+		found := &original{id: info.FileID, size: info.Size, links: layout.Links, listed: []string{name}}
+		found.Cold, found.Headers = layout.Tier == client.Cold, headersOf(header)
+		if match := s3ETag.FindStringSubmatch(info.ETag); match != nil {
+			found.ETag = match[1]
+		}
+		found.date(info, e.rules.DefaultExpiry(name))
+		return found, nil
+	}
+	return nil, errRestless
+}
+
+// date gives a file its times. It counts as ruled if its expiry is what the rule in force would have given it.
+func (o *original) date(info client.Info, rule *entry.Expiry) {
+	// Two versions may have the same second and size. The digits that the source does not show tell them apart.
+	mark := time.Duration(xxhash.Sum64String(info.FileID+info.ETag) % uint64(time.Millisecond))
+	o.Created, o.Modified = info.Modified, info.Modified.Add(mark)
+	ttl := time.Duration(rule.GetTtl())
+	anchor := info.Expires.Add(-ttl)
+	early, late := anchor.Before(info.Modified), !anchor.Before(info.Modified.Add(time.Second))
+	switch {
+	case info.Expires.IsZero():
+		o.Lifetime.Ruled = ttl == 0
+	case ttl == 0, late, early && rule.Slides(), anchor.Unix() <= 0:
+		o.Lifetime.At, o.ownExpiry = info.Expires, true
+	case rule.Slides():
+		o.Modified, o.Lifetime = anchor, client.Lifetime{TTL: ttl, Slides: true, Ruled: true}
+	default:
+		if o.Created, o.Lifetime = anchor, (client.Lifetime{TTL: ttl, Ruled: true}); !early {
+			o.Modified = anchor.Add(mark)
+		}
+	}
+}
+
+func headersOf(answer http.Header) map[string]string {
+	headers := map[string]string{}
+	for name := range answer {
+		if lower := strings.ToLower(name); slices.Contains(keptHeaders, lower) || strings.HasPrefix(lower, "x-amz-meta-") {
+			headers[lower] = answer.Get(name)
+		}
+	}
+	if headers["content-type"] == "application/octet-stream" { // That is what a file without one gets.
+		delete(headers, "content-type")
+	}
+	return headers
+}
+
+// headThroughS3 builds the request itself, because an SDK would tidy a key such as "a//b", and parse the headers.
+func (e *earlierRelease) headThroughS3(ctx context.Context, name string) (http.Header, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, strings.TrimSuffix(e.door.Endpoint, "/")+"/"+s3utils.EncodePath(name), http.NoBody)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+	for deadline := time.Now().Add(e.retryFor); ; time.Sleep(s3Pause) {
+		answer, err := e.s3.Do(signer.SignV4(*request.Clone(ctx), e.door.AccessKey, e.door.SecretKey, "", "us-east-1"))
+		if err == nil {
+			switch err = errors.Join(fmt.Errorf("S3 answers %s for %s", answer.Status, name), answer.Body.Close()); {
+			case answer.StatusCode == http.StatusOK:
+				return answer.Header, nil
+			case answer.StatusCode == http.StatusNotFound:
+				return nil, client.ErrNotFound
+			case answer.StatusCode < http.StatusInternalServerError:
+				return nil, err
+			}
+		}
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, err
+		}
+	}
+}

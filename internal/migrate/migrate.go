@@ -1,0 +1,223 @@
+// Package migrate copies one running cluster into another, through nothing but the public API of the first, so that
+// may be of any release. It keeps no state: a second run skips what the first has done, and brings what has changed.
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/restore"
+)
+
+const (
+	// pageNames gives restore.Run enough small files for all its batches.
+	pageNames = 8192
+	atOnce    = 32
+)
+
+// Options are what the operator may choose.
+type Options struct {
+	// Overwrite replaces the rules and the files that differ. A file that was written later than the source's always stays.
+	Overwrite bool
+	// Delete removes the names that the source's buckets lack.
+	Delete bool
+	// Quick compares no bytes of the files that were there already.
+	Quick bool
+}
+
+// The results beyond those of package restore, whose Restored and Present here mean that the file was also verified.
+const (
+	// Newer means that the name has a file that was written later than the source's.
+	Newer restore.Result = "newer"
+	// Extra and Deleted are names that the source lacks.
+	Extra   restore.Result = "extra"
+	Deleted restore.Result = "deleted"
+)
+
+// Reporter hears of a run, one call at a time.
+type Reporter interface {
+	// Outcome is called for each name, and for a bucket whose rules or settings were left as they are.
+	Outcome(restore.Outcome)
+	// Omission names something that the copy lacks. The subject is empty if that holds for the whole cluster.
+	Omission(what Omission, subject string)
+}
+
+// An Omission is a kind of thing that cannot be carried over, in words for the operator.
+type Omission string
+
+// The omissions. All but the first two come of what the earlier releases do not show.
+const (
+	Identities  Omission = "file ids, versions, ETags other than S3's, idempotency keys, unfinished uploads and the keys of cluster.json"
+	AccessKeys  Omission = `access keys: make them again with "quarry key create"`
+	Details     Omission = "times of creation, fractions of seconds, whether a request or a rule has set an expiry, and S3's checksums and part boundaries, as the source's release does not show them"
+	Anchors     Omission = `whether an expiry moves with each write: these expire at the moment that they would now, until "quarry expire" says otherwise`
+	OwnerBucket Omission = "which bucket owns a file that has names in several: it is now the first of those"
+)
+
+// copier is one run.
+type copier struct {
+	Options
+	from   *Source
+	to     *client.Client
+	report Reporter
+	// partial holds, by their ids, the files of which the listing has yet to bring some names.
+	partial map[string]*original
+}
+
+// Run copies all buckets and files. An error ends it; what concerns one file is only reported.
+func Run(ctx context.Context, from *Source, to *client.Client, options Options, report Reporter) error {
+	c := &copier{Options: options, from: from, to: to, report: report, partial: map[string]*original{}}
+	if own, err := to.ClusterID(ctx); err != nil {
+		return err
+	} else if own == from.id {
+		return errors.New("the source is this very cluster: name the new one with --cluster")
+	}
+	if err := c.nameOmissions(ctx); err != nil {
+		return err
+	}
+	// They all come first, as a file may have names in several.
+	for _, bucket := range from.buckets {
+		result, err := restore.Bucket(ctx, to, bucket, from.documents[bucket], existingIf(c.Overwrite))
+		if err != nil {
+			return fmt.Errorf("make the bucket %s: %w", bucket, err)
+		} else if result == restore.Taken {
+			report.Outcome(restore.Outcome{Name: bucket, Result: result})
+		}
+	}
+	for _, bucket := range from.buckets {
+		if err := c.copyBucket(ctx, bucket); err != nil {
+			return err
+		}
+	}
+	// Their other names were made or removed behind the listing.
+	var rest []*original
+	for _, file := range c.partial {
+		rest = append(rest, file)
+	}
+	if err := c.copyFiles(ctx, rest); err != nil {
+		return err
+	}
+	for _, bucket := range from.buckets {
+		if err := c.findExtras(ctx, bucket); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func existingIf(overwrite bool) restore.Existing {
+	if overwrite {
+		return restore.Overwrite
+	}
+	return restore.Keep
+}
+
+func (c *copier) nameOmissions(ctx context.Context) error {
+	c.report.Omission(Identities, "")
+	if !c.from.exports() {
+		c.report.Omission(Details, "")
+	}
+	keys, err := c.from.client.Keys(ctx)
+	for _, key := range keys {
+		c.report.Omission(AccessKeys, cmp.Or(key.Name, key.ID))
+	}
+	return fromSource(err)
+}
+
+func (c *copier) copyBucket(ctx context.Context, bucket string) error {
+	for after := ""; ; {
+		page, err := c.from.client.ListPage(ctx, bucket, "", after, pageNames)
+		if err != nil {
+			return fromSource(err)
+		}
+		names := make([]string, len(page.Files))
+		for i, file := range page.Files {
+			names[i] = bucket + "/" + file.Key
+		}
+		found, err := c.from.describe(ctx, names)
+		if err != nil {
+			return fromSource(err)
+		}
+		if err := c.copyFiles(ctx, c.gatherLinks(found)); err != nil {
+			return err
+		}
+		if after = page.Next; after == "" {
+			return nil
+		}
+	}
+}
+
+// gatherLinks returns the files whose last name has now been listed.
+func (c *copier) gatherLinks(found []*original) (whole []*original) {
+	for _, file := range found {
+		if file == nil {
+			continue
+		}
+		if file.links > 1 {
+			if earlier := c.partial[file.id]; earlier != nil {
+				file.listed = append(earlier.listed, file.listed...)
+			}
+			if c.partial[file.id] = file; len(file.listed) < file.links {
+				continue
+			}
+			delete(c.partial, file.id)
+		}
+		whole = append(whole, file)
+	}
+	return whole
+}
+
+// findExtras goes through both listings at once, as they have the same order.
+func (c *copier) findExtras(ctx context.Context, bucket string) error {
+	next, stop := iter.Pull2(c.from.client.List(ctx, bucket, ""))
+	defer stop()
+	theirs, err, more := next()
+	for ours, ownErr := range c.to.List(ctx, bucket, "") {
+		for err == nil && more && theirs.Key < ours.Key {
+			theirs, err, more = next()
+		}
+		if err := cmp.Or(ownErr, fromSource(err)); err != nil {
+			return err
+		}
+		if more && theirs.Key == ours.Key {
+			continue
+		}
+		outcome := restore.Outcome{Name: bucket + "/" + ours.Key, Result: Extra}
+		if c.Delete {
+			if err := remove(ctx, c.to, outcome.Name); err != nil {
+				return err
+			}
+			outcome.Result = Deleted
+		}
+		c.report.Outcome(outcome)
+	}
+	return nil
+}
+
+func fileOf(c *client.Client, name string) client.File {
+	bucket, key, _ := strings.Cut(name, "/")
+	return c.File(bucket, key)
+}
+
+func remove(ctx context.Context, c *client.Client, name string, conditions ...client.WriteOption) error {
+	if err := fileOf(c, name).Delete(ctx, conditions...); !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrPreconditionFailed) {
+		return err
+	}
+	return nil
+}
+
+func each(ctx context.Context, count int, work func(ctx context.Context, i int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := range count {
+		group.Go(func() error { return work(ctx, i) })
+	}
+	return group.Wait()
+}

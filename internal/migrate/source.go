@@ -1,0 +1,158 @@
+package migrate
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"fernhill.example/quarry/client"
+)
+
+// Source is the cluster that is copied. Nothing is written to it.
+type Source struct {
+	client    *client.Client
+	buckets   []string
+	documents map[string]json.RawMessage
+	// A cluster that has exports has an id. Any other has what is needed to do without them.
+	id      string
+	earlier *earlierRelease
+}
+
+// original is a version of one of the source's files.
+type original struct {
+	client.Description
+	id    string
+	size  int64
+	links int
+	// listed are the names under which it has been found so far.
+	listed []string
+	// ownExpiry is set if it is not known what the expiry counts from.
+	ownExpiry bool
+	// err says why it cannot be copied. Nothing but listed need be set then.
+	err error
+}
+
+// fromSource tells the operator which of the two clusters an error is about.
+func fromSource(err error) error {
+	if err != nil {
+		return fmt.Errorf("the source: %w", err)
+	}
+	return nil
+}
+
+// Open finds out a cluster's release, and reads its buckets. It needs the admin token.
+func Open(ctx context.Context, cluster client.Cluster, options client.Options) (*Source, error) {
+	c, err := client.New(cluster, options)
+	if err != nil {
+		return nil, fromSource(err)
+	}
+	s := &Source{client: c, documents: map[string]json.RawMessage{}}
+	if err := s.survey(ctx, cluster, options); err != nil {
+		s.Close()
+		return nil, fromSource(err)
+	}
+	return s, nil
+}
+
+func (s *Source) survey(ctx context.Context, cluster client.Cluster, options client.Options) (err error) {
+	if s.buckets, err = s.client.Buckets(ctx); errors.Is(err, client.ErrNotFound) { // Only the status of an earlier release has them.
+		var status client.Status
+		status, err = s.client.Status(ctx)
+		s.buckets = status.Buckets
+	}
+	for _, bucket := range s.buckets {
+		if err == nil {
+			s.documents[bucket], err = s.client.BucketDocument(ctx, bucket)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if s.id, err = s.client.ClusterID(ctx); errors.Is(err, client.ErrNotFound) {
+		s.earlier, err = newEarlierRelease(s.client, cluster, options, s.documents)
+	}
+	return err
+}
+
+// Close drops the idle connections.
+func (s *Source) Close() {
+	if s.client.Close(); s.earlier != nil {
+		s.earlier.s3.CloseIdleConnections()
+	}
+}
+
+func (s *Source) exports() bool { return s.earlier == nil }
+
+// timeDoubt is how far two descriptions may differ in the time of one write.
+func (s *Source) timeDoubt() time.Duration {
+	if s.exports() {
+		return 0
+	}
+	return time.Second + time.Millisecond
+}
+
+// describe returns what each name has now, which is nil if it has gone.
+func (s *Source) describe(ctx context.Context, names []string) ([]*original, error) {
+	found := make([]*original, len(names))
+	if !s.exports() {
+		return found, each(ctx, len(names), func(ctx context.Context, i int) (err error) {
+			if found[i], err = s.earlier.describe(ctx, names[i]); errors.Is(err, client.ErrNotFound) {
+				return nil
+			} else if errors.Is(err, errRestless) {
+				found[i], err = &original{listed: names[i : i+1 : i+1], err: err}, nil
+			}
+			return err
+		})
+	}
+	exported, err := describeAll(ctx, s.client, names)
+	for i, file := range exported {
+		switch listed := names[i : i+1 : i+1]; {
+		case file == nil:
+		case file.Refusal == nil:
+			found[i] = &original{Description: file.Description, id: strconv.FormatUint(file.FileID, 10), size: file.Size, links: len(file.AllNames()), listed: listed}
+		case !errors.Is(file.Refusal, client.ErrNotFound):
+			found[i] = &original{listed: listed, err: fromSource(file.Refusal)}
+		}
+	}
+	return found, err
+}
+
+// describeAll is an export without bytes.
+func describeAll(ctx context.Context, c *client.Client, names []string) (all []*client.Exported, _ error) {
+	for some := range slices.Chunk(names, client.MaxExported) {
+		wanted := make([]client.Wanted, len(some))
+		for i, name := range some {
+			wanted[i] = client.Wanted{Name: name, SkipBytes: true}
+		}
+		err := c.Export(ctx, wanted, func(file *client.Exported, _ io.Reader) error {
+			all = append(all, file)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// open reads the bytes that a file had when it was described. If it has been rewritten since,
+// they may be another version's, or those of two. So nothing counts as copied before it is verified.
+func (s *Source) open(ctx context.Context, file *original) (io.ReadCloser, error) {
+	if file.size == 0 {
+		return http.NoBody, nil
+	}
+	reader, err := fileOf(s.client, file.listed[0]).OpenRange(ctx, 0, file.size)
+	if err != nil {
+		return nil, err
+	}
+	if info := reader.Info(); info.FileID != file.id || info.Size < file.size {
+		return nil, errors.Join(client.ErrChanged, reader.Close())
+	}
+	return reader, nil
+}

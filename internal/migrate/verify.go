@@ -1,0 +1,114 @@
+package migrate
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/restore"
+)
+
+var errOtherBytes = errors.New("its bytes differ from the source's, where it may be changing: stop its writers, and run this again")
+
+// verify reads a file back, and the source's once more. It notes a flaw that another attempt may mend.
+func (c *copier) verify(ctx context.Context, a *attempt) error {
+	for _, outcome := range a.outcomes {
+		if errors.Is(outcome.Err, client.ErrChanged) || errors.Is(outcome.Err, client.ErrNotFound) {
+			a.flaw = outcome.Err
+		}
+	}
+	placed := slices.DeleteFunc(slices.Clone(a.outcomes), func(o restore.Outcome) bool { return o.Result != restore.Restored && o.Result != restore.Present })
+	if len(placed) == 0 {
+		return nil
+	}
+	// A file is this run's if its bytes are, and those come with the first name that it gets.
+	ours := placed[0].Result == restore.Restored
+	wanted := client.Wanted{Name: placed[0].Name, SkipBytes: c.Quick && !ours}
+	var copied client.Exported
+	var copySum, sourceSum []byte
+	var sourceErr error
+	reading := make(chan struct{})
+	go func() {
+		defer close(reading)
+		if !wanted.SkipBytes {
+			sourceSum, sourceErr = c.from.sum(ctx, a.original)
+		}
+	}()
+	err := c.to.Export(ctx, []client.Wanted{wanted}, func(file *client.Exported, content io.Reader) (err error) {
+		if copied = *file; !wanted.SkipBytes {
+			copySum, err = sum(content)
+		}
+		return err
+	})
+	if <-reading; err != nil {
+		return err
+	}
+	switch {
+	case copied.Refusal != nil:
+		a.flaw = fmt.Errorf("its copy cannot be read: %w", copied.Refusal)
+	case errors.Is(sourceErr, client.ErrChanged), errors.Is(sourceErr, client.ErrNotFound), sourceErr == nil && !bytes.Equal(copySum, sourceSum):
+		a.flaw = errOtherBytes
+	case sourceErr != nil:
+		a.end(restore.Failed, fmt.Errorf("it was not verified: %w", fromSource(sourceErr)))
+	default:
+		a.flaw = a.compare(&copied, placed)
+	}
+	if a.mayReplace = a.mayReplace || ours; a.flaw != nil && !a.mayReplace {
+		a.flaw = nil
+		a.end(restore.Taken, nil)
+	}
+	// A wrong copy must not stay: it would be served, and the next attempt would take it for the right one.
+	for _, outcome := range placed {
+		if errors.Is(a.flaw, errOtherBytes) {
+			err = cmp.Or(err, remove(ctx, c.to, outcome.Name, client.IfFileID(strconv.FormatUint(copied.FileID, 10))))
+		}
+	}
+	return err
+}
+
+// compare allows for what the rules do by themselves: they make files cold, and lengthen the lives that they decide.
+func (a *attempt) compare(copied *client.Exported, placed []restore.Outcome) error {
+	ours, theirs := copied.Lifetime, a.Lifetime
+	for _, check := range []struct {
+		what string
+		same bool
+	}{
+		{"size", copied.Size == a.size},
+		{"type or metadata", maps.Equal(copied.Headers, a.Headers) && copied.ETag == a.ETag},
+		{"tier", copied.Cold || !a.Cold},
+		{"expiry", ours.At.Equal(theirs.At) && ours.Ruled == theirs.Ruled && (ours.TTL == theirs.TTL && ours.Slides == theirs.Slides || ours.Ruled && outlasts(ours, theirs))},
+		{"links", !slices.ContainsFunc(placed, func(o restore.Outcome) bool { return !slices.Contains(copied.AllNames(), o.Name) })},
+	} {
+		if !check.same {
+			return fmt.Errorf("its copy differs in %s", check.what)
+		}
+	}
+	return nil
+}
+
+func outlasts(a, b client.Lifetime) bool {
+	return a.TTL == 0 || b.TTL != 0 && max(a.TTL, a.LeastLife) >= b.TTL
+}
+
+func (s *Source) sum(ctx context.Context, file *original) ([]byte, error) {
+	content, err := s.open(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	return sum(content)
+}
+
+func sum(content io.Reader) ([]byte, error) {
+	hash := sha256.New()
+	_, err := io.Copy(hash, content)
+	return hash.Sum(nil), err
+}
