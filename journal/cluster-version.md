@@ -36,3 +36,5 @@ at its next start. `quarry upgrade finish` waits until each node has done the fi
 
 There is only one version yet, and the released program has no switch for another. The simulation hands each node its range. Tests on real processes build the program with
 a row added to the table, through `go build -overlay`. Both show the gate, and not that a real change stays behind it.
+
+Under the fault test's load, on three cores, 19 orderly restarts and the finish left no append waiting for longer than 0.29 s, and the longest silence was 0.11 s. An earlier run had 0.56 s and 0.13 s.
