@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -86,6 +88,8 @@ type Exported struct {
 	// From is the offset of the first byte that is sent: the caller's size if it has the bytes before that, and otherwise zero.
 	// With SkipBytes it is the file's size.
 	From int64 `json:"from,omitempty"`
+	// Holes are long ranges of zeros behind that, in order. They are not sent.
+	Holes []ByteRange `json:"holes,omitempty"`
 	Description
 	// Refusal is set, and nothing else, if the file cannot be read.
 	Refusal *Error `json:"error,omitempty"`
@@ -116,6 +120,9 @@ func (c *Client) Export(ctx context.Context, wanted []Wanted, take func(*Exporte
 			return brokenExport(err)
 		}
 		content := &exportedBytes{stream, file.Size - file.From}
+		for _, hole := range file.Holes {
+			content.left -= hole.Length
+		}
 		if err := take(file, content); err != nil {
 			return err
 		}
@@ -125,6 +132,19 @@ func (c *Client) Export(ctx context.Context, wanted []Wanted, take func(*Exporte
 	}
 	_, _ = stream.Peek(1) // Reaching the end keeps the connection.
 	return nil
+}
+
+// Between yields the parts of a range that its holes leave.
+func Between(holes []ByteRange, from, to int64) iter.Seq[ByteRange] {
+	return func(yield func(ByteRange) bool) {
+		offset := from
+		for _, hole := range append(slices.Clip(holes), ByteRange{Offset: to}) {
+			if hole.Offset > offset && !yield(ByteRange{offset, hole.Offset - offset}) {
+				return
+			}
+			offset = hole.Offset + hole.Length
+		}
+	}
 }
 
 // exportedBytes never ends short with [io.EOF].

@@ -45,6 +45,22 @@ func (c *Client) Import(ctx context.Context, file Import, open func() io.Reader)
 	return decode[Imported](ctx, c, r)
 }
 
+// ImportWritten makes an import of a file that has been written in the usual ways, as a sparse one must be.
+// It gives that the size and the description, if it has one name. The import has no Replace.
+func (c *Client) ImportWritten(ctx context.Context, file Import, options ...WriteOption) error {
+	r := c.adminChange(http.MethodPost, "/v1/files/"+file.Name)
+	file.Name = ""
+	body, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	r.query, r.body = "import", bytesPayload(body)
+	for _, option := range options {
+		option(r)
+	}
+	return c.confirm(ctx, r)
+}
+
 // ImportBatch imports files of 1 to [MaxBatchedImport] bytes, in few requests. It repeats those that fail for the moment.
 func (c *Client) ImportBatch(ctx context.Context, files []Import, contents [][]byte) ([]Imported, error) {
 	results, heads, pending := make([]Imported, len(files)), make([][]byte, len(files)), make([]int, len(files))

@@ -74,12 +74,12 @@ follow)
 	pids="$pids $!"
 	(while sleep 1; do old status --json | jq '.backups[].lag_seconds'; done >"$dir/lags" 2>/dev/null) &
 	watcher=$! pids="$pids $!"
-	old bench appends --quick --json --rate "${RATE:-50000}" --files "${FILES:-100000}" --duration "${SECONDS_OF_LOAD:-60}s" | tail -1 | jq -c .figures
-	old backup "$dir/backup" --json >>"$dir/rounds"
+	old bench appends --quick --json --rate "${RATE:-50000}" --files "${FILES:-100000}" --duration "${SECONDS_OF_LOAD:-60}s" | tail -1 |
+		jq -c '.figures | {appends_per_second, append_failures, append_p50_ms, append_p99_ms, read_first_byte_p99_ms, server_cpu_per_append_us}'
 	kill $watcher
 	echo "longest lag: $(sort -g "$dir/lags" | tail -1) s"
 	jq -c '{seconds: ([.point, .began] | map(sub("\\.\\d+Z"; "Z") | fromdate) | .[0] - .[1]), changed_files, read_bytes, sent_bytes}' "$dir/rounds"
-	echo "written: $(old status --json | jq .written_bytes) bytes; backup: $(du -sb "$dir/backup" | cut -f1) bytes"
+	echo "indexes: $(du -sb "$dir/backup/index" | cut -f1) bytes"
 	;;
 *) sed -n '2,8s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
 esac

@@ -127,17 +127,17 @@ func (f *fetcher) take(wanted *client.Wanted, file *client.Exported, bytes io.Re
 	} else if wanted.Name != "" {
 		f.taken[id] = true
 	}
-	offset := max(file.From, min(f.chain.has(id, rewrite), file.Size)) // It may have had another name.
-	if _, err := io.CopyN(io.Discard, bytes, offset-file.From); err != nil {
-		*wanted = client.Wanted{Content: client.Content{FileID: id, RewriteVersion: rewrite, Size: offset}}
-		return err
+	has := max(file.From, min(f.chain.has(id, rewrite), file.Size)) // It may have had another name.
+	lacking := file.Size - has
+	for _, hole := range file.Holes {
+		lacking -= hole.Length
 	}
-	ownPacks := file.Size-offset >= ownPacksBytes
+	ownPacks := lacking >= ownPacksBytes
 	if ownPacks {
 		f.flush()
 	}
-	reached, err := f.copy(id, rewrite, offset, file.Size, counting{bytes, f.round.noteRead})
-	if f.progress += reached - offset; err != nil {
+	reached, err := f.copyAround(file, has, bytes)
+	if f.progress += reached - has; err != nil {
 		*wanted = client.Wanted{Content: client.Content{FileID: id, RewriteVersion: rewrite, Size: reached}}
 		return err
 	}
@@ -151,6 +151,27 @@ func (f *fetcher) take(wanted *client.Wanted, file *client.Exported, bytes io.Re
 	f.progress++
 	f.round.changed.Add(1)
 	return nil
+}
+
+// copyAround takes a version's bytes and holes from an offset on, and returns the offset that it has reached.
+func (f *fetcher) copyAround(file *client.Exported, offset int64, bytes io.Reader) (_ int64, err error) {
+	skipTo := func(end int64) {
+		if end > offset {
+			f.skip(file.FileID, file.RewriteVersion, offset, end-offset)
+			offset = end
+		}
+	}
+	for part := range client.Between(file.Holes, file.From, file.Size) {
+		skipTo(part.Offset)
+		if _, err := io.CopyN(io.Discard, bytes, min(offset-part.Offset, part.Length)); err != nil {
+			return offset, err
+		}
+		if offset, err = f.copy(file.FileID, file.RewriteVersion, offset, part.Offset+part.Length, counting{bytes, f.round.noteRead}); err != nil {
+			return offset, err
+		}
+	}
+	skipTo(file.Size)
+	return offset, nil
 }
 
 func (f *fetcher) refused(wanted *client.Wanted, refusal *client.Error) error {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -122,6 +123,9 @@ func (p *Point) Select(prefix string) *Selection {
 			}
 		}
 		s.files, s.Bytes = append(s.files, f), s.Bytes+f.Size
+		for _, hole := range f.holes() {
+			s.Bytes -= hole.Length
+		}
 	}
 	return s
 }
@@ -145,7 +149,7 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 	})
 	err := restore.Run(ctx, target, func(yield func(restore.File, error) bool) {
 		for _, f := range s.files {
-			file := restore.File{Description: *f.Description, Size: f.Size, Open: func(context.Context) io.Reader {
+			file := restore.File{Description: *f.Description, Size: f.Size, Holes: f.holes(), Open: func(context.Context) io.Reader {
 				return counting{f.open(blocks), progress}
 			}}
 			if file.Names, file.GuestNames, file.Modified = f.names, f.guestNames, f.Modified; !yield(file, nil) {
@@ -164,7 +168,26 @@ func (f *file) open(blocks *blockCache) io.Reader {
 	if f.size < f.Size {
 		return failingReader{errLostIndex}
 	}
-	return blocks.open(f.needed())
+	if f.holes() == nil {
+		return blocks.open(f.needed())
+	}
+	return blocks.open(slices.DeleteFunc(slices.Clone(f.needed()), func(x extent) bool { return x.block == nil }))
+}
+
+// holes returns none unless they are too long to be written as zeros.
+func (f *file) holes() (holes []client.ByteRange) {
+	const sparseFrom = 64 << 20
+	var zeros int64
+	for _, x := range f.needed() {
+		if x.block == nil {
+			holes = append(holes, client.ByteRange{Offset: x.offset, Length: min(x.length, f.Size-x.offset)})
+			zeros += x.length
+		}
+	}
+	if zeros < sparseFrom || f.size < f.Size {
+		return nil
+	}
+	return holes
 }
 
 type failingReader struct{ err error }

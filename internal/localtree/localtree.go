@@ -20,6 +20,10 @@ import (
 // partialPrefix begins the name of a file that is still being written.
 const partialPrefix = ".quarry-partial-"
 
+const copyBytes = 256 << 10
+
+var copyBuffers = sync.Pool{New: func() any { return new([copyBytes]byte) }}
+
 // ErrNoPath is the error of a key that is no plain path. To clean it up would give it the place of another key.
 var ErrNoPath = errors.New(`the key is no path: it has a NUL, or a part that is empty, "." or ".."`)
 
@@ -116,12 +120,22 @@ func (t *Tree) makeFolder(name string) error {
 
 // Write puts content at a key's path, whole or not at all, also after a power cut.
 func (t *Tree) Write(key string, content io.Reader, modified time.Time, existing Existing) error {
+	return t.Fill(key, modified, existing, func(file *os.File) error {
+		buffer := copyBuffers.Get().(*[copyBytes]byte)
+		defer copyBuffers.Put(buffer)
+		_, err := io.CopyBuffer(struct{ io.Writer }{file}, content, buffer[:]) // The file would bring a buffer of its own.
+		return err
+	})
+}
+
+// Fill is Write for a caller that fills a new, empty file itself.
+func (t *Tree) Fill(key string, modified time.Time, existing Existing, fill func(*os.File) error) error {
 	return t.place(key, existing, func(partial string) error {
 		file, err := t.root.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 		if err != nil {
 			return err
 		}
-		if _, err = io.Copy(struct{ io.Writer }{file}, content); err == nil {
+		if err = fill(file); err == nil {
 			err = t.root.Chtimes(partial, modified, modified)
 		}
 		if err == nil {

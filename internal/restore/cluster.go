@@ -55,8 +55,13 @@ func (c *cluster) put(ctx context.Context, files []File, report func(Outcome)) e
 	c.namesAreFree.Store(!slices.ContainsFunc(first, func(p placement) bool { return p.Result == Present || p.Result == Taken }))
 	var unfinished []int
 	for i, file := range files {
+		if first[i].Result == Present && file.Holes != nil { // A restore may have been killed just before it did this.
+			if err := c.free(ctx, draftName(file.AllNames()[0])); err != nil {
+				return err
+			}
+		}
 		if outcome := first[i].Outcome; outcome.Result != "" && len(file.Names)+len(file.GuestNames) == 1 {
-			outcome.Name, outcome.Size = file.AllNames()[0], file.Size
+			outcome.Name, outcome.Size = file.AllNames()[0], file.bytes()
 			report(outcome)
 		} else {
 			unfinished = append(unfinished, i)
@@ -120,7 +125,7 @@ func (c *cluster) putBatch(ctx context.Context, files []File, first []placement)
 	var contents [][]byte
 	var indexes []int
 	for i := range files {
-		if file := &files[i]; first[i].Result == "" && file.Size > 0 && file.Size <= client.MaxBatchedImport {
+		if file := &files[i]; first[i].Result == "" && file.Holes == nil && file.Size > 0 && file.Size <= client.MaxBatchedImport {
 			bytes := make([]byte, file.Size)
 			if _, err := io.ReadFull(file.content(ctx), bytes); err != nil {
 				first[i].Outcome = Outcome{Result: Failed, Err: err}
@@ -145,6 +150,9 @@ func (c *cluster) putBatch(ctx context.Context, files []File, first []placement)
 func (c *cluster) putAlone(ctx context.Context, file *File, index int) (placement, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if file.Holes != nil {
+		return c.putSparse(ctx, file, index)
+	}
 	put, open := c.importOf(file, index), func() io.Reader { return file.content(ctx) }
 	result, err := c.client.Import(ctx, put, open)
 	if errors.Is(err, client.ErrExists) { // The file that is to be replaced stays under its other names.

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/localtree"
 )
@@ -50,7 +53,18 @@ func (f folder) write(ctx context.Context, file *File, name string) (Outcome, er
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return outcomeOf(f.tree.Write(name, file.content(ctx), modified, f.existing))
+	content := file.content(ctx)
+	if file.Holes == nil {
+		return outcomeOf(f.tree.Write(name, content, modified, f.existing))
+	}
+	return outcomeOf(f.tree.Fill(name, modified, f.existing, func(sparse *os.File) error {
+		for part := range client.Between(file.Holes, 0, file.Size) {
+			if _, err := io.CopyN(io.NewOffsetWriter(sparse, part.Offset), content, part.Length); err != nil {
+				return err
+			}
+		}
+		return sparse.Truncate(file.Size)
+	}))
 }
 
 // sameTime allows for the file systems that keep only tenths of microseconds. With a coarser one,

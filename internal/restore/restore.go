@@ -26,6 +26,8 @@ const (
 type File struct {
 	client.Description
 	Size int64
+	// Holes, if there are any, are ranges of zeros in order, which Open leaves out. They make the file sparse, and slower to write.
+	Holes []client.ByteRange
 	// Open returns the bytes. It may be called again, and its context ends when they are no longer needed.
 	// An error in reading them costs only this file.
 	Open func(context.Context) io.Reader
@@ -49,7 +51,7 @@ const (
 type Outcome struct {
 	Name   string
 	Result Result
-	// Size is the file's for its first name, and zero for the others.
+	// Size is the file's, less its holes, for its first name, and zero for the others.
 	Size int64
 	// Err says why it has Failed.
 	Err error
@@ -117,13 +119,22 @@ type unreadable struct{ error }
 
 func (u unreadable) Unwrap() error { return u.error }
 
-// content yields exactly a file's size, or fails as unreadable.
+// content yields exactly a file's bytes, or fails as unreadable.
 type content struct {
 	source io.Reader
 	left   int64
 }
 
-func (f *File) content(ctx context.Context) io.Reader { return &content{f.Open(ctx), f.Size} }
+func (f *File) content(ctx context.Context) io.Reader { return &content{f.Open(ctx), f.bytes()} }
+
+// bytes is the size less the holes.
+func (f *File) bytes() int64 {
+	bytes := f.Size
+	for _, hole := range f.Holes {
+		bytes -= hole.Length
+	}
+	return bytes
+}
 
 func (c *content) Read(into []byte) (int, error) {
 	if c.left == 0 {
@@ -157,7 +168,7 @@ func (f *File) placeNames(report func(Outcome), put func(index int, name string)
 			return err
 		}
 		if outcome.Name, outcome.Size = name, 0; i == 0 {
-			outcome.Size = f.Size
+			outcome.Size = f.bytes()
 		}
 		report(outcome)
 	}

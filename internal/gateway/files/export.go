@@ -1,9 +1,11 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -93,9 +95,39 @@ func (s *Service) Export(ctx context.Context, w Wanted) (*Reader, *entry.Descrip
 	}
 }
 
+// Holes returns the long gaps in a reader's range, which no extent covers, so that a sparse file costs no more than its bytes.
+// If there are any, the snapshot reads the parts between them. It lasts as long as the reader.
+func (r *Reader) Holes() (holes []Range, _ *Snapshot, _ error) {
+	const shortestHole, mostHoles = 4 << 20, 1 << 15
+	snapshot, reached := &Snapshot{Info: r.Info, fetcher: r.fetcher, version: r.version}, r.Range.From
+	note := func(next int64) {
+		if next-reached >= shortestHole {
+			holes = append(holes, Range{reached, next})
+		}
+		if len(holes) == 2*mostHoles { // The longest stay.
+			slices.SortFunc(holes, func(a, b Range) int { return cmp.Compare(b.To-b.From, a.To-a.From) })
+			holes = holes[:mostHoles]
+			slices.SortFunc(holes, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
+		}
+	}
+	for nextPage := r.version.pages(); r.Range.To-r.Range.From >= shortestHole; {
+		page, err := nextPage()
+		if len(page.GetExtents()) == 0 {
+			note(r.Range.To)
+			return holes, snapshot, err
+		}
+		for _, x := range page.Extents {
+			note(x.Offset)
+			reached = x.End()
+		}
+		snapshot.pageEnds = append(snapshot.pageEnds, reached)
+	}
+	return nil, nil, nil
+}
+
 // pastOfPut is nil for a link, which has no dates of its own.
 func (r *Request) pastOfPut() *entry.Past {
-	if r.Verb != catalog.Verb_VERB_PUT {
+	if r.Verb == catalog.Verb_VERB_LINK {
 		return nil
 	}
 	return r.Past

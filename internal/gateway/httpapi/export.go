@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -92,7 +93,7 @@ func (x *exchange) export() error {
 		if opening = opening[1:]; err != nil {
 			err = json.NewEncoder(out).Encode(map[string]*client.Error{"error": refusalOf(err)})
 		} else {
-			err = file.send(out)
+			err = file.send(ctx, out)
 		}
 		if err != nil {
 			_ = out.Flush() // The client can then tell at which file it broke.
@@ -103,16 +104,31 @@ func (x *exchange) export() error {
 	return out.Flush()
 }
 
-func (file openedExport) send(out *bufio.Writer) error {
+func (file openedExport) send(ctx context.Context, out *bufio.Writer) error {
 	defer file.reader.Close()
-	info := file.reader.Info
-	content := client.Content{FileID: info.File, RewriteVersion: info.RewriteVersion, Size: info.Size}
-	if err := json.NewEncoder(out).Encode(client.Exported{
-		Content: content, Stamp: catalog.StampOf(file.description),
-		From: min(file.reader.Range.From, info.Size), Description: exportedDescription(file.description),
-	}); err != nil {
+	holes, snapshot, err := file.reader.Holes()
+	if err != nil {
 		return err
 	}
-	_, err := file.reader.WriteTo(out)
-	return err
+	info := file.reader.Info
+	exported := client.Exported{
+		Content: client.Content{FileID: info.File, RewriteVersion: info.RewriteVersion, Size: info.Size}, Stamp: catalog.StampOf(file.description),
+		From: min(file.reader.Range.From, info.Size), Description: exportedDescription(file.description),
+	}
+	for _, hole := range holes {
+		exported.Holes = append(exported.Holes, client.ByteRange{Offset: hole.From, Length: hole.To - hole.From})
+	}
+	if err := json.NewEncoder(out).Encode(exported); err != nil {
+		return err
+	} else if len(holes) == 0 {
+		_, err := file.reader.WriteTo(out)
+		return err
+	}
+	buffer := make([]byte, 256<<10)
+	for part := range client.Between(exported.Holes, exported.From, info.Size) {
+		if _, err := io.CopyBuffer(struct{ io.Writer }{out}, snapshot.Section(ctx, files.Range{From: part.Offset, To: part.Offset + part.Length}), buffer); err != nil {
+			return err
+		}
+	}
+	return nil
 }

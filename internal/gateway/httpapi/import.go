@@ -90,6 +90,22 @@ func importResult(request *files.Request, info *catalog.Info, err error) (client
 	return client.Imported{FileID: formatFileID(info.File)}, nil
 }
 
+// importWritten takes conditions as a truncation does, which it is.
+func (x *exchange) importWritten() error {
+	var file client.Import
+	if err := x.readJSON(&file, maxImportLineBytes); err != nil {
+		return err
+	} else if file.Name != "" || file.Replace {
+		return invalid("this import has neither name nor replace")
+	}
+	request, err := importRequest(&file)
+	if err != nil {
+		return err
+	}
+	request.Verb, request.Offset = catalog.Verb_VERB_TRUNCATE, file.Size
+	return x.change(request)
+}
+
 func (x *exchange) importLink() error {
 	return x.change(&files.Request{Verb: catalog.Verb_VERB_LINK, Destination: x.query.Get("import-link"), Past: &entry.Past{}})
 }

@@ -58,6 +58,7 @@ var attempts = []attempt{
 	{"rename", "POST /v1/files/{A}/file?rename={B}/file", "", "", "write", "{A} {B}"},
 	{"rename", "POST /v1/files/{B}/file?rename={A}/new", "", "", "write", "{A} {B}"},
 	{"import", "PUT /v1/files/{A}/file?import", `{"replace": true, "size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}` + "\nx", "", "cluster", ""},
+	{"import_written", "POST /v1/files/{A}/file?import", `{"size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}`, "", "cluster", ""},
 	{"import_link", "POST /v1/files/{A}/file?import-link={A}/new", "", "", "cluster", ""},
 	{"import_batch", "POST /v1/imports", `{"name": "{A}/new", "size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}` + "\nx", "", "cluster", ""},
 	{"export", "POST /v1/exports", `{"files": [{"name": "{A}/file"}]}`, "", "cluster", ""},

@@ -36,6 +36,7 @@ var routes = map[string][]route{
 		{"link", "POST", "link", nil, needs(keyring.Write), (*exchange).link},
 		{"rename", "POST", "rename", nil, needs(keyring.Write), (*exchange).rename},
 		{"import", "PUT", "import", nil, runsTheCluster, (*exchange).importFile},
+		{"import_written", "POST", "import", nil, runsTheCluster, (*exchange).importWritten},
 		{"import_link", "POST", "import-link", nil, runsTheCluster, (*exchange).importLink},
 		{"repack", "POST", "repack", nil, needs(keyring.Write), whileAwaited((*exchange).repack)},
 		{"get", "GET", "", nil, readsTheFile, (*exchange).get},

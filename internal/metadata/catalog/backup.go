@@ -68,8 +68,13 @@ func (s *Shard) checkRestore(c *Change, existing *entry.Entry) Outcome {
 	return Outcome_OUTCOME_DONE
 }
 
-// restore follows a put. The holds that it took stay, as one that lasts too long does no harm.
+// restore follows a put, or the truncation that ends the writing of a sparse file. The holds
+// that those took stay, as one that lasts too long does no harm.
 func (s *Shard) restore(e *entry.Entry, c *Change) {
+	if c.Verb == Verb_VERB_TRUNCATE {
+		e.SetExpiry(s.rules.expiryOf(c, c.Target.Name), c.expirySource())
+		s.setAttributes(e, c)
+	}
 	e.Restore(c.Past, e.Links[0].Name, s.rules.current(), s.summary.Now)
 	s.coverExpiry(e)
 	s.rules.planTransition(e)

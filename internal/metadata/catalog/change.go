@@ -190,7 +190,7 @@ func (c *Change) wellFormed() bool {
 	_, known := Verb_name[int32(c.Verb)]
 	named := c.Target.GetPointer() == nil && c.Target.GetName() != ""
 	return known && len(c.Key) == KeyBytes && (named || c.Target.GetPointer().GetGeneration() != 0) &&
-		c.Offset >= 0 && c.Expiry.GetTtl() >= 0 && chunksWellFormed(c.Chunks) && (c.Past == nil || c.Verb == Verb_VERB_PUT) &&
+		c.Offset >= 0 && c.Expiry.GetTtl() >= 0 && chunksWellFormed(c.Chunks) && (c.Past == nil || c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_TRUNCATE) &&
 		(len(c.Chunks) == 0 || c.Verb <= Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_PUT_PART) &&
 		(c.Verb != Verb_VERB_PUT_PART || entry.IsUpload(c.Target.Name) && c.Offset <= MaxParts)
 }

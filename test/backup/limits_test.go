@@ -1,0 +1,157 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/backup"
+	"fernhill.example/quarry/internal/backup/store"
+	"fernhill.example/quarry/test/testcluster"
+)
+
+// TestHardFiles shares a cluster among cases that each back all of it up, and leave it empty.
+func TestHardFiles(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, small)
+	for _, test := range []struct {
+		name string
+		run  func(*testing.T, *testcluster.Cluster, client.File, string)
+	}{{"sparse", sparseFile}, {"interrupted", interruptedFile}, {"damaged", damagedFile}, {"lost", lostFile}} {
+		t.Run(test.name, func(t *testing.T) {
+			file := connect(t, cluster).File("default", test.name)
+			test.run(t, cluster, file, t.TempDir())
+			_ = file.Delete(t.Context())
+		})
+	}
+}
+
+// Any key that may write can make a file of a petabyte, which must not stop the backup.
+func sparseFile(t *testing.T, cluster *testcluster.Cluster, file client.File, place string) {
+	const tib = 1 << 40
+	c, ctx, done := connect(t, cluster), t.Context(), wrote(t)
+	done(file.Put(ctx, strings.NewReader("start"), client.WithExpiry(client.AfterCreation(time.Hour)), client.WithContentType("a/b")))
+	done(file.Overwrite(ctx, tib, []byte("middle")))
+	done(file.Truncate(ctx, 2*tib))
+	backUp(t, cluster, place)
+	done(file.Append(ctx, []byte("end")))
+	if summary := backUp(t, cluster, place); summary.ReadBytes != 3 {
+		t.Errorf("after an append: %+v", summary)
+	}
+	before, content := export(t, c, file.String())
+	must(t, file.Delete(ctx))
+	wantExit(t, cluster, 0, "restore", place)
+	after, restored := export(t, c, file.String())
+	if page, err := c.ListPage(ctx, "default", "", "", 10); string(content) != "startmiddleend" || !bytes.Equal(restored, content) || len(page.Files) != 1 ||
+		after.Size != before.Size || !reflect.DeepEqual(after.Holes, before.Holes) || !reflect.DeepEqual(after.Description, before.Description) {
+		t.Errorf("%q came back as %q, and\n%+v as\n%+v, beside %v: %v", content, restored, before, after, page, err)
+	}
+	folder := t.TempDir()
+	wantExit(t, cluster, 0, "restore", place, "--to", folder)
+	local, err := os.Open(filepath.Join(folder, file.String()))
+	must(t, err)
+	defer local.Close()
+	for offset, want := range map[int64]string{0: "start\x00", tib - 1: "\x00middle\x00", 2*tib - 1: "\x00end"} {
+		if found, _ := io.ReadAll(io.NewSectionReader(local, offset, int64(len(want)))); string(found) != want {
+			t.Errorf("the local file has %q at %d", found, offset)
+		}
+	}
+}
+
+// fullDisk takes only so many packs.
+type fullDisk struct {
+	store.Store
+	room chan struct{}
+}
+
+func (d fullDisk) Put(ctx context.Context, name string, content []byte) error {
+	if strings.HasPrefix(name, "packs/") {
+		if _, ok := <-d.room; !ok {
+			return errors.New("no room")
+		}
+	}
+	return d.Store.Put(ctx, name, content)
+}
+
+func interruptedFile(t *testing.T, cluster *testcluster.Cluster, file client.File, place string) {
+	const packs, packBytes = 20, 8 * mib
+	content := bytes.Repeat(testcluster.Content("any", 1001), packs*packBytes/1001)
+	wrote(t)(file.Put(t.Context(), bytes.NewReader(content)))
+	disk := fullDisk{store.Folder(place), make(chan struct{}, packs-2)}
+	for range cap(disk.room) {
+		disk.room <- struct{}{}
+	}
+	close(disk.room)
+	archive, err := backup.OpenOrCreate(t.Context(), disk, nil)
+	must(t, err)
+	if _, err := (&backup.Job{Archive: archive, Client: connect(t, cluster), RetryFor: time.Minute}).Round(t.Context()); err == nil {
+		t.Fatal("a round ended without all its packs")
+	}
+	wantExit(t, cluster, 3, "restore", place)
+	// Of the packs that were under way at once, it keeps only those before the first that failed.
+	if summary := backUp(t, cluster, place); summary.ReadBytes > 10*packBytes {
+		t.Errorf("it did not go on where it was: %+v", summary)
+	}
+	folder := t.TempDir()
+	wantExit(t, cluster, 0, "restore", place, "--to", folder)
+	if readFolder(t, folder)[file.String()] != string(content) {
+		t.Error("the content differs")
+	}
+}
+
+func damagedFile(t *testing.T, cluster *testcluster.Cluster, file client.File, place string) {
+	wrote(t)(file.Put(t.Context(), testcluster.Stream("any", 5*mib)))
+	backUp(t, cluster, place)
+	packs, err := filepath.Glob(place + "/packs/*")
+	must(t, err)
+	sound := cluster.File(t, "sound")
+	sound.Put([]byte("sound"))
+	backUp(t, cluster, place)
+	must(t, os.Truncate(packs[0], 5*mib))
+	must(t, file.Delete(t.Context()))
+	sound.Delete()
+	defer sound.Delete()
+	for _, command := range [][]string{{"backup", "verify", place}, {"restore", place}} {
+		if said := wantExit(t, cluster, 8, command...); !strings.Contains(said, `"default/damaged"`) || strings.Contains(said, "default/sound") {
+			t.Errorf("%s said: %s", command, said)
+		}
+	}
+	sound.WantContent([]byte("sound"))
+	cluster.File(t, "damaged").WantMissing()
+}
+
+// The backup of a file whose bytes the cluster has lost must keep the version before.
+func lostFile(t *testing.T, cluster *testcluster.Cluster, file client.File, place string) {
+	wrote(t)(file.Put(t.Context(), strings.NewReader("good")))
+	backUp(t, cluster, place)
+	cluster.PauseRepack(t)
+	rotten := testcluster.Content("rotten", 100)
+	wrote(t)(file.Put(t.Context(), io.MultiReader(testcluster.Stream("before", 6*mib), bytes.NewReader(rotten))))
+	for _, node := range cluster.Role("store") {
+		for path, content := range readFolder(t, node.Dir) {
+			if at := strings.Index(content, string(rotten)); at >= 0 {
+				slab, err := os.OpenFile(filepath.Join(node.Dir, path), os.O_WRONLY, 0)
+				must(t, err)
+				wrote(t)(slab.WriteAt(make([]byte, len(rotten)), int64(at)))
+				must(t, slab.Close())
+			}
+		}
+	}
+	cluster.File(t, "later").Put([]byte("later"))
+	if said := wantExit(t, cluster, 10, "backup", place, "--retry-for", "2m"); !strings.Contains(said, `"default/lost"`) {
+		t.Errorf("the backup said: %s", said)
+	}
+	folder := t.TempDir()
+	wantExit(t, cluster, 8, "restore", place, "--to", folder)
+	if found := readFolder(t, folder); !reflect.DeepEqual(found, map[string]string{"default/lost": "good", "default/later": "later"}) {
+		t.Errorf("it has %.20q", found)
+	}
+}
