@@ -9,8 +9,10 @@ import (
 
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
@@ -117,5 +119,38 @@ func TestFollowersGetLongAppendsWholeBeforeAnOverwriteEndsThem(t *testing.T) {
 			end, err := l.ended.Result()
 			c.Check(err == nil && end == files.Changed && l.has(content), "a follower ended with %q, %v and %d bytes", end, err, len(l.heard))
 		}
+	})
+}
+
+// The follower whose key is revoked has come first, and so leads the feed.
+func TestFollowersOfOneFileKeepTheirOwnRights(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		ctx := context.Background()
+		c.Must(c.Buckets.Create(ctx, buckets.Call{Bucket: "other"}))
+		c.Must(c.Append("default/log", []byte("1")))
+		listenWithKey := func(scope ...string) (*listener, *keyring.Key) {
+			_, key, err := c.Keys.Create(ctx, "", "test", keyring.Read, scope)
+			c.Must(err)
+			defer c.Sleep(time.Second)
+			return listen(keyring.With(ctx, key), c, 0, 0), key
+		}
+		revoked, key := listenWithKey("default")
+		confined, _ := listenWithKey("default")
+		free, _ := listenWithKey()
+		c.Must(c.Append("default/log", []byte("2")))
+		c.Sleep(time.Second)
+		c.Must(c.Keys.Revoke(ctx, "", key.ID()))
+		c.Sleep(time.Second)
+		c.Must(c.Append("default/log", []byte("3")))
+		c.Sleep(time.Second)
+		mustChange(c, files.Request{Verb: catalog.Verb_VERB_RENAME, Destination: "other/log"})
+		c.Sleep(time.Second)
+		c.Must(c.Append("other/log", []byte("4")))
+		c.Sleep(time.Second)
+		_, err := revoked.ended.Result()
+		c.Check(err != nil && string(revoked.heard) == "12", "the revoked key got %q and %v", revoked.heard, err)
+		end, err := confined.ended.Result()
+		c.Check(end == files.Deleted && string(confined.heard) == "123", "the key for one bucket got %q, %q and %v", confined.heard, end, err)
+		c.Check(string(free.heard) == "1234", "the key for all buckets got %q", free.heard)
 	})
 }
