@@ -15,7 +15,7 @@ type Description struct {
 	Named time.Time `json:"named,omitzero"`
 	// Lifetime is zero for a file that a request has made permanent.
 	Lifetime Lifetime `json:"lifetime,omitzero"`
-	Cold     bool     `json:"cold,omitempty"`
+	Cold     bool     `json:"cold,omitzero"`
 	// TierSet is when a request last set the tier.
 	TierSet time.Time `json:"tier_set,omitzero"`
 	// Headers are those that are kept with the file, such as content-type and S3's x-amz-meta-, in lower case.
@@ -31,14 +31,14 @@ type Lifetime struct {
 	At time.Time `json:"at,omitzero"`
 	// TTL counts from the file's creation, or if it Slides from its last change of content.
 	// It then also lives for LeastLife from its creation.
-	TTL       time.Duration `json:"ttl_nanoseconds,omitempty"`
-	Slides    bool          `json:"slides,omitempty"`
-	LeastLife time.Duration `json:"least_life_nanoseconds,omitempty"`
+	TTL       time.Duration `json:"ttl_nanoseconds,omitzero"`
+	Slides    bool          `json:"slides,omitzero"`
+	LeastLife time.Duration `json:"least_life_nanoseconds,omitzero"`
 	// Ruled says that the bucket's rules decide, so that a longer rule keeps the file. RuledAs is the name
 	// whose rule counts, if the file has been linked or renamed. Ingested has rules count from the last write.
-	Ruled    bool   `json:"ruled,omitempty"`
+	Ruled    bool   `json:"ruled,omitzero"`
 	RuledAs  string `json:"ruled_as,omitempty"`
-	Ingested bool   `json:"ingested,omitempty"`
+	Ingested bool   `json:"ingested,omitzero"`
 }
 
 // Parts is some consecutive parts of an upload that have one length.

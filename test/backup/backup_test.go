@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -77,10 +78,12 @@ func snapshotOf(t testing.TB, c *client.Client) snapshot {
 		s.Buckets[bucket] = string(document)
 		for listed, err := range c.List(t.Context(), bucket, "") {
 			must(t, err)
-			info, err := c.File(bucket, listed.Key).Stat(t.Context())
+			reader, err := c.File(bucket, listed.Key).Open(t.Context())
 			must(t, err)
-			file, content := export(t, c, bucket+"/"+listed.Key)
-			s.Files[bucket+"/"+listed.Key] = snapshotFile{file.Description, string(content), info.Expires}
+			content, err := io.ReadAll(reader)
+			must(t, errors.Join(err, reader.Close()))
+			file, _ := export(t, c, bucket+"/"+listed.Key)
+			s.Files[bucket+"/"+listed.Key] = snapshotFile{file.Description, string(content), reader.Info().Expires}
 		}
 	}
 	return s
