@@ -9,8 +9,8 @@ TOOLS         = $(CURDIR)/bin/tools
 # They show that real programs work with Quarry; there is no gain to measure. The tag is off because they need
 # those packages. Turn it on ("make test-tools") after a change to the APIs, the console or the metrics. No
 # journal entry treats the tag: see test/README.md.
-TOOL_TESTS    = ./test/console ./test/ffmpeg ./test/monitoring ./test/proxies ./test/s3tools ./test/shippers
-TOOL_PACKAGES = chromium ffmpeg prometheus awscli rclone nginx libnginx-mod-stream haproxy
+TOOL_TESTS    = ./test/backup ./test/console ./test/ffmpeg ./test/monitoring ./test/proxies ./test/s3tools ./test/shippers
+TOOL_PACKAGES = age jq zstd chromium ffmpeg prometheus awscli rclone nginx libnginx-mod-stream haproxy
 HLS_JS        = 1.7.5
 
 # Debian's rsyslog and syslog-ng exclude each other, and each would become the machine's logger.
