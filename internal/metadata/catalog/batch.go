@@ -1,7 +1,53 @@
 package catalog
 
-// Encode returns the batch as it goes into a shard's log.
-func (b *Batch) Encode() []byte { return appendEncoded(nil, b) }
+import (
+	"google.golang.org/protobuf/encoding/protowire"
 
-// Decode undoes Encode. A replica uses a Decoder instead.
-func (b *Batch) Decode(encoded []byte) error { return b.UnmarshalVT(encoded) }
+	"fernhill.example/quarry/internal/base/protocol"
+)
+
+// The numbers of Command.appends, and of that message's keys.
+const appendsField, keysField protowire.Number = 61, 2
+
+// Encode returns the batch as it goes into a shard's log, where neighbouring appends become the rows of one command (rows.go).
+func (b *Batch) Encode() []byte {
+	const usualRowBytes, usualCommandBytes = 96, 256
+	encoded := make([]byte, 0, usualCommandBytes+usualRowBytes*len(b.Commands))
+	for rest := b.Commands; len(rest) > 0; {
+		command, count := rest[0], alikeAppends(rest)
+		if count > 1 {
+			command = &Command{Kind: &Command_Appends{packRows(rest[:count])}}
+		}
+		var room []byte
+		encoded, room = appendSized(protowire.AppendTag(encoded, commandsField, protowire.BytesType), command.SizeVT())
+		mustEncode(command.MarshalToSizedBufferVT(room))
+		rest = rest[count:]
+	}
+	return encoded
+}
+
+// Decode undoes Encode. A replica uses a Decoder instead, which leaves the rows as they are.
+func (b *Batch) Decode(encoded []byte) error {
+	var packed Batch
+	err := packed.UnmarshalVT(encoded)
+	for _, command := range packed.Commands {
+		if command.GetAppends() == nil {
+			b.Commands = append(b.Commands, command)
+			continue
+		}
+		for change := range command.GetAppends().changes() {
+			b.Commands = append(b.Commands, &Command{Kind: &Command_Change{change.CloneVT()}})
+		}
+	}
+	return err
+}
+
+// CountResults returns how many results an encoded batch will have. It must have passed its schema's check.
+func CountResults(encoded []byte) (count int) {
+	for command := range protocol.Fields(encoded) {
+		count += 1 + len(protocol.Find(protocol.Find(command.Bytes, appendsField).Bytes, keysField).Bytes)/KeyBytes
+	}
+	return count
+}
+
+func (c *Command) countResults() int { return 1 + len(c.GetAppends().GetKeys())/KeyBytes }

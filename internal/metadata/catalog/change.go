@@ -9,7 +9,7 @@ import (
 // change carries out a user's request. Everything that can refuse it is checked
 // before anything is changed.
 func (s *Shard) change(c *Change) *Result {
-	if !c.wellFormed() {
+	if c == nil || !c.wellFormed() {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
 	s.endBarrier(c.Timing)

@@ -313,6 +313,7 @@ type Command struct {
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Change
+	//	*Command_Appends
 	//	*Command_Replay
 	//	*Command_Remember
 	//	*Command_Recall
@@ -408,6 +409,15 @@ func (x *Command) GetChange() *Change {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Change); ok {
 			return x.Change
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAppends() *Appends {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Appends); ok {
+			return x.Appends
 		}
 	}
 	return nil
@@ -863,6 +873,10 @@ type Command_Change struct {
 	Change *Change `protobuf:"bytes,1,opt,name=change,proto3,oneof"`
 }
 
+type Command_Appends struct {
+	Appends *Appends `protobuf:"bytes,61,opt,name=appends,proto3,oneof"`
+}
+
 type Command_Replay struct {
 	Replay *Replay `protobuf:"bytes,2,opt,name=replay,proto3,oneof"`
 }
@@ -1074,6 +1088,8 @@ type Command_AdoptVersion struct {
 }
 
 func (*Command_Change) isCommand_Kind() {}
+
+func (*Command_Appends) isCommand_Kind() {}
 
 func (*Command_Replay) isCommand_Kind() {}
 
@@ -1665,6 +1681,68 @@ func (x *Change) GetPast() *entry.Past {
 	return nil
 }
 
+// Appends are some changes that differ little, and have a result each. See rows.go.
+type Appends struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First *Change                `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	// Those of the others, end to end.
+	Keys          []byte `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	Rows          []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Appends) Reset() {
+	*x = Appends{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Appends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Appends) ProtoMessage() {}
+
+func (x *Appends) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Appends.ProtoReflect.Descriptor instead.
+func (*Appends) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Appends) GetFirst() *Change {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Appends) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Appends) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 // Timing is what a gateway knows of a request's times without asking the shard's clock.
 type Timing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1687,7 +1765,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1777,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1790,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Timing) GetProcess() uint64 {
@@ -1783,7 +1861,7 @@ type SteadyName struct {
 
 func (x *SteadyName) Reset() {
 	*x = SteadyName{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1873,7 @@ func (x *SteadyName) String() string {
 func (*SteadyName) ProtoMessage() {}
 
 func (x *SteadyName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1886,7 @@ func (x *SteadyName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteadyName.ProtoReflect.Descriptor instead.
 func (*SteadyName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SteadyName) GetName() string {
@@ -1836,7 +1914,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1926,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1939,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Replay) GetKey() []byte {
@@ -1895,7 +1973,7 @@ type Remember struct {
 
 func (x *Remember) Reset() {
 	*x = Remember{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1985,7 @@ func (x *Remember) String() string {
 func (*Remember) ProtoMessage() {}
 
 func (x *Remember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1998,7 @@ func (x *Remember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remember.ProtoReflect.Descriptor instead.
 func (*Remember) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Remember) GetKey() []byte {
@@ -1971,7 +2049,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2061,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2074,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Recall) GetKey() []byte {
@@ -2037,7 +2115,7 @@ type SwitchRepack struct {
 
 func (x *SwitchRepack) Reset() {
 	*x = SwitchRepack{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2127,7 @@ func (x *SwitchRepack) String() string {
 func (*SwitchRepack) ProtoMessage() {}
 
 func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2140,7 @@ func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRepack.ProtoReflect.Descriptor instead.
 func (*SwitchRepack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SwitchRepack) GetPaused() bool {
@@ -2140,7 +2218,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2230,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2243,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -2247,7 +2325,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2337,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2350,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -2386,7 +2464,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2476,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2489,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -2546,7 +2624,7 @@ type Assembly struct {
 
 func (x *Assembly) Reset() {
 	*x = Assembly{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2636,7 @@ func (x *Assembly) String() string {
 func (*Assembly) ProtoMessage() {}
 
 func (x *Assembly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2649,7 @@ func (x *Assembly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
 func (*Assembly) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Assembly) GetParts() []*ChosenPart {
@@ -2641,7 +2719,7 @@ type Lifespan struct {
 
 func (x *Lifespan) Reset() {
 	*x = Lifespan{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2731,7 @@ func (x *Lifespan) String() string {
 func (*Lifespan) ProtoMessage() {}
 
 func (x *Lifespan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2744,7 @@ func (x *Lifespan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifespan.ProtoReflect.Descriptor instead.
 func (*Lifespan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lifespan) GetExpiry() *entry.Expiry {
@@ -2763,7 +2841,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2853,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2866,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -2817,7 +2895,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2907,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2920,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -2872,7 +2950,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2962,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2975,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -2942,7 +3020,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3032,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3045,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -3011,7 +3089,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3101,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3114,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Unbind) GetName() string {
@@ -3081,7 +3159,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3171,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3184,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -3200,7 +3278,7 @@ type RepackReport struct {
 
 func (x *RepackReport) Reset() {
 	*x = RepackReport{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3290,7 @@ func (x *RepackReport) String() string {
 func (*RepackReport) ProtoMessage() {}
 
 func (x *RepackReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3303,7 @@ func (x *RepackReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepackReport.ProtoReflect.Descriptor instead.
 func (*RepackReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RepackReport) GetFile() uint64 {
@@ -3318,7 +3396,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3408,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3421,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -3377,7 +3455,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3467,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3480,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -3434,7 +3512,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3524,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3537,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -3503,7 +3581,7 @@ type DemandCheck struct {
 
 func (x *DemandCheck) Reset() {
 	*x = DemandCheck{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3593,7 @@ func (x *DemandCheck) String() string {
 func (*DemandCheck) ProtoMessage() {}
 
 func (x *DemandCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3606,7 @@ func (x *DemandCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandCheck.ProtoReflect.Descriptor instead.
 func (*DemandCheck) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DemandCheck) GetWriter() uint64 {
@@ -3567,7 +3645,7 @@ type LeaveSlab struct {
 
 func (x *LeaveSlab) Reset() {
 	*x = LeaveSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3657,7 @@ func (x *LeaveSlab) String() string {
 func (*LeaveSlab) ProtoMessage() {}
 
 func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3670,7 @@ func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
 func (*LeaveSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaveSlab) GetSlab() uint64 {
@@ -3638,7 +3716,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3728,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3741,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -3710,7 +3788,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3800,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3813,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -3755,7 +3833,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3845,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3858,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -3809,7 +3887,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +3899,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +3912,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -3871,7 +3949,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +3961,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +3974,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -3938,7 +4016,7 @@ type KeptCopy struct {
 
 func (x *KeptCopy) Reset() {
 	*x = KeptCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4028,7 @@ func (x *KeptCopy) String() string {
 func (*KeptCopy) ProtoMessage() {}
 
 func (x *KeptCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +4041,7 @@ func (x *KeptCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
 func (*KeptCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeptCopy) GetSlab() uint64 {
@@ -3991,7 +4069,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4081,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4094,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -4044,7 +4122,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4056,7 +4134,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4069,7 +4147,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Sweep) GetBudgetsFollowing() bool {
@@ -4090,7 +4168,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4180,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4193,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -4144,7 +4222,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +4234,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4247,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -4205,7 +4283,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4295,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4308,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -4302,7 +4380,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4392,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4405,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -4508,7 +4586,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4520,7 +4598,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4533,7 +4611,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Rival) GetAge() int64 {
@@ -4570,9 +4648,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xe3\x14\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\x98\x15\n" +
 	"\aCommand\x120\n" +
-	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x120\n" +
+	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x123\n" +
+	"\aappends\x18= \x01(\v2\x17.quarry.catalog.AppendsH\x00R\aappends\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
 	"\bremember\x18\x03 \x01(\v2\x18.quarry.catalog.RememberH\x00R\bremember\x120\n" +
 	"\x06recall\x18F \x01(\v2\x16.quarry.catalog.RecallH\x00R\x06recall\x12:\n" +
@@ -4693,7 +4772,11 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bingested\x182 \x01(\bR\bingested\x12\x1f\n" +
 	"\vrules_below\x183 \x01(\x04R\n" +
 	"rulesBelow\x12'\n" +
-	"\x04past\x18\xc8\x01 \x01(\v2\x12.quarry.entry.PastR\x04past\"\xde\x01\n" +
+	"\x04past\x18\xc8\x01 \x01(\v2\x12.quarry.entry.PastR\x04past\"_\n" +
+	"\aAppends\x12,\n" +
+	"\x05first\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeR\x05first\x12\x12\n" +
+	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\"\xde\x01\n" +
 	"\x06Timing\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
@@ -5011,7 +5094,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                // 0: quarry.catalog.Verb
 	(Outcome)(0),             // 1: quarry.catalog.Outcome
@@ -5020,156 +5103,159 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*NoteBackup)(nil),       // 4: quarry.catalog.NoteBackup
 	(*Target)(nil),           // 5: quarry.catalog.Target
 	(*Change)(nil),           // 6: quarry.catalog.Change
-	(*Timing)(nil),           // 7: quarry.catalog.Timing
-	(*SteadyName)(nil),       // 8: quarry.catalog.SteadyName
-	(*Replay)(nil),           // 9: quarry.catalog.Replay
-	(*Remember)(nil),         // 10: quarry.catalog.Remember
-	(*Recall)(nil),           // 11: quarry.catalog.Recall
-	(*SwitchRepack)(nil),     // 12: quarry.catalog.SwitchRepack
-	(*Lock)(nil),             // 13: quarry.catalog.Lock
-	(*Freeze)(nil),           // 14: quarry.catalog.Freeze
-	(*Decide)(nil),           // 15: quarry.catalog.Decide
-	(*Assembly)(nil),         // 16: quarry.catalog.Assembly
-	(*Lifespan)(nil),         // 17: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),       // 18: quarry.catalog.ChosenPart
-	(*Resolve)(nil),          // 19: quarry.catalog.Resolve
-	(*Thaw)(nil),             // 20: quarry.catalog.Thaw
-	(*Unlock)(nil),           // 21: quarry.catalog.Unlock
-	(*Unbind)(nil),           // 22: quarry.catalog.Unbind
-	(*Swap)(nil),             // 23: quarry.catalog.Swap
-	(*RepackReport)(nil),     // 24: quarry.catalog.RepackReport
-	(*Renew)(nil),            // 25: quarry.catalog.Renew
-	(*ExpireLease)(nil),      // 26: quarry.catalog.ExpireLease
-	(*Fence)(nil),            // 27: quarry.catalog.Fence
-	(*DemandCheck)(nil),      // 28: quarry.catalog.DemandCheck
-	(*LeaveSlab)(nil),        // 29: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),        // 30: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),       // 31: quarry.catalog.MarkSealed
-	(*Released)(nil),         // 32: quarry.catalog.Released
-	(*ReserveCopy)(nil),      // 33: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),      // 34: quarry.catalog.ReplaceCopy
-	(*KeptCopy)(nil),         // 35: quarry.catalog.KeptCopy
-	(*AbandonCopy)(nil),      // 36: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),            // 37: quarry.catalog.Sweep
-	(*RecheckRules)(nil),     // 38: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),    // 39: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),          // 40: quarry.catalog.Blocker
-	(*Result)(nil),           // 41: quarry.catalog.Result
-	(*Rival)(nil),            // 42: quarry.catalog.Rival
-	(entry.Code)(0),          // 43: quarry.entry.Code
-	(*Slab)(nil),             // 44: quarry.catalog.Slab
-	(*CordonedStores)(nil),   // 45: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),    // 46: quarry.entry.RuleSet
-	(*Pointer)(nil),          // 47: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),   // 48: quarry.entry.Arrivals
-	(*Conditions)(nil),       // 49: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 50: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 51: quarry.entry.Expiry
-	(entry.Tier)(0),          // 52: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 53: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 54: quarry.entry.Field
-	(*entry.Past)(nil),       // 55: quarry.entry.Past
-	(*Info)(nil),             // 56: quarry.catalog.Info
-	(entry.ExpirySource)(0),  // 57: quarry.entry.ExpirySource
-	(*Relabel)(nil),          // 58: quarry.catalog.Relabel
-	(*Lease)(nil),            // 59: quarry.catalog.Lease
-	(*Binding)(nil),          // 60: quarry.catalog.Binding
-	(*Transaction)(nil),      // 61: quarry.catalog.Transaction
-	(*Hold)(nil),             // 62: quarry.catalog.Hold
-	(*Receipt)(nil),          // 63: quarry.catalog.Receipt
+	(*Appends)(nil),          // 7: quarry.catalog.Appends
+	(*Timing)(nil),           // 8: quarry.catalog.Timing
+	(*SteadyName)(nil),       // 9: quarry.catalog.SteadyName
+	(*Replay)(nil),           // 10: quarry.catalog.Replay
+	(*Remember)(nil),         // 11: quarry.catalog.Remember
+	(*Recall)(nil),           // 12: quarry.catalog.Recall
+	(*SwitchRepack)(nil),     // 13: quarry.catalog.SwitchRepack
+	(*Lock)(nil),             // 14: quarry.catalog.Lock
+	(*Freeze)(nil),           // 15: quarry.catalog.Freeze
+	(*Decide)(nil),           // 16: quarry.catalog.Decide
+	(*Assembly)(nil),         // 17: quarry.catalog.Assembly
+	(*Lifespan)(nil),         // 18: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),       // 19: quarry.catalog.ChosenPart
+	(*Resolve)(nil),          // 20: quarry.catalog.Resolve
+	(*Thaw)(nil),             // 21: quarry.catalog.Thaw
+	(*Unlock)(nil),           // 22: quarry.catalog.Unlock
+	(*Unbind)(nil),           // 23: quarry.catalog.Unbind
+	(*Swap)(nil),             // 24: quarry.catalog.Swap
+	(*RepackReport)(nil),     // 25: quarry.catalog.RepackReport
+	(*Renew)(nil),            // 26: quarry.catalog.Renew
+	(*ExpireLease)(nil),      // 27: quarry.catalog.ExpireLease
+	(*Fence)(nil),            // 28: quarry.catalog.Fence
+	(*DemandCheck)(nil),      // 29: quarry.catalog.DemandCheck
+	(*LeaveSlab)(nil),        // 30: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),        // 31: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),       // 32: quarry.catalog.MarkSealed
+	(*Released)(nil),         // 33: quarry.catalog.Released
+	(*ReserveCopy)(nil),      // 34: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),      // 35: quarry.catalog.ReplaceCopy
+	(*KeptCopy)(nil),         // 36: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),      // 37: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),            // 38: quarry.catalog.Sweep
+	(*RecheckRules)(nil),     // 39: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),    // 40: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),          // 41: quarry.catalog.Blocker
+	(*Result)(nil),           // 42: quarry.catalog.Result
+	(*Rival)(nil),            // 43: quarry.catalog.Rival
+	(entry.Code)(0),          // 44: quarry.entry.Code
+	(*Slab)(nil),             // 45: quarry.catalog.Slab
+	(*CordonedStores)(nil),   // 46: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),    // 47: quarry.entry.RuleSet
+	(*Pointer)(nil),          // 48: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),   // 49: quarry.entry.Arrivals
+	(*Conditions)(nil),       // 50: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 51: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 52: quarry.entry.Expiry
+	(entry.Tier)(0),          // 53: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 54: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 55: quarry.entry.Field
+	(*entry.Past)(nil),       // 56: quarry.entry.Past
+	(*Info)(nil),             // 57: quarry.catalog.Info
+	(entry.ExpirySource)(0),  // 58: quarry.entry.ExpirySource
+	(*Relabel)(nil),          // 59: quarry.catalog.Relabel
+	(*Lease)(nil),            // 60: quarry.catalog.Lease
+	(*Binding)(nil),          // 61: quarry.catalog.Binding
+	(*Transaction)(nil),      // 62: quarry.catalog.Transaction
+	(*Hold)(nil),             // 63: quarry.catalog.Hold
+	(*Receipt)(nil),          // 64: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
 	6,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
-	9,  // 2: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
-	10, // 3: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
-	11, // 4: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
-	7,  // 5: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
-	8,  // 6: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
-	13, // 7: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	14, // 8: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	15, // 9: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	19, // 10: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	20, // 11: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	21, // 12: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	22, // 13: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	23, // 14: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	24, // 15: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	43, // 16: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	12, // 17: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	25, // 18: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	26, // 19: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	27, // 20: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	28, // 21: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	44, // 22: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	29, // 23: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	30, // 24: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	31, // 25: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	32, // 26: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	33, // 27: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	34, // 28: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	36, // 29: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	35, // 30: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	35, // 31: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	35, // 32: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	45, // 33: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	37, // 34: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	46, // 35: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	38, // 36: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	4,  // 37: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
-	47, // 38: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	48, // 39: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	0,  // 40: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	5,  // 41: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	49, // 42: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	50, // 43: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	51, // 44: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	52, // 45: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	53, // 46: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	54, // 47: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	7,  // 48: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	55, // 49: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	7,  // 50: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	7,  // 51: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	7,  // 52: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	47, // 53: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	49, // 54: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	7,  // 55: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	47, // 56: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	16, // 57: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	7,  // 58: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	18, // 59: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	53, // 60: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	17, // 61: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	56, // 62: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	51, // 63: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	57, // 64: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	47, // 65: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	58, // 66: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	48, // 67: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	50, // 68: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	43, // 69: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	59, // 70: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	44, // 71: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 72: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	47, // 73: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 74: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	56, // 75: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	47, // 76: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	40, // 77: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	60, // 78: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	61, // 79: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	44, // 80: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	62, // 81: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	17, // 82: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	63, // 83: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	48, // 84: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	42, // 85: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	7,  // 2: quarry.catalog.Command.appends:type_name -> quarry.catalog.Appends
+	10, // 3: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
+	11, // 4: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
+	12, // 5: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
+	8,  // 6: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
+	9,  // 7: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
+	14, // 8: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	15, // 9: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	16, // 10: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	20, // 11: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	21, // 12: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	22, // 13: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	23, // 14: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	24, // 15: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	25, // 16: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	44, // 17: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	13, // 18: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	26, // 19: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	27, // 20: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	28, // 21: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	29, // 22: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	45, // 23: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	30, // 24: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	31, // 25: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	32, // 26: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	33, // 27: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	34, // 28: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	35, // 29: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	37, // 30: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	36, // 31: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	36, // 32: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	36, // 33: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	46, // 34: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	38, // 35: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	47, // 36: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	39, // 37: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	4,  // 38: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
+	48, // 39: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	49, // 40: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	0,  // 41: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	5,  // 42: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	50, // 43: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	51, // 44: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	52, // 45: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	53, // 46: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	54, // 47: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	55, // 48: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	8,  // 49: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	56, // 50: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	6,  // 51: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
+	8,  // 52: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	8,  // 53: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	8,  // 54: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	48, // 55: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	50, // 56: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	8,  // 57: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	48, // 58: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	17, // 59: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	8,  // 60: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	19, // 61: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	54, // 62: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	18, // 63: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	57, // 64: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	52, // 65: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	58, // 66: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	48, // 67: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	59, // 68: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	49, // 69: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	51, // 70: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	44, // 71: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	60, // 72: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	45, // 73: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 74: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	48, // 75: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 76: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	57, // 77: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	48, // 78: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	41, // 79: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	61, // 80: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	62, // 81: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	45, // 82: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	63, // 83: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	18, // 84: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	64, // 85: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	49, // 86: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	43, // 87: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -5180,6 +5266,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 	file_internal_metadata_catalog_records_proto_init()
 	file_internal_metadata_catalog_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Change)(nil),
+		(*Command_Appends)(nil),
 		(*Command_Replay)(nil),
 		(*Command_Remember)(nil),
 		(*Command_Recall)(nil),
@@ -5230,15 +5317,15 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_NoteBackup)(nil),
 		(*Command_AdoptVersion)(nil),
 	}
-	file_internal_metadata_catalog_commands_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_metadata_catalog_commands_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,8 +16,8 @@ type Decoder struct {
 	used  int
 }
 
-// keptSlots keeps one huge log entry from pinning its memory.
-const keptSlots = 256
+// These keep one huge log entry from pinning its memory.
+const keptSlots, keptRowsBytes = 256, 8 << 10
 
 // changeSlot is the memory of one Change.
 type changeSlot struct {
@@ -25,6 +25,10 @@ type changeSlot struct {
 	kind    Command_Change
 	change  Change
 	target  Target
+	timing  Timing
+	// These are used if the change is the first of some rows.
+	rowsKind Command_Appends
+	rows     Appends
 }
 
 // changeField is the number of Command.change.
@@ -35,9 +39,15 @@ func (d *Decoder) Decode(encoded []byte) (*Batch, error) {
 	d.recycle()
 	for field := range protocol.Fields(encoded) {
 		var command *Command
-		if number, _, _ := protowire.ConsumeTag(field.Bytes); number == changeField {
-			command = d.emptyChange()
-		} else {
+		switch number, _, _ := protowire.ConsumeTag(field.Bytes); number {
+		case changeField:
+			command = &d.emptySlot().command
+		case appendsField:
+			slot := d.emptySlot()
+			slot.rows = Appends{First: &slot.change, Keys: slot.rows.Keys[:0], Rows: slot.rows.Rows[:0]}
+			slot.rowsKind.Appends, slot.command.Kind, command = &slot.rows, &slot.rowsKind, &slot.command
+			slot.timing, slot.change.Timing = Timing{}, &slot.timing
+		default:
 			command = &Command{}
 		}
 		if err := command.UnmarshalVT(field.Bytes); err != nil {
@@ -50,7 +60,7 @@ func (d *Decoder) Decode(encoded []byte) (*Batch, error) {
 
 func (d *Decoder) recycle() {
 	for i, slot := range d.slots[:d.used] {
-		if slot.change.Verb != Verb_VERB_APPEND {
+		if slot.change.Verb != Verb_VERB_APPEND || cap(slot.rows.Rows) > keptRowsBytes {
 			d.slots[i] = &changeSlot{}
 		}
 	}
@@ -61,7 +71,7 @@ func (d *Decoder) recycle() {
 	}
 }
 
-func (d *Decoder) emptyChange() *Command {
+func (d *Decoder) emptySlot() *changeSlot {
 	if d.used == len(d.slots) {
 		d.slots = append(d.slots, &changeSlot{})
 	}
@@ -70,7 +80,7 @@ func (d *Decoder) emptyChange() *Command {
 	c := &slot.change
 	for _, chunk := range c.Chunks {
 		if inner := chunk.Chunk; inner != nil {
-			*inner = entry.Chunk{}
+			*inner = entry.Chunk{Macs: inner.Macs[:0]}
 			*chunk = NewChunk{Chunk: inner}
 		} else {
 			*chunk = NewChunk{}
@@ -79,5 +89,5 @@ func (d *Decoder) emptyChange() *Command {
 	slot.target = Target{}
 	*c = Change{Target: &slot.target, Key: c.Key[:0], Chunks: c.Chunks[:0]}
 	slot.kind.Change, slot.command.Kind = c, &slot.kind
-	return &slot.command
+	return slot
 }

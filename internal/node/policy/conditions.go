@@ -158,7 +158,6 @@ var (
 	batchSchema         = protocol.SchemaOf(&catalog.Batch{})
 	rosterCommandSchema = protocol.SchemaOf(&roster.Command{})
 	batchDescriptor     = (&catalog.Batch{}).ProtoReflect().Descriptor()
-	batchCommands       = fieldOf(batchDescriptor, "commands").Number()
 	permittedInBatch    = each("commands", shardCommands)(batchDescriptor)
 )
 
@@ -185,13 +184,7 @@ func checkProposal(c *call, request *meta.ProposeRequest) error {
 	if err := batchSchema.Check(request.Command); err != nil {
 		return err
 	}
-	var count uint32
-	for field := range protocol.Fields(request.Command) {
-		if field.Number == batchCommands {
-			count++
-		}
-	}
-	if count != request.Commands {
+	if count := catalog.CountResults(request.Command); count != int(request.Commands) {
 		return fmt.Errorf("a batch of %d commands was announced as one of %d", count, request.Commands)
 	}
 	return permittedInBatch(c, protocol.Field{Bytes: request.Command})

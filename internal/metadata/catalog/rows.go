@@ -1,0 +1,163 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// The appends that a gateway sends together differ in little but their names, keys, times and places in a slab.
+// So the first is sent whole, and each further one as a row, which says how it differs from the one before:
+//
+//	uvarint           how many bytes of the name stay
+//	uvarint, bytes    the rest of the name
+//	uvarint, bytes    the chunk's MACs
+//	8 and 4 bytes     the fingerprint and the chunk's checksum, little-endian
+//	varints           by how much the attempt has grown, and then each of rowNumbers
+//
+// Rows are only an encoding. A shard turns each into a Change again, and applies that like any other.
+
+// mostStayingBytes keeps a name from growing with each row, which would make a short command cost gigabytes.
+const mostStayingBytes = 1024
+
+// rowNumbers returns the numbers that a row has as differences. The change must fit a row.
+func (c *Change) rowNumbers() [11]*int64 {
+	t, placed := c.Timing, c.Chunks[0]
+	return [...]*int64{
+		&c.Deadline, &c.BeganAt, &c.AwaitedAt, &c.HeardAt, &c.Age, &t.Began, &t.Awaited, &t.CountedFrom,
+		&placed.Chunk.Offset, &placed.Chunk.Length, &placed.End,
+	}
+}
+
+func (c *Change) fitsRow() bool {
+	return c != nil && c.Verb == Verb_VERB_APPEND && len(c.Key) == KeyBytes && c.Target != nil && c.Timing != nil &&
+		len(c.Chunks) == 1 && c.Chunks[0].GetChunk().GetLength() > 0
+}
+
+// alikeAppends returns how many commands, from the first on, can be sent as one.
+func alikeAppends(commands []*Command) int {
+	count, first := 1, commands[0].GetChange()
+	for ; count < len(commands) && first.fitsRow(); count++ {
+		if next := commands[count].GetChange(); !next.fitsRow() || !first.differsByRow(next) {
+			break
+		}
+	}
+	return count
+}
+
+// differsByRow reports whether two changes agree in all that a row leaves out. A test fails until a new field is listed here.
+func (c *Change) differsByRow(o *Change) bool {
+	return c.Offset == o.Offset && c.Writer == o.Writer && c.Tier == o.Tier && c.Destination == o.Destination &&
+		c.Confined == o.Confined && c.MayBeMissing == o.MayBeMissing && c.Decoded == o.Decoded && c.SizedEtag == o.SizedEtag &&
+		c.Patience == o.Patience && c.CheckedFor == o.CheckedFor && c.OwnExpiry == o.OwnExpiry && c.FollowsRules == o.FollowsRules &&
+		c.Ingested == o.Ingested && c.RulesBelow == o.RulesBelow && c.Past.EqualVT(o.Past) &&
+		c.Conditions.EqualVT(o.Conditions) && c.Expiry.EqualVT(o.Expiry) && c.Attributes.EqualVT(o.Attributes) &&
+		slices.EqualFunc(c.Fields, o.Fields, (*entry.Field).EqualVT) && slices.Equal(c.OtherFingerprints, o.OtherFingerprints) &&
+		c.Target.differsByRow(o.Target) && c.Timing.differsByRow(o.Timing) && c.Chunks[0].differsByRow(o.Chunks[0])
+}
+
+func (t *Target) differsByRow(o *Target) bool {
+	return t.Retired == o.Retired && t.CheckedRevision == o.CheckedRevision && t.Origin == o.Origin && t.Roster == o.Roster &&
+		t.Rules == o.Rules && t.Pointer.EqualVT(o.Pointer) && t.Writes.EqualVT(o.Writes)
+}
+
+func (t *Timing) differsByRow(o *Timing) bool {
+	return t.Process == o.Process && t.Barrier == o.Barrier && t.Yields == o.Yields && t.CameBy == o.CameBy && t.CameByAt == o.CameByAt
+}
+
+func (c *NewChunk) differsByRow(o *NewChunk) bool {
+	a, b := c.Chunk, o.Chunk
+	return c.Serial == o.Serial && slices.Equal(c.ExcludedShards, o.ExcludedShards) && a.Slab == b.Slab && a.Staged == b.Staged &&
+		a.Code == b.Code && a.Compressible == b.Compressible && a.Cold == b.Cold && a.AllEmptiedAt == b.AllEmptiedAt &&
+		a.Compression.EqualVT(b.Compression)
+}
+
+// packRows takes commands that alikeAppends has counted.
+func packRows(commands []*Command) *Appends {
+	const usualRowBytes = 80
+	last, further := commands[0].GetChange(), commands[1:]
+	packed := &Appends{First: last, Keys: make([]byte, 0, KeyBytes*len(further)), Rows: make([]byte, 0, usualRowBytes*len(further))}
+	for _, command := range further {
+		c := command.GetChange()
+		packed.Keys, packed.Rows, last = append(packed.Keys, c.Key...), appendRow(packed.Rows, last, c), c
+	}
+	return packed
+}
+
+func appendRow(row []byte, last, c *Change) []byte {
+	name, chunk, stay := c.Target.Name, c.Chunks[0].Chunk, 0
+	for stay < min(len(name), len(last.Target.Name), mostStayingBytes) && name[stay] == last.Target.Name[stay] {
+		stay++
+	}
+	row = append(binary.AppendUvarint(binary.AppendUvarint(row, uint64(stay)), uint64(len(name)-stay)), name[stay:]...)
+	row = append(binary.AppendUvarint(row, uint64(len(chunk.Macs))), chunk.Macs...)
+	row = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(row, c.Fingerprint), chunk.Checksum)
+	row = binary.AppendVarint(row, int64(c.Attempt-last.Attempt))
+	before := last.rowNumbers()
+	for i, number := range c.rowNumbers() {
+		row = binary.AppendVarint(row, *number-*before[i])
+	}
+	return row
+}
+
+// changes yields one change for each result, and nil from a malformed row on. It uses First up, by making it into each in turn.
+func (a *Appends) changes() iter.Seq[*Change] {
+	return func(yield func(*Change) bool) {
+		c, rows := a.GetFirst(), rowReader{rest: a.GetRows()}
+		if !c.fitsRow() {
+			c = nil
+		}
+		for keys := a.GetKeys(); yield(c) && len(keys) >= KeyBytes; keys = keys[KeyBytes:] {
+			if c != nil && rows.readInto(c) {
+				copy(c.Key, keys)
+			} else {
+				c = nil
+			}
+		}
+	}
+}
+
+type rowReader struct {
+	rest      []byte
+	malformed bool
+}
+
+// readInto turns a change into that of the next row, and reports whether the row was sound.
+func (r *rowReader) readInto(c *Change) bool {
+	const fixedBytes = 8 + 4
+	stay, ending, macs, fixed := r.uvarint(), r.bytes(r.uvarint()), r.bytes(r.uvarint()), r.bytes(fixedBytes)
+	if r.malformed || stay > uint64(min(len(c.Target.Name), mostStayingBytes)) {
+		return false
+	}
+	chunk := c.Chunks[0].Chunk
+	c.Target.Name, chunk.Macs = c.Target.Name[:stay]+string(ending), append(chunk.Macs[:0], macs...)
+	c.Fingerprint, chunk.Checksum = binary.LittleEndian.Uint64(fixed), binary.LittleEndian.Uint32(fixed[8:])
+	c.Attempt += uint64(r.varint())
+	for _, number := range c.rowNumbers() {
+		*number += r.varint()
+	}
+	return !r.malformed
+}
+
+func (r *rowReader) uvarint() uint64 {
+	value, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		r.malformed = true
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return value
+}
+
+func (r *rowReader) varint() int64 { return protowire.DecodeZigZag(r.uvarint()) }
+
+func (r *rowReader) bytes(count uint64) (taken []byte) {
+	if r.malformed = r.malformed || count > uint64(len(r.rest)); !r.malformed {
+		taken, r.rest = r.rest[:count], r.rest[count:]
+	}
+	return taken
+}
