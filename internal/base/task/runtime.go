@@ -49,6 +49,10 @@ func (*system) AfterFunc(delay time.Duration, work func()) (stop func()) {
 }
 
 func (*system) Wait(ctx context.Context, ready <-chan struct{}, timeout time.Duration) bool {
+	if timeout == Forever && ctx.Done() == nil {
+		<-ready
+		return true
+	}
 	select {
 	case <-ready:
 		return true

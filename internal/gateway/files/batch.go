@@ -11,13 +11,14 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 const (
 	// MaxBatchAppends and MaxBatchBytes bound a batch as it is sent.
-	MaxBatchAppends = 1024
+	MaxBatchAppends = appends.MostWrites
 	MaxBatchBytes   = 4 << 20
 	// MaxBatchedBytes bounds each of its appends.
 	MaxBatchedBytes = stagedBytes
@@ -66,29 +67,29 @@ func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64,
 	if err != nil {
 		return nil, err
 	}
-	appends, err := decode(data)
+	all, err := decode(data)
 	if err != nil {
 		return nil, err
 	}
 	// The appends have their own copies of all in the body that is not their data.
 	decodedBytes := len(data)
-	for i := range appends {
-		decodedBytes += batchedAppendBytes - len(appends[i].Data)
+	for i := range all {
+		decodedBytes += batchedAppendBytes - len(all[i].Data)
 	}
 	if err := memory.claim.Grow(ctx, int64(decodedBytes)); err != nil {
 		return nil, err
 	}
-	return s.AppendAll(ctx, appends), nil
+	return s.AppendAll(ctx, all), nil
 }
 
 // AppendAll makes appends that keep to the bounds of a batch, and whose memory has been claimed.
-func (s *Service) AppendAll(ctx context.Context, appends []Append) []Appended {
+func (s *Service) AppendAll(ctx context.Context, all []Append) []Appended {
 	ctx, cancel := s.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
-	batched := make([]batchedAppend, len(appends))
-	groups, writes := s.groupByName(ctx, appends, batched)
+	batched := make([]batchedAppend, len(all))
+	groups, writes := s.groupByName(ctx, all, batched)
 	if len(writes) > 0 {
-		s.stager.stageAndCommit(writes...)
+		s.committer.stage(writes[0].(*write).request, writes...)
 	}
 	var redirected []*orderedAppends
 	for _, group := range groups {
@@ -106,13 +107,13 @@ func (s *Service) AppendAll(ctx context.Context, appends []Append) []Appended {
 }
 
 // groupByName puts each append into the group of its name, or refuses it.
-func (s *Service) groupByName(ctx context.Context, appends []Append, batched []batchedAppend) (groups []*orderedAppends, writes []*write) {
-	byName, requests := make(map[string]*orderedAppends, len(appends)), make([]Request, len(appends))
+func (s *Service) groupByName(ctx context.Context, all []Append, batched []batchedAppend) (groups []*orderedAppends, writes []appends.Write) {
+	byName, requests := make(map[string]*orderedAppends, len(all)), make([]Request, len(all))
 	attempt, sender := s.rt.Random()>>1+1, keyring.From(ctx)
 	unreachable, buckets := make([]error, s.meta.Shards()+1), batchBuckets{router: s.router}
 	// With terms of their own, an append could be too late while the one behind it is not, and its repeat would land out of order.
 	keylessTerm, keyedTerm := s.meta.NewTerm(ctx, ""), s.meta.NewTerm(ctx, "any key")
-	for i, a := range appends {
+	for i, a := range all {
 		b, group := &batched[i], byName[a.Name]
 		if b.Err = cmp.Or(a.Refusal, checkBatched(a.Data), checkTags(sender, a.Conditions)); b.Err != nil {
 			continue
@@ -138,7 +139,7 @@ func (s *Service) groupByName(ctx context.Context, appends []Append, batched []b
 			requests[i], b.attributes = *a.Restore, a.Restore.Attributes
 			requests[i].sender = sender
 		}
-		b.request, b.route, b.attempt = &requests[i], group.route, attempt+uint64(i)<<32 // Two appends may have one key.
+		b.router, b.request, b.route, b.attempt = s.router, &requests[i], group.route, attempt+uint64(i)<<32 // Two appends may have one key.
 		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)
 		if a.Ingest != nil {
 			b.body.compress()

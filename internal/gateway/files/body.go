@@ -13,10 +13,14 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/storage/chunks"
 )
+
+// A body of up to stagedBytes shares a staging slab with other files' writes.
+const stagedBytes = 1 << 20
 
 var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge, MaxAppendBytes)
 
@@ -34,10 +38,9 @@ type body struct {
 	checkedFor uint64
 }
 
-func (b *body) chunks(shard uint32) []*catalog.NewChunk {
-	list := make([]*catalog.NewChunk, len(b.written))
-	for i, w := range b.written {
-		list[i] = w.For(shard)
+func (b *body) appendChunks(list []*catalog.NewChunk, shard uint32) []*catalog.NewChunk {
+	for _, w := range b.written {
+		list = append(list, w.For(shard))
 	}
 	return list
 }
@@ -91,7 +94,7 @@ func (r *receiver) receive(ctx context.Context, request *Request, b *body) error
 	if most < 0 {
 		most = stagedBytes + 1
 		if r.smallMemory.HalfFull() {
-			most = smallBytes // It is probably a long one, which can do without this memory.
+			most = appends.SmallBytes // It is probably a long one, which can do without this memory.
 		}
 	}
 	data, err := b.memory.gather(ctx, request.Body, most)

@@ -36,6 +36,8 @@ type Request struct {
 	// Body is for append, put and overwrite. Its Length is -1 if unknown.
 	Body   io.Reader
 	Length int64
+	// Arrived may be set if all of the Body is at hand, so that reading it waits for nobody.
+	Arrived bool
 	// Verify, if set, is called once the body is in, and may still refuse it. It returns
 	// the attributes of a put, a part or a first append. If there are any, Tier counts too.
 	Verify func() (*entry.Attributes, error)
@@ -84,7 +86,7 @@ func (s *Service) Serve(ctx context.Context, request *Request) (*catalog.Info, e
 // change carries out a request that has been checked.
 func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info, err error) {
 	request.sender = keyring.From(ctx)
-	w := write{request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
+	w := write{router: s.router, request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
 	w.key, w.term = s.hashKey(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
 	defer func() {
 		if w.body.release(); err != nil && !w.uncertain {
@@ -122,11 +124,11 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 
 // receiveInTime takes in a write's body or prepares it, and returns the receipt of an earlier attempt if it has met one.
 func (s *Service) receiveInTime(ctx context.Context, w *write) (receipt *catalog.Receipt, err error) {
-	renewing := s.beginRenewal(w)
-	defer func() {
-		w.term, receipt = renewing.end()
-		w.term.BodyEnded()
-	}()
+	defer w.term.BodyEnded()
+	if !w.request.Arrived {
+		renewing := s.beginRenewal(w)
+		defer func() { w.term, receipt = renewing.end() }()
+	}
 	if w.request.Prepare != nil {
 		w.attributes, err = w.request.Prepare()
 		return nil, err

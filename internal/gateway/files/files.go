@@ -5,8 +5,7 @@
 // A Service checks each request, and hands it to these parts:
 //
 //	receiver   body.go     reads a short body into memory, and streams a long one to the stores
-//	committer  commit.go   commits a write in its shard, and retries it through redirects
-//	stager     stage.go    batches short bodies into staging slabs, and group-commits them
+//	committer  commit.go   commits a write in its shard, a short one by way of package appends, and retries it through redirects
 //	finder     find.go     looks a file up, and fetches the layout of one version
 //	fetcher    read.go     reads that version's bytes from the stores, with read-ahead
 //	watcher    feeds.go    waits for a file to change, with one long poll and one read for all its followers
@@ -20,6 +19,7 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -43,7 +43,6 @@ type Service struct {
 	*router
 	receiver  *receiver
 	committer *committer
-	stager    *stager
 	finder    *finder
 	fetcher   *fetcher
 	watcher   *watcher
@@ -53,6 +52,8 @@ type Service struct {
 	buffers rpc.BufferPool
 	// These limit AppendBatch, WithRecords, Decode, Follow and Layout.
 	batchMemory, ingestMemory, decodingMemory, follows, layouts *flow.Limit
+	// smallWrites is the stager's admission.
+	smallWrites *flow.Shedder
 }
 
 // NewService returns a Service that keeps temporary files in scratch.
@@ -60,12 +61,12 @@ func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, 
 	ro, throttle := &router{rt, metadata, session}, &readThrottle{}
 	s := &Service{router: ro, scratch: &scratchSpace{rt: rt, dir: scratch}}
 	s.receiver = &receiver{router: ro, chunks: data, buffers: &s.buffers, scratch: s.scratch}
-	s.stager = newStager(ro, data, throttle)
-	s.committer = &committer{router: ro, stager: s.stager}
+	s.committer = &committer{router: ro}
 	s.finder = &finder{router: ro, scratch: s.scratch}
 	s.fetcher = &fetcher{rt: rt, finder: s.finder, chunks: data, buffers: &s.buffers, throttle: throttle}
 	s.watcher = &watcher{router: ro, fetcher: s.fetcher, feeds: map[feedID]*feed{}}
 	s.lister = &lister{router: ro, finder: s.finder}
 	s.setLimits()
+	s.committer.stager = appends.NewStager(rt, metadata, data, s.smallWrites, throttle.noteWrites)
 	return s, removeScratchFiles(scratch)
 }

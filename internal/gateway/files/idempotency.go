@@ -48,9 +48,11 @@ func (w *write) identify() {
 
 // hashKey ties an idempotency key to its sender and to all that a URL says. A request
 // without one gets a random key, which makes the gateway's own retries safe.
-func (s *Service) hashKey(request *Request) []byte {
+func (s *Service) hashKey(request *Request) (key [catalog.KeyBytes]byte) {
 	if request.IdempotencyKey == "" {
-		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.rt.Random()), s.rt.Random())
+		binary.LittleEndian.PutUint64(key[:], s.rt.Random())
+		binary.LittleEndian.PutUint64(key[8:], s.rt.Random())
+		return key
 	}
 	verb, tier := cmp.Or(request.VerbOfURL, request.Verb), entry.Tier_TIER_HOT
 	switch verb {
@@ -69,7 +71,7 @@ func (s *Service) hashKey(request *Request) []byte {
 		text = append(text, request.sender.Namespace()...)
 	}
 	sum := sha256.Sum256(text)
-	return sum[:catalog.KeyBytes]
+	return [catalog.KeyBytes]byte(sum[:])
 }
 
 // hashWith returns a hash that also covers some messages. An empty one equals a missing one.
@@ -95,7 +97,8 @@ func (s *Service) FirstChoice(ctx context.Context, name, question, idempotencyKe
 
 // choiceKey is the key of no write, because no append has a destination.
 func (s *Service) choiceKey(ctx context.Context, name, question, idempotencyKey string) []byte {
-	return s.hashKey(&Request{Name: name, Destination: question, IdempotencyKey: idempotencyKey, sender: keyring.From(ctx)})
+	key := s.hashKey(&Request{Name: name, Destination: question, IdempotencyKey: idempotencyKey, sender: keyring.From(ctx)})
+	return key[:]
 }
 
 // doAtName commits a command in a name's shard.

@@ -71,14 +71,14 @@ func (s *Service) WithRecords(ctx context.Context, body io.Reader, length int64,
 // attempt had another fingerprint. Each attempt renews the choice, because any of them may be the one that stores a line.
 func (s *Service) FirstRouting(ctx context.Context, by *Ingest, bucket, request string, fingerprint uint64, routing string) (string, error) {
 	name := bucket + "/" + request
-	w := &write{request: &Request{Name: name, sender: keyring.From(ctx), ingest: by}, route: route{target: &catalog.Target{Name: name}}}
+	w := &write{router: s.router, request: &Request{Name: name, sender: keyring.From(ctx), ingest: by}, route: route{target: &catalog.Target{Name: name}}}
 	w.note = &catalog.Remember{
 		Key: s.choiceKey(ctx, name, "the routing of records", request), Fingerprint: fingerprint, Note: routing, Renew: true, RulesBelow: by.next,
 	}
 	if err := s.meta.CheckUp(s.shardOf(w.route.target)); err != nil {
 		return "", err
 	}
-	s.stager.stageAndCommit(w)
+	s.committer.stage(w.request, w)
 	result, err := w.reply.One()
 	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
 		err = refusal(result)

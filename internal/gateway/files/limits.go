@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -40,8 +41,8 @@ func (s *Service) setLimits() {
 	s.receiver.draining = flow.NewSemaphore(s.rt, 16)
 
 	// These keep one access key from filling the queues on the way to the stores and the shards.
-	s.stager.admission = flow.NewShedder(s.rt, flow.Config{Capacity: int64(smallLimits.QueueWeight), Queue: mostWaiting, Wait: turnWait})
-	s.committer.stranded = limit(int64(smallLimits.QueueWeight/4), 0)
+	s.smallWrites = flow.NewShedder(s.rt, flow.Config{Capacity: appends.QueueBytes, Queue: mostWaiting, Wait: turnWait})
+	s.committer.stranded = limit(appends.QueueBytes/4, 0)
 	s.fetcher.fetches = flow.NewSemaphore(s.rt, 1024)
 	s.follows = limit(12<<10, 0) // Each may have a call waiting at a meta node, which takes 16,384 from a gateway.
 	for range s.meta.Shards() + 1 {
@@ -60,7 +61,7 @@ func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
 	for name, limit := range map[string]*flow.Limit{
 		"write_memory": s.receiver.smallMemory, "batch_memory": s.batchMemory, "read_memory": s.finder.memory,
 		"upload_memory": s.receiver.streamMemory, "read_ahead_memory": s.fetcher.readAheadMemory, "temporary_files": s.scratch.openFiles,
-		"decoding_memory": s.decodingMemory, "small_writes": s.stager.admission.Limit, "fetches": s.fetcher.fetches, "follows": s.follows,
+		"decoding_memory": s.decodingMemory, "small_writes": s.smallWrites.Limit, "fetches": s.fetcher.fetches, "follows": s.follows,
 		"listings": s.lister.listings, "long_layouts": s.finder.scans, "layout_requests": s.layouts, "stranded_writes": s.committer.stranded,
 		"ingest_memory": s.ingestMemory, "follow_memory": s.watcher.memory,
 	} {

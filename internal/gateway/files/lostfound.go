@@ -136,7 +136,7 @@ func (s *Service) linkStandIn(ctx context.Context, link *catalog.Target) error {
 		return err
 	}
 	request := &Request{Verb: catalog.Verb_VERB_LINK, Name: link.Name, Destination: standInName(link)}
-	w := write{request: request, route: s.newRoute(link), key: s.hashKey(request), term: s.meta.NewTerm(ctx, "")}
+	w := write{router: s.router, request: request, route: s.newRoute(link), key: s.hashKey(request), term: s.meta.NewTerm(ctx, "")}
 	w.route.lost = link.Pointer
 	_, err := s.committer.commit(ctx, &w)
 	return w.explain(err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 )
@@ -104,24 +105,24 @@ func (c *committer) dropReplayed(ctx context.Context, group *orderedAppends) err
 }
 
 func (c *committer) attemptTogether(ctx context.Context, group *orderedAppends) {
-	writes := make([]*write, len(group.appends))
+	writes := make([]appends.Write, len(group.appends))
 	for i, a := range group.appends {
 		a.route, writes[i] = group.route, &a.write
 		a.attempt++
 	}
 	if group.redirect.Outcome == catalog.Outcome_OUTCOME_FENCED {
-		for _, w := range writes {
-			w.body.releaseChunks()
+		for _, a := range group.appends {
+			a.body.releaseChunks()
 		}
-		c.stager.stageAndCommit(writes...)
+		c.stage(group.appends[0].request, writes...)
 		return
 	}
 	commands := make([]*catalog.Command, len(writes))
 	for i, w := range writes {
-		commands[i] = w.command(c.shardOf(group.route.target), c.session.Holder())
+		commands[i] = w.Command(c.shardOf(group.route.target), new(appends.Room))
 	}
 	reply := c.meta.Commit(ctx, c.shardOf(group.route.target), commands...)
 	for i, w := range writes {
-		w.reply = shareOf(reply, i)
+		w.Answered(appends.ShareOf(reply, i))
 	}
 }

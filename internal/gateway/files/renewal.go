@@ -32,7 +32,7 @@ type renewal struct {
 func (ro *router) beginRenewal(w *write) *renewal {
 	r := &renewal{router: ro, name: w.request.Name, term: w.term}
 	if w.request.IdempotencyKey != "" {
-		r.key = w.key
+		r.key = w.key[:]
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

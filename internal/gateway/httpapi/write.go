@@ -39,7 +39,7 @@ func (x *exchange) change(request *files.Request) (err error) {
 }
 
 func (x *exchange) withBody(verb catalog.Verb) *files.Request {
-	request := &files.Request{Verb: verb, Body: x.r.Body, Length: x.r.ContentLength}
+	request := &files.Request{Verb: verb, Body: x.r.Body, Length: x.r.ContentLength, Arrived: httpserver.BodyArrived(x.r)}
 	if x.digests != nil {
 		request.Verify = func() (*entry.Attributes, error) { return nil, x.digests.Verify() }
 	}

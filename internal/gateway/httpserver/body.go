@@ -48,6 +48,12 @@ func KeepPipeline(r *http.Request) {
 	}
 }
 
+// BodyArrived reports whether the rest of a request's body can be read without waiting for its client.
+func BodyArrived(r *http.Request) bool {
+	s := sessionOf(r)
+	return s != nil && s.body.unread >= 0 && s.body.unread <= int64(s.in.Buffered())
+}
+
 // begin takes the place of a request's body.
 func (b *body) begin(s *session, r *http.Request) {
 	if r.ContentLength == 0 {

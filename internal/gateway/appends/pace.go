@@ -1,4 +1,4 @@
-package files
+package appends
 
 import (
 	"sync/atomic"
@@ -70,3 +70,15 @@ func paceAt(load float64, writeTime time.Duration) time.Duration {
 }
 
 func shareOfWay(load, from, to float64) float64 { return min(max((load-from)/(to-from), 0), 1) }
+
+// A shipper's request touches several shards, so a round of its own costs the cluster more CPU than its bytes do. And
+// shippers gather records for a second before they send, so a few more milliseconds are nothing to them.
+const (
+	// Between these two rates, in steps a second, the pace rises from nothing to ingestPace. A request takes one or two steps.
+	lightIngest, heavyIngest = 100, 300
+	ingestPace               = 4 * time.Millisecond
+)
+
+func ingestPaceAt(load float64, _ time.Duration) time.Duration {
+	return time.Duration(shareOfWay(load, lightIngest, heavyIngest) * float64(ingestPace))
+}

@@ -1,0 +1,179 @@
+// Package appends is the way of every small write from its request to its commit. The writes of many
+// requests gather into a batch, and one goroutine takes that through two steps:
+//
+//  1. Its bytes are appended to a staging slab, on three stores.
+//  2. Each shard is sent its part of the batch, as one log entry.
+//
+// A request's own goroutine sleeps meanwhile, and is woken once, by its shard's reply. What a write
+// means, and what follows a refusal or a redirect, is up to package files.
+package appends
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/chunks"
+)
+
+const (
+	// SmallBytes is the most that a request may have and not be batched apart, so that it delays no short append.
+	SmallBytes = 64 << 10
+	// QueueBytes is the capacity that a Stager's admission must have.
+	QueueBytes = 32 << 20
+	// MostWrites bounds the writes of one request, and those of one log entry. So no entry keeps its
+	// shard busy for long, and an overloaded shard can take some of the writes and shed the others.
+	MostWrites = 1024
+)
+
+var (
+	smallLimits  = task.BatchLimits{Workers: 3, BatchWeight: 4 << 20, QueueWeight: QueueBytes}
+	mediumLimits = task.BatchLimits{Workers: 4, BatchWeight: 4 << 20, QueueWeight: 512 << 20}
+)
+
+// Reply is a shard's answer to some commands.
+type Reply = meta.Reply[*catalog.Result]
+
+// Write is one change, whose methods are called in this order. After a failure, Answered comes next.
+type Write interface {
+	// Plan returns its shard and its bytes, and about how long its command is. Without bytes it is a note (notes.go).
+	Plan() (shard uint32, data []byte, commandBytes int)
+	// Stored gives it the one chunk that has its bytes, which it must release.
+	Stored(chunk []chunks.Written)
+	// Command may use the room for what it returns.
+	Command(shard uint32, room *Room) *catalog.Command
+	Answered(Reply)
+}
+
+// Room is the memory for a usual command. A batch has those of all its writes in one allocation.
+type Room struct {
+	Command catalog.Command
+	Kind    catalog.Command_Change
+	Change  catalog.Change
+	Chunks  [1]*catalog.NewChunk
+}
+
+// Stager group-commits small writes.
+type Stager struct {
+	rt                      task.Runtime
+	meta                    *meta.Client
+	admission               *flow.Shedder
+	small, medium, ingested queue
+	notes                   noteQueue
+	noteWrites              func(now time.Duration, count int)
+}
+
+// queue gathers one kind of request into batches. A nil request only makes sure that a batch comes.
+type queue struct {
+	*task.Batcher[*request]
+	pacer pacer
+}
+
+// NewStager returns a Stager that tells noteWrites of each batch.
+func NewStager(rt task.Runtime, metadata *meta.Client, data *chunks.Client, admission *flow.Shedder, noteWrites func(now time.Duration, count int)) *Stager {
+	s := &Stager{rt: rt, meta: metadata, admission: admission, noteWrites: noteWrites}
+	s.open(&s.small, data, smallLimits, paceAt)
+	s.open(&s.medium, data, mediumLimits, func(float64, time.Duration) time.Duration { return 0 })
+	s.open(&s.ingested, data, mediumLimits, ingestPaceAt)
+	return s
+}
+
+func (s *Stager) open(q *queue, data *chunks.Client, limits task.BatchLimits, paceAt func(load float64, writeTime time.Duration) time.Duration) {
+	q.pacer = pacer{rt: s.rt, meta: s.meta, writeTime: task.NewQuantile(2, moderatePace), at: paceAt}
+	limits.Pace = q.pacer.pace
+	slabWriters := make([]*chunks.SlabWriter, limits.Workers)
+	for i := range slabWriters {
+		slabWriters[i] = data.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)
+	}
+	q.Batcher = task.NewBatcher(s.rt, limits, func(worker int, requests []*request) {
+		q.pacer.writeTime.Note(min(s.runBatch(slabWriters[worker], requests), longestPace))
+	})
+}
+
+// Commit stages the writes of one request, and makes one attempt to commit them. They travel to one
+// slab, and those for one shard share a log entry, in order. It returns when all are answered.
+func (s *Stager) Commit(key flow.Key, writes ...Write) {
+	r := newRequest(writes)
+	// This one limit protects two queues: the batcher's, and a shard's. The shard's is an eighth
+	// as long, so commands count eightfold. A medium write's bytes are bounded by its memory.
+	if r.bytes > SmallBytes {
+		s.serve(r, &s.medium, key, 8*r.commandBytes)
+	} else {
+		s.serve(r, &s.small, key, 8*r.commandBytes+r.bytes)
+	}
+}
+
+// CommitIngested is Commit for a log shipper, which can wait longer for company.
+func (s *Stager) CommitIngested(key flow.Key, writes ...Write) {
+	r := newRequest(writes)
+	s.serve(r, &s.ingested, key, 8*r.commandBytes)
+}
+
+func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
+	permit, err := s.admission.Acquire(context.Background(), key, int64(min(weight, QueueBytes/2)))
+	if err != nil {
+		refuse(r.writes, flow.ErrOverloaded)
+		return
+	}
+	defer permit.Release()
+	q.pacer.begin()
+	defer q.pacer.end()
+	if r.bytes == 0 {
+		s.notes.add(r.writes)
+		q.Add(nil, 1) // If the queue is full, a batch comes anyway.
+	} else if !q.Add(r, r.bytes+r.commandBytes) {
+		refuse(r.writes, flow.ErrOverloaded)
+	}
+	// The chunks must be released even if the client has gone, so this waits for them.
+	s.rt.Wait(context.Background(), r.done, task.Forever)
+	*r = request{done: r.done}
+	requests.Put(r)
+}
+
+// request is the writes of one call. Nobody else may touch it once they are all answered.
+type request struct {
+	writes              []planned
+	bytes, commandBytes int
+	unanswered          atomic.Int32
+	done                task.Signal
+	// single spares most requests a slice of their own.
+	single [1]planned
+}
+
+// planned is a write in a batch.
+type planned struct {
+	Write
+	request *request
+	shard   uint32
+	data    []byte
+}
+
+var requests = sync.Pool{New: func() any { return &request{done: task.NewSignal()} }}
+
+func newRequest(writes []Write) *request {
+	r := requests.Get().(*request)
+	r.writes = r.single[:0]
+	for _, w := range writes {
+		shard, data, commandBytes := w.Plan()
+		r.writes, r.bytes, r.commandBytes = append(r.writes, planned{w, r, shard, data}), r.bytes+len(data), r.commandBytes+commandBytes
+	}
+	r.unanswered.Store(int32(len(writes)))
+	return r
+}
+
+func (w planned) finish(reply Reply) {
+	if w.Answered(reply); w.request.unanswered.Add(-1) == 0 {
+		w.request.done.Notify()
+	}
+}
+
+func refuse(writes []planned, err error) {
+	for _, w := range writes {
+		w.finish(Reply{Err: err})
+	}
+}
