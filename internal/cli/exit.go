@@ -29,7 +29,7 @@ const exitCodeHelp = `Exit codes:
   0  done                  3  no such file or bucket    6  cluster unavailable
   1  any other failure     4  conflict or condition     7  a write's outcome is unknown
   2  wrong command line    5  token refused             8  a check found trouble or damage
-                                                        9  append left some input unstored
+                                                        9  some input or files were left out
                                                        10  a file's bytes are lost`
 
 // errUnhealthy ends a verb that did its work and found trouble.
@@ -46,7 +46,7 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 	}
 	switch {
-	case is(errIncomplete):
+	case is(errIncomplete, errLeftOut):
 		return exitIncomplete, ""
 	case errors.As(err, new(usageError)):
 		return exitUsage, fmt.Sprintf("See %q.", cmd.CommandPath()+" --help")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"io"
 	"os"
 	"os/signal"
@@ -10,10 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/mirror"
 )
 
 func (a *app) getCommand() *cobra.Command {
-	return &cobra.Command{
+	var tree treeFlags
+	cmd := &cobra.Command{
 		Use:   "get NAME [LOCAL]",
 		Short: "Download one version of a file",
 		Long: `Download one version of a file. LOCAL is replaced only once the download is whole,
@@ -23,6 +26,9 @@ symbolic link, its target is replaced. A device or a pipe is written as the byte
 		ValidArgsFunction: completeEach(a.completeName, nil),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			local := argumentOr(args, 1, ".")
+			if tree.recursive {
+				return a.copyTree(cmd, tree, mirror.Job{}, local, args[0], planGet)
+			}
 			if info, err := os.Stat(local); err == nil && info.IsDir() {
 				local = filepath.Join(local, path.Base(args[0]))
 			}
@@ -38,6 +44,16 @@ symbolic link, its target is replaced. A device or a pipe is written as the byte
 			})
 		},
 	}
+	tree.registerRecursive(cmd, "get the files below NAME into the folder LOCAL, as sync does")
+	return cmd
+}
+
+func planGet(ctx context.Context, job mirror.Job) (*mirror.Plan, error) {
+	plan, err := mirror.PlanDownload(ctx, job)
+	if err == nil && plan.Sources == 0 && job.Prefix != "" {
+		return nil, errNoFiles(job.Bucket + "/" + job.Prefix)
+	}
+	return plan, err
 }
 
 func isStandardOutput(local string) bool {

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"fernhill.example/quarry/internal/localtree"
 )
 
 // maxSymlinks is as many as Linux follows.
@@ -52,7 +54,7 @@ func replaceLocal(path string, content io.Reader) error {
 	}
 	defer os.Remove(partial.Name())
 	if _, err = io.Copy(partial, content); err == nil && old != nil {
-		err = copyPermissions(partial, path, old)
+		err = localtree.CopyPermissions(partial, path, old)
 	}
 	if err == nil {
 		err = partial.Sync() // Or a power cut could leave the name with neither content.

@@ -30,6 +30,11 @@ func transferProgress(cmd *cobra.Command, label string, total int64) progress {
 		decor.AverageSpeed(decor.SizeB1024(0), "% .1f  "), decor.AverageETA(decor.ET_STYLE_GO))
 }
 
+// countProgress shows things being done.
+func countProgress(cmd *cobra.Command, label string, total int64) progress {
+	return startProgress(cmd, label, total, mpb.BarStyle(), decor.CountersNoUnit("%d / %d  "), decor.AverageETA(decor.ET_STYLE_GO))
+}
+
 // waitProgress shows that the cluster is at work.
 func waitProgress(cmd *cobra.Command, label string) progress {
 	return startProgress(cmd, label, 0, mpb.SpinnerStyle(), decor.Elapsed(decor.ET_STYLE_GO))

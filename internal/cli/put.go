@@ -7,10 +7,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/mirror"
 )
 
 func (a *app) putCommand() *cobra.Command {
 	var lifetime expiryFlags
+	var tree treeFlags
 	var ifAbsent bool
 	var ifMatch, mediaType string
 	cmd := &cobra.Command{
@@ -18,6 +20,7 @@ func (a *app) putCommand() *cobra.Command {
 		Short: "Create a file, or replace its content atomically",
 		Example: `  quarry put report.pdf
   quarry put report.pdf default/reports/ --ttl 30d
+  quarry put -r ./site default/www
   tar c src | quarry put - default/backups/src.tar`,
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeEach(nil, a.completeName),
@@ -28,6 +31,18 @@ func (a *app) putCommand() *cobra.Command {
 				return err
 			}
 			options := []client.WriteOption{client.WithExpiry(expiry)}
+			if tree.recursive {
+				job := mirror.Job{Options: options, TypeOf: func(path string) string { return cmp.Or(mediaType, mediaTypeOf(path)) }}
+				if ifAbsent {
+					job.Existing = mirror.Keep
+				} else if expiry != client.ByRule() || mediaType != "" { // They must hold for each file.
+					job.Existing = mirror.Rewrite
+				}
+				if len(args) < 2 {
+					return usagef("-r needs a NAME, below which the folder's files go")
+				}
+				return a.copyTree(cmd, tree, job, local, name, mirror.PlanUpload)
+			}
 			if ifAbsent {
 				options = append(options, client.IfAbsent())
 			}
@@ -61,5 +76,7 @@ func (a *app) putCommand() *cobra.Command {
 	cmd.Flags().StringVar(&ifMatch, "if-match", "", "fail unless the content has this `etag`")
 	cmd.Flags().StringVar(&mediaType, "type", "", "the file's media `type` (default by the extension of NAME, or else of LOCAL)")
 	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-match")
+	tree.registerRecursive(cmd, "put the files of the folder LOCAL below NAME, as sync does")
+	cmd.MarkFlagsMutuallyExclusive("recursive", "if-match")
 	return cmd
 }

@@ -1,28 +1,66 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/mirror"
 )
 
 func (a *app) rmCommand() *cobra.Command {
 	var force bool
+	var tree treeFlags
+	forgive := func(err error) error {
+		if force && errors.Is(err, client.ErrNotFound) {
+			return nil
+		}
+		return err
+	}
 	cmd := &cobra.Command{
 		Use:               "rm NAME...",
 		Short:             "Remove names; a file goes with its last one",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.completeName,
-		RunE: a.forEachFile(func(cmd *cobra.Command, file client.File) error {
-			err := file.Delete(cmd.Context())
-			if force && errors.Is(err, client.ErrNotFound) {
-				return nil
+		RunE: func(cmd *cobra.Command, names []string) error {
+			if !tree.recursive {
+				return a.withFiles(cmd, names, func(file client.File) error { return forgive(file.Delete(cmd.Context())) })
 			}
-			return err
-		}),
+			for _, name := range names {
+				err := a.withTree(cmd, tree, func(ctx context.Context, c *client.Client) (*mirror.Plan, error) { return planRemoval(ctx, c, name) })
+				if forgive(err) != nil {
+					return err
+				}
+			}
+			return nil
+		},
 	}
 	cmd.Flags().BoolVarP(&force, "force", "f", false, "ignore names that do not exist")
+	tree.registerRecursive(cmd, "also remove all that begins with NAME and a slash")
 	return cmd
+}
+
+func planRemoval(ctx context.Context, c *client.Client, name string) (*mirror.Plan, error) {
+	full, err := qualify(ctx, c, name)
+	if err != nil {
+		return nil, err
+	} else if full == name+"/" {
+		return nil, usagef("%s is a bucket: write %[1]s/ to remove all files in it, or %s/%[1]s for a folder of that name", name, client.DefaultBucket)
+	}
+	bucket, key, err := cutPrefix(full)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := mirror.PlanRemoval(ctx, c, bucket, key)
+	if err == nil && plan.Steps() == 0 && key != "" {
+		return nil, errNoFiles(full)
+	}
+	return plan, err
+}
+
+func errNoFiles(name string) error {
+	return fmt.Errorf("%s: %w", name, &client.Error{Code: client.ErrNotFound, Message: "there are no files below it"})
 }

@@ -99,12 +99,12 @@ there is one of that name, and otherwise a key in the bucket "default".
 			root.AddCommand(command)
 		}
 	}
-	group("Read and write", a.putCommand(), a.getCommand(), a.catCommand(), a.appendCommand(), a.tailCommand(), a.grepCommand(), a.truncateCommand())
-	group("Manage files", a.lsCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
+	group("Read and write", a.putCommand(), a.getCommand(), a.syncCommand(), a.catCommand(), a.appendCommand(), a.tailCommand(), a.grepCommand(), a.truncateCommand())
+	group("Manage files", a.lsCommand(), a.duCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
 		a.expireCommand(), a.shareCommand(), a.tierCommand(), a.bucketCommand())
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())
 	group("Back up", a.backupCommand(), a.restoreCommand())
-	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.upgradeCommand(), a.syncCommand(), a.recoverCommand())
+	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.upgradeCommand(), a.recoverCommand())
 	group("Run one node", roleCommands()...)
 	readValuesStrictly(root)
 	return root

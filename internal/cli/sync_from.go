@@ -13,27 +13,6 @@ import (
 	"fernhill.example/quarry/internal/restore"
 )
 
-func (a *app) syncCommand() *cobra.Command {
-	var from string
-	var options migrate.Options
-	cmd := &cobra.Command{
-		Use:   "sync --from OTHER/cluster.json",
-		Short: "Copy all of another cluster, of any release, into this one",
-		Long: `Copy the buckets, rules and files of another running cluster, with their links, types, metadata,
-expiry and tier, and read each file back to verify it. It needs the admin tokens of both clusters,
-and writes nothing to the other one. Run it again to resume, or with --overwrite to bring what has changed.`,
-		Args: cobra.NoArgs,
-		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error { return a.syncFrom(cmd, c, from, options) }),
-	}
-	flags := cmd.Flags()
-	flags.StringVar(&from, "from", "", "`path` of the other cluster's cluster.json")
-	flags.BoolVar(&options.Overwrite, "overwrite", false, "replace rules and files that differ, unless the file here was written later")
-	flags.BoolVar(&options.Delete, "delete", false, "delete the files that the other cluster lacks, in the buckets that it has")
-	flags.BoolVar(&options.Quick, "quick", false, "compare no bytes of the files that an earlier run has copied")
-	_ = cmd.MarkFlagRequired("from") // It exists.
-	return cmd
-}
-
 func (a *app) syncFrom(cmd *cobra.Command, c *client.Client, path string, options migrate.Options) error {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = fileIn(path)

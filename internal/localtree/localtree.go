@@ -78,16 +78,22 @@ func (t *Tree) Close() (err error) {
 	return errors.Join(err, t.lock.Close(), t.root.Close())
 }
 
-func check(key string) error {
+// Check fails unless a key can be a path.
+func Check(key string) error {
 	if !fs.ValidPath(key) || key == "." || strings.ContainsRune(key, 0) {
 		return ErrNoPath
+	} else if IsPartial(path.Base(key)) {
+		return fmt.Errorf("a name that begins with %s is that of an unfinished download", partialPrefix)
 	}
 	return nil
 }
 
+// IsPartial reports whether a file's own name is one under which a Tree writes.
+func IsPartial(base string) bool { return strings.HasPrefix(base, partialPrefix) }
+
 // Stat describes what has a key's path, and follows no symbolic link at its end.
 func (t *Tree) Stat(key string) (fs.FileInfo, error) {
-	if err := check(key); err != nil {
+	if err := Check(key); err != nil {
 		return nil, err
 	}
 	return t.root.Lstat(key)
@@ -95,7 +101,7 @@ func (t *Tree) Stat(key string) (fs.FileInfo, error) {
 
 // MakeFolder makes the folder of a key, and those above it.
 func (t *Tree) MakeFolder(key string) error {
-	if err := check(key); err != nil {
+	if err := Check(key); err != nil {
 		return err
 	}
 	return t.makeFolder(key)
@@ -118,7 +124,7 @@ func (t *Tree) makeFolder(name string) error {
 	return nil
 }
 
-// Write puts content at a key's path, whole or not at all, also after a power cut.
+// Write puts content at a key's path, whole or not at all, also after a power cut. It keeps the permissions of a file that it replaces.
 func (t *Tree) Write(key string, content io.Reader, modified time.Time, existing Existing) error {
 	return t.Fill(key, modified, existing, func(file *os.File) error {
 		buffer := copyBuffers.Get().(*[copyBytes]byte)
@@ -131,11 +137,20 @@ func (t *Tree) Write(key string, content io.Reader, modified time.Time, existing
 // Fill is Write for a caller that fills a new, empty file itself.
 func (t *Tree) Fill(key string, modified time.Time, existing Existing, fill func(*os.File) error) error {
 	return t.place(key, existing, func(partial string) error {
-		file, err := t.root.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		mode := os.FileMode(0o666)
+		old, err := t.root.Lstat(key)
+		replaces := err == nil && old.Mode().IsRegular()
+		if replaces {
+			mode = 0o600
+		}
+		file, err := t.root.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 		if err != nil {
 			return err
 		}
-		if err = fill(file); err == nil {
+		if err = fill(file); err == nil && replaces {
+			err = CopyPermissions(file, t.root.Name()+"/"+key, old)
+		}
+		if err == nil {
 			err = t.root.Chtimes(partial, modified, modified)
 		}
 		if err == nil {
@@ -143,6 +158,27 @@ func (t *Tree) Fill(key string, modified time.Time, existing Existing, fill func
 		}
 		return errors.Join(err, file.Close())
 	})
+}
+
+// OpenToAppend opens a file that exists.
+func (t *Tree) OpenToAppend(key string) (*os.File, error) {
+	return t.root.OpenFile(key, os.O_WRONLY|os.O_APPEND|unix.O_NONBLOCK, 0)
+}
+
+// SetTime sets a file's time of modification.
+func (t *Tree) SetTime(key string, modified time.Time) error {
+	return t.root.Chtimes(key, time.Time{}, modified)
+}
+
+// Remove removes a file, or a folder that is empty.
+func (t *Tree) Remove(key string) error {
+	err := t.root.Remove(key)
+	if err == nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.changed, key)
+	}
+	return err
 }
 
 // Link gives a file a further name, unless it has that already.
@@ -160,7 +196,7 @@ func (t *Tree) Link(key, newKey string, existing Existing) error {
 // place makes a file under a name of its own, and then moves it. That name depends
 // only on the key, so the next attempt removes what one that was killed has left.
 func (t *Tree) place(key string, existing Existing, create func(partial string) error) error {
-	if err := check(key); err != nil {
+	if err := Check(key); err != nil {
 		return err
 	}
 	if err := t.makeFolder(path.Dir(key)); err != nil {

@@ -1,4 +1,4 @@
-package cli
+package localtree
 
 import (
 	"io/fs"
@@ -9,8 +9,8 @@ import (
 // acl is a file's access control list as Linux stores it, or empty.
 type acl []byte
 
-// copyPermissions keeps the owner and the group where it may.
-func copyPermissions(file *os.File, oldPath string, old fs.FileInfo) error {
+// CopyPermissions keeps the owner and the group where it may.
+func CopyPermissions(file *os.File, oldPath string, old fs.FileInfo) error {
 	list, err := readACL(oldPath)
 	if err != nil {
 		return err

@@ -1,0 +1,144 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/localtree"
+)
+
+// errReplace says that a local file cannot be brought up to date in place.
+var errReplace = errors.New("the file must be replaced")
+
+// download replaces the whole file once an attempt has lost a race.
+func (r *run) download(ctx context.Context, s step, attempt int) (Outcome, error) {
+	outcome := Outcome{Result: Created, Bytes: s.there.Size}
+	if s.here != nil {
+		if outcome.Result = Replaced; attempt == 0 {
+			if outcome, err := r.updateHere(ctx, s); !errors.Is(err, errReplace) {
+				return outcome, err
+			}
+		}
+	}
+	if r.preview {
+		return outcome, nil
+	}
+	reader, err := r.job.file(s.path).Open(ctx)
+	if err != nil {
+		return outcome, err
+	}
+	defer reader.Close()
+	got, content := s.timed(reader.Info()), &summedReader{source: reader, observer: r.observer}
+	if err := r.tree.Write(s.path, content, got.Time(), localtree.Replace); err != nil {
+		return outcome, err
+	}
+	r.noteDownload(s.path, got, content.sum)
+	outcome.Bytes = got.Size
+	return outcome, nil
+}
+
+// timed describes a version that was read. Only the listing has the fractions of its time.
+func (s step) timed(info client.Info) *client.Entry {
+	if got := entryOf(info); versionOf(got) != versionOf(s.there) {
+		return got
+	}
+	return s.there
+}
+
+// noteDownload notes nothing if another program has written to the file already.
+func (r *run) noteDownload(name string, got *client.Entry, s sum) {
+	f, err := r.root.Open(name)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	here, _, err := statFile(f)
+	if err == nil && here.Size == got.Size && got.Time().Sub(time.Unix(0, here.Modified)).Abs() < coarseTick {
+		r.ledger.note(name, match{here, versionOf(got), s})
+	}
+}
+
+// updateHere adds the tail and the time to a local file that is a beginning of the one in the cluster.
+func (r *run) updateHere(ctx context.Context, s step) (outcome Outcome, err error) {
+	f, err := openLocal(r.root, s.path)
+	if err != nil {
+		return outcome, errReplace
+	}
+	defer f.close()
+	common, err := r.compare(ctx, s, f, f.Size)
+	if err != nil {
+		return outcome, err
+	} else if common == nil {
+		return outcome, errReplace
+	}
+	got := s.timed(common.info)
+	outcome = Outcome{Result: Unchanged, Bytes: got.Size - f.Size}
+	if outcome.Bytes > 0 {
+		outcome.Result = Extended
+	} else if !got.Time().Equal(f.mtime()) {
+		outcome.Result = Retimed
+	}
+	// Its other names may lie outside the folder, or be those of a snapshot.
+	if now, names, err := statFile(f.file); err != nil || now != f.stamp || names > 1 && outcome.Result != Unchanged {
+		return outcome, errReplace
+	} else if r.preview {
+		return outcome, nil
+	}
+	switch outcome.Result {
+	case Extended:
+		err = r.appendHere(ctx, s.path, f, common)
+	case Retimed:
+		if r.tree.SetTime(s.path, got.Time()) != nil {
+			return outcome, errReplace
+		}
+	default:
+		r.ledger.note(s.path, match{f.stamp, versionOf(got), common.sum})
+		return outcome, nil
+	}
+	if err == nil && outcome.Result == Extended {
+		err = r.tree.SetTime(s.path, got.Time())
+	}
+	if err == nil {
+		r.noteDownload(s.path, got, common.sum)
+	}
+	return outcome, err
+}
+
+// appendHere continues the beginning and its sum to the end of its version. If it fails, the file is a longer beginning.
+func (r *run) appendHere(ctx context.Context, name string, f *localFile, common *beginning) error {
+	file, err := r.tree.OpenToAppend(name)
+	if err != nil {
+		return errReplace
+	}
+	defer file.Close()
+	reader, err := r.job.file(name).OpenRange(ctx, f.Size, common.info.Size-f.Size)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if now, _, err := statFile(file); err != nil || now != f.stamp || !reader.Info().Extends(common.info) {
+		return client.ErrChanged
+	}
+	tail := &summedReader{source: reader, observer: r.observer, sum: common.sum}
+	if _, err := io.Copy(file, tail); err != nil {
+		return err
+	}
+	common.sum = tail.sum
+	return file.Sync()
+}
+
+type summedReader struct {
+	source   io.Reader
+	observer Observer
+	sum      sum
+}
+
+func (s *summedReader) Read(into []byte) (int, error) {
+	n, err := s.source.Read(into)
+	_, _ = s.sum.Write(into[:n])
+	s.observer.Moved(int64(n))
+	return n, err
+}

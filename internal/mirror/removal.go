@@ -1,0 +1,52 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"strings"
+
+	"fernhill.example/quarry/client"
+)
+
+// AsFolder ends a prefix at a slash, so that "logs" does not take in "logs-old".
+func AsFolder(prefix string) string {
+	if prefix == "" || strings.HasSuffix(prefix, "/") {
+		return prefix
+	}
+	return prefix + "/"
+}
+
+// ListNamed yields the file that has a name, if any, and then the files of the folder that has it.
+func ListNamed(ctx context.Context, c *client.Client, bucket, name string) iter.Seq2[client.Entry, error] {
+	return func(yield func(client.Entry, error) bool) {
+		explain := func(entry client.Entry, err error) bool {
+			if err != nil {
+				err = fmt.Errorf("list %s: %w", c.File(bucket, name), err)
+			}
+			return yield(entry, err) && err == nil
+		}
+		if name != AsFolder(name) {
+			switch page, err := c.ListPage(ctx, bucket, name, "", 1); {
+			case err != nil:
+				explain(client.Entry{}, err)
+				return
+			case len(page.Files) > 0 && page.Files[0].Key == name && !yield(page.Files[0], nil):
+				return
+			}
+		}
+		c.List(ctx, bucket, AsFolder(name))(explain)
+	}
+}
+
+// PlanRemoval deletes what [ListNamed] finds. Its paths are whole keys.
+func PlanRemoval(ctx context.Context, c *client.Client, bucket, name string) (*Plan, error) {
+	p := &Plan{job: Job{Client: c, Bucket: bucket}, ledger: new(ledger)}
+	for entry, err := range ListNamed(ctx, c, bucket, name) {
+		if err != nil {
+			return nil, err
+		}
+		p.deletions = append(p.deletions, step{action: deleteFile, path: entry.Key})
+	}
+	return p, nil
+}

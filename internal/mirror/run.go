@@ -1,0 +1,208 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/localtree"
+)
+
+// Steps share a budget, which bounds the requests and the memory in use: 2,048 tiny
+// files that go in batches, or 64 requests of their own, or 8 large files.
+const (
+	budget        = 2048
+	requestWeight = budget / 64
+	largeWeight   = budget / 8
+	largeBytes    = 4 << 20
+	// attempts is how often a file is tried that keeps being rewritten.
+	attempts = 3
+)
+
+type run struct {
+	*Plan
+	observer Observer
+	// root is nil if there is no folder. A preview has no tree, and writes nothing.
+	root      *os.Root
+	tree      *localtree.Tree
+	preview   bool
+	batcher   *client.Batcher
+	openFiles *semaphore.Weighted
+
+	mu     sync.Mutex
+	failed bool
+}
+
+// Preview tells what Run would do. It reads as much as that, and changes nothing.
+func (p *Plan) Preview(ctx context.Context, observer Observer) error {
+	return (&run{Plan: p, observer: observer, preview: true}).all(ctx)
+}
+
+// Run carries the plan out. A file that fails costs only itself, and the deletions. Each file is whole
+// at any moment, so a run may be interrupted, and a new plan goes on from there.
+func (p *Plan) Run(ctx context.Context, observer Observer) (err error) {
+	r := &run{Plan: p, observer: observer}
+	if p.way == down {
+		if r.tree, err = localtree.Open(p.job.Folder); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, r.tree.Close()) }()
+		for _, name := range p.partials {
+			_ = r.tree.Remove(name) // It is only in the way of a deletion, which then says so.
+		}
+	}
+	p.ledger.open()
+	defer p.ledger.close()
+	return r.all(ctx)
+}
+
+func (r *run) all(ctx context.Context) (err error) {
+	r.batcher, r.openFiles = r.job.Client.Batcher(), semaphore.NewWeighted(budget/requestWeight)
+	if r.job.Folder != "" {
+		if r.root, err = os.OpenRoot(r.job.Folder); err == nil {
+			defer r.root.Close()
+		} else if !r.preview || r.way == up {
+			return err
+		}
+	}
+	for _, problem := range r.problems {
+		r.report(problem)
+	}
+	if err := r.delete(ctx, r.clearing); err != nil {
+		return err
+	}
+	if err := r.each(ctx, r.copies); err != nil {
+		return err
+	}
+	if r.withheld || r.failed && len(r.deletions) > 0 {
+		return ErrNotDeleted
+	}
+	return r.delete(ctx, r.deletions)
+}
+
+// delete takes the folders last, and the inner ones first.
+func (r *run) delete(ctx context.Context, steps []step) error {
+	if err := r.each(ctx, slices.DeleteFunc(slices.Clone(steps), func(s step) bool { return s.action == deleteFolder })); err != nil {
+		return err
+	}
+	for _, s := range slices.Backward(steps) {
+		if s.action == deleteFolder {
+			if err := r.do(ctx, s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *run) each(parent context.Context, steps []step) error {
+	group, ctx := errgroup.WithContext(parent)
+	room := semaphore.NewWeighted(budget)
+	for _, s := range steps {
+		weight := r.weight(s)
+		if room.Acquire(ctx, weight) != nil {
+			break
+		}
+		group.Go(func() error {
+			defer room.Release(weight)
+			return r.do(ctx, s)
+		})
+	}
+	if err := group.Wait(); parent.Err() == nil {
+		return err
+	}
+	return context.Cause(parent)
+}
+
+func (r *run) weight(s step) int64 {
+	switch {
+	case s.action != copyFile:
+	case r.way == up && s.there == nil && fitsBatch(s.here.Size):
+		return 1 + s.here.Size>>15
+	case r.way == up && s.here.Size > largeBytes, r.way == down && s.there.Size > largeBytes:
+		return largeWeight
+	}
+	return requestWeight
+}
+
+// do returns an error only if the other steps would meet it too.
+func (r *run) do(ctx context.Context, s step) error {
+	var outcome Outcome
+	var err error
+	for attempt := range attempts {
+		if outcome, err = r.attempt(ctx, s, attempt); !isAny(err, errRewritten, client.ErrChanged, client.ErrPreconditionFailed) {
+			break
+		}
+	}
+	switch {
+	case err == nil:
+	case ctx.Err() != nil,
+		isAny(err, client.ErrUnavailable, client.ErrOverloaded, client.ErrUnknownOutcome, client.ErrNoSpace, client.ErrNoSuchBucket, client.ErrUnauthorized, client.ErrExpiryInPast),
+		isAny(err, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS),
+		errors.Is(err, client.ErrForbidden) && (s.there == nil || s.there.FileID != ""): // Otherwise it is a link from another bucket.
+		return err
+	case errors.Is(err, client.ErrNotFound), r.way == up && errors.Is(err, fs.ErrNotExist):
+		outcome = Outcome{Result: Gone}
+	default:
+		outcome = Outcome{Result: Failed, Err: causeOf(err)}
+	}
+	if outcome.Path = s.path; s.action == deleteFolder {
+		outcome.Path += "/"
+	}
+	r.report(outcome)
+	return nil
+}
+
+func (r *run) attempt(ctx context.Context, s step, attempt int) (Outcome, error) {
+	switch {
+	case s.action == copyFile && r.way == up:
+		return r.upload(ctx, s, attempt)
+	case s.action == copyFile:
+		return r.download(ctx, s, attempt)
+	case s.action == makeFolder && r.preview:
+		return Outcome{Result: Created}, nil
+	case s.action == makeFolder:
+		return Outcome{Result: Created}, r.tree.MakeFolder(s.path[:len(s.path)-1])
+	case r.preview:
+		return Outcome{Result: Deleted}, nil
+	case r.way == up:
+		return r.deleteThere(ctx, s)
+	}
+	switch err := r.tree.Remove(s.path); {
+	case errors.Is(err, fs.ErrNotExist):
+		return Outcome{Result: Gone}, nil
+	case errors.Is(err, syscall.ENOTEMPTY): // It has a symbolic link or the like, or a new file.
+		return Outcome{Result: Unchanged}, nil
+	default:
+		return Outcome{Result: Deleted}, err
+	}
+}
+
+// deleteThere spares a file that has come back to the folder since the scan, as one does that is being rotated.
+func (r *run) deleteThere(ctx context.Context, s step) (Outcome, error) {
+	if r.root != nil {
+		if info, err := r.root.Lstat(s.path); err == nil && info.Mode().IsRegular() && localtree.Check(s.path) == nil {
+			return Outcome{Result: Unchanged}, nil
+		}
+	}
+	return Outcome{Result: Deleted}, r.job.file(s.path).Delete(ctx)
+}
+
+func (r *run) report(outcome Outcome) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.failed = r.failed || outcome.Result == Failed
+	r.observer.Outcome(outcome)
+}
+
+func isAny(err error, targets ...error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+}

@@ -1,0 +1,211 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"fernhill.example/quarry/client"
+)
+
+// pieceBytes is how much of a tail one append takes.
+const pieceBytes = 16 << 20
+
+// fitsBatch is true of the new files that are created by an append, many to a request.
+func fitsBatch(size int64) bool { return size > 0 && size <= 256<<10 }
+
+// upload replaces the whole file once an attempt has lost a race.
+func (r *run) upload(ctx context.Context, s step, attempt int) (Outcome, error) {
+	if s.there == nil && attempt == 0 && fitsBatch(s.here.Size) && !r.preview {
+		if outcome, err := r.createInBatch(ctx, s.path); !errors.Is(err, errNotSmall) {
+			return outcome, err
+		}
+	}
+	if err := r.openFiles.Acquire(ctx, 1); err != nil {
+		return Outcome{}, err
+	}
+	defer r.openFiles.Release(1)
+	f, err := openLocal(r.root, s.path)
+	if err != nil {
+		return Outcome{}, err
+	}
+	defer f.close()
+	if s.there != nil && attempt == 0 && r.job.Existing == Update {
+		if common, err := r.compare(ctx, s, f, s.there.Size); err != nil && !errors.Is(err, client.ErrDataLost) {
+			return Outcome{}, err
+		} else if common != nil && common.info.Size == common.size {
+			return r.extendThere(ctx, s.path, f, common)
+		}
+	}
+	outcome := Outcome{Result: Replaced, Bytes: f.Size}
+	if s.there == nil {
+		outcome.Result = Created
+	}
+	if r.preview {
+		return outcome, nil
+	}
+	if err = r.put(ctx, s.path, f); r.job.Existing == Keep && errors.Is(err, client.ErrPreconditionFailed) {
+		return Outcome{Result: Unchanged}, nil
+	}
+	return outcome, err
+}
+
+func (r *run) optionsFor(name string, f *localFile) []client.WriteOption {
+	options := append(slices.Clip(r.job.Options), client.WithMtime(f.mtime()))
+	if mediaType := r.job.TypeOf(name); mediaType != "" {
+		options = append(options, client.WithContentType(mediaType))
+	}
+	if r.job.Existing == Keep {
+		options = append(options, client.IfAbsent())
+	}
+	return options
+}
+
+// noteUpload notes the version that a write with the file's time has made.
+func (r *run) noteUpload(name string, f *localFile, info client.Info, s sum) {
+	info.Mtime = f.mtime()
+	r.ledger.note(name, match{f.stamp, versionOf(entryOf(info)), s})
+}
+
+var errNotSmall = errors.New("the file no longer fits a batch")
+
+func (r *run) createInBatch(ctx context.Context, name string) (Outcome, error) {
+	f, data, s, err := r.readSmall(ctx, name)
+	if err != nil {
+		return Outcome{}, err
+	}
+	appended, err := r.batcher.Append(ctx, r.job.file(name), data, append(r.optionsFor(name, f), client.IfAbsent())...)
+	if err == nil {
+		r.noteUpload(name, f, appended.Info, s)
+		r.observer.Moved(f.Size)
+	}
+	return Outcome{Result: Created, Bytes: f.Size}, err
+}
+
+// readSmall keeps few files open, although thousands wait for their batches.
+func (r *run) readSmall(ctx context.Context, name string) (f *localFile, data []byte, s sum, err error) {
+	if err := r.openFiles.Acquire(ctx, 1); err != nil {
+		return nil, nil, s, err
+	}
+	defer r.openFiles.Release(1)
+	if f, err = openLocal(r.root, name); err != nil {
+		return nil, nil, s, err
+	}
+	defer f.close()
+	if !fitsBatch(f.Size) {
+		return nil, nil, s, errNotSmall
+	}
+	data = make([]byte, f.Size)
+	if err := f.readAt(data, 0); err != nil {
+		return nil, nil, s, err
+	}
+	_, _ = s.Write(data)
+	return f, data, s, f.confirm(ctx, s)
+}
+
+func (r *run) put(ctx context.Context, name string, f *localFile) error {
+	var last atomic.Pointer[confirmedReader]
+	last.Store(new(confirmedReader))
+	info, err := r.job.file(name).PutFrom(ctx, f.Size, func() io.Reader {
+		reader := &confirmedReader{ctx: ctx, f: f, observer: r.observer}
+		last.Store(reader)
+		return reader
+	}, r.optionsFor(name, f)...)
+	switch reader := last.Load(); {
+	case err == nil && reader.offset == f.Size:
+		r.noteUpload(name, f, info, reader.sum)
+	case err != nil && reader.err != nil:
+		return reader.err
+	}
+	return err
+}
+
+// confirmedReader holds a file's last bytes back until it has confirmed all, so that no mix of two versions is stored.
+type confirmedReader struct {
+	ctx      context.Context
+	f        *localFile
+	observer Observer
+	offset   int64
+	sum      sum
+	err      error
+}
+
+func (c *confirmedReader) Read(into []byte) (int, error) {
+	if c.offset == c.f.Size {
+		return 0, io.EOF
+	}
+	into = into[:min(int64(len(into)), c.f.Size-c.offset)]
+	if c.err == nil {
+		c.err = c.f.readAt(into, c.offset)
+	}
+	if _, _ = c.sum.Write(into); c.err == nil && c.offset+int64(len(into)) == c.f.Size {
+		c.err = c.f.confirm(c.ctx, c.sum)
+	}
+	if c.err != nil {
+		return 0, c.err
+	}
+	c.offset += int64(len(into))
+	c.observer.Moved(int64(len(into)))
+	return len(into), nil
+}
+
+// extendThere appends what follows a beginning that is all of the file in the cluster. It first takes the sums
+// of one version, and then holds each piece to those. So that file is a beginning of this version at any moment.
+func (r *run) extendThere(ctx context.Context, name string, f *localFile, common *beginning) (outcome Outcome, err error) {
+	file, info, sums := r.job.file(name), common.info, []sum{common.sum}
+	switch outcome.Bytes = f.Size - common.size; {
+	case outcome.Bytes > 0:
+		outcome.Result = Extended
+	case info.Mtime.Equal(f.mtime()):
+		outcome.Result = Unchanged
+	default:
+		outcome.Result = Retimed
+	}
+	if r.preview {
+		return outcome, nil
+	}
+	for from := common.size; from < f.Size; from += pieceBytes {
+		next, err := f.sumOn(ctx, sums[len(sums)-1], from, min(from+pieceBytes, f.Size))
+		if sums = append(sums, next); err != nil {
+			return outcome, err
+		}
+	}
+	if err := f.confirm(ctx, sums[len(sums)-1]); err != nil {
+		return outcome, err
+	}
+	if outcome.Result == Retimed {
+		info, err = file.SetMtime(ctx, f.mtime(), unchangedSince(info)...)
+	}
+	for from := common.size; from < f.Size && err == nil; from, sums = from+pieceBytes, sums[1:] {
+		info, err = r.appendPiece(ctx, file, info, f, sums[0], sums[1])
+	}
+	if errors.Is(err, client.ErrNotFound) {
+		return outcome, client.ErrChanged
+	} else if err == nil {
+		r.noteUpload(name, f, info, sums[0])
+	}
+	return outcome, err
+}
+
+// appendPiece adds the next piece to a version, if it leads from one sum to the other.
+func (r *run) appendPiece(ctx context.Context, file client.File, to client.Info, f *localFile, before, after sum) (client.Info, error) {
+	piece, options := make([]byte, min(f.Size-to.Size, pieceBytes)), unchangedSince(to)
+	if err := f.readAt(piece, to.Size); err != nil {
+		return to, err
+	}
+	if _, _ = before.Write(piece); before != after {
+		return to, errRewritten
+	}
+	if to.Size+int64(len(piece)) == f.Size {
+		options = append(options, client.WithMtime(f.mtime()))
+	}
+	appended, err := file.Append(ctx, piece, options...)
+	r.observer.Moved(int64(len(piece)))
+	return appended.Info, err
+}
+
+func unchangedSince(info client.Info) []client.WriteOption {
+	return []client.WriteOption{client.IfFileID(info.FileID), client.IfMatch(info.ETag)}
+}
