@@ -16,6 +16,7 @@ func TestNoKeyWritesOutsideTheFolder(t *testing.T) {
 	outside := p.Folder
 	p.Folder, p.Delete = filepath.Join(outside, "inside"), true
 	p.here().write("../kept", []byte("link"))
+	p.must(os.Mkdir(p.Folder, 0o777))
 	p.must(errors.Join(os.Symlink(outside, p.path("out")), os.Symlink("../kept", p.path("symlink")), os.Symlink(".", p.path("self"))))
 	p.must(os.Link(p.path("../kept"), p.path("linked")))
 	want := results{"good": mirror.Created, "both/file": mirror.Created, "linked": mirror.Replaced, "folder/": mirror.Created}

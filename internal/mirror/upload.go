@@ -38,6 +38,9 @@ func (r *run) upload(ctx context.Context, s step, attempt int) (Outcome, error) 
 		} else if common != nil && common.info.Size == common.size {
 			return r.extendThere(ctx, s.path, f, common)
 		}
+		if now, _, err := statFile(f.file); err != nil || now != f.stamp { // Its size may be that of another version.
+			return Outcome{}, errRewritten
+		}
 	}
 	outcome := Outcome{Result: Replaced, Bytes: f.Size}
 	if s.there == nil {
