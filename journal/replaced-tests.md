@@ -1079,3 +1079,7 @@ until the three have started. All its checks are the same. Nobody else has check
 
 `TestPromisesHoldThroughAnUpgrade` failed in its first run, though it broke no promise in 52,138 operations: orderly restarts left no shipment in doubt, so "lines once" was never
 put to the test. It now also kills the leader, a gateway and then all nodes while the programs are mixed. Its load, seed, checkers and other steps are the same. This is unchecked too.
+
+`TestUpgrading` failed in 2 of its first 300 seeds (15 and 235, on e46679c9). In both, one store of six was lost for good while repacking was paused, so stripes had to wait for the repacker.
+Every run resumes repacking in that case and then demands health, but this test's own check demanded health one step earlier. That check now looks only at the versions,
+and the later one is unchanged, with the same deadline. This is unchecked too.

@@ -116,9 +116,10 @@ func (u *upgrader) finished() error {
 	if !u.over {
 		return fmt.Errorf("the upgrade has still not ended: %w", u.finish())
 	}
-	status, err := u.status()
-	if v := status.Version; err == nil && (v.Cluster != nextProgram().Newest || v.AdoptingShards+len(v.AdoptingNodes) > 0) {
-		return fmt.Errorf("the upgrade has not reached every shard and node: %+v", v)
-	}
-	return err
+	return u.tell(func(ctx context.Context, g *node.Gateway) error {
+		if v := g.Inspector.Status(ctx).Version; v.Cluster != nextProgram().Newest || v.AdoptingShards+len(v.AdoptingNodes) > 0 {
+			return fmt.Errorf("the upgrade has not reached every shard and node: %+v", v)
+		}
+		return nil
+	})
 }
