@@ -109,7 +109,7 @@ func plantedBugs() []plantedBug {
 		{"an old disk trusted", wrongAnswer, []edit{
 			{"metadata/raftgroup/group.go", "g.recoveryState = Unconfirmed", "g.recoveryState = Confirmed"},
 			// The marks and the stores would still stop it.
-			{"metadata/raftgroup/walowner.go", "if !o.mark(o.host.marks.raise) {", "if false {"},
+			{"metadata/raftgroup/marks.go", "if len(records) == 0 {", "if true {"},
 			{"metadata/raftgroup/witnesses.go", "return objection.Kind == timeline.Objection_OBJECTION_NONE", "return objection.Kind != timeline.Objection_OBJECTION_TOO_FEW_STORES"},
 		}},
 		{"one clock trusted", wrongAnswer, []edit{

@@ -48,16 +48,23 @@ func Replace(dir Dir, name string, content []byte) error {
 	return dir.Sync()
 }
 
+// ChecksumBytes is how much WithChecksum adds.
+const ChecksumBytes = 8
+
 // WithChecksum puts a checksum in front of a small file's content.
 func WithChecksum(content []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(content)), content...)
+	file := append(make([]byte, ChecksumBytes, ChecksumBytes+len(content)), content...)
+	PutChecksum(file)
+	return file
 }
+
+// PutChecksum is WithChecksum for content that has ChecksumBytes of room in front of it.
+func PutChecksum(file []byte) { binary.BigEndian.PutUint64(file, xxhash.Sum64(file[ChecksumBytes:])) }
 
 // CutChecksum undoes WithChecksum, and reports whether the content is intact.
 func CutChecksum(file []byte) (content []byte, intact bool) {
-	const checksumBytes = 8
-	if len(file) < checksumBytes {
+	if len(file) < ChecksumBytes {
 		return nil, false
 	}
-	return file[checksumBytes:], binary.BigEndian.Uint64(file) == xxhash.Sum64(file[checksumBytes:])
+	return file[ChecksumBytes:], binary.BigEndian.Uint64(file) == xxhash.Sum64(file[ChecksumBytes:])
 }

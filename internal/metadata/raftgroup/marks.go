@@ -11,19 +11,25 @@ import (
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/disk"
-	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/raftgroup/wal"
 )
 
 // A data folder cannot tell that it has gone back, but the node's identity can, as it lies on another
 // disk. It keeps a high-water mark of each replica: its term, its vote and the end of its log. That
 // is all that Raft needs of a voter to keep a candidate that lacks a committed entry from winning.
 //
-// A mark is durable before anyone hears of the write that it describes. It rises after the log has, and
-// falls before the log does, so a power cut between the two writes never makes a current folder look old.
+// A mark is durable before anyone hears of the write that it describes, and no power cut between the two writes may
+// make a current folder look old. So a mark falls before the log does, and rises in one of two ways:
+//
+//   - Usually both are written at once, and the marks hold a copy of the log's frame. A log that ends just before that frame
+//     may have lost it to a power cut, or to a rollback after it was acknowledged. Adding the copy is right in both cases.
+//   - A frame that votes, installs a snapshot or is large has no copy, and the mark rises after the log has.
 
 const (
 	// marksFile is the name of two files, but for a last digit. They are overwritten in turn, so that a crash tears only one.
 	marksFile = "marks."
+	// maxHeldFrameBytes bounds the copy, as the identity's disk may be small, and writing more would take longer than a second fsync.
+	maxHeldFrameBytes = 256 << 10
 	// sequenceGap lies between two starts, so that no peer has heard a number that a crash has kept from the disk.
 	sequenceGap = 1 << 20
 )
@@ -36,12 +42,17 @@ func (p *Position) compare(other *Position) int {
 // After reports whether a log that ends here is more up to date than one that ends at the other position.
 func (p *Position) After(other *Position) bool { return p.compare(other) > 0 }
 
-// marks keeps the marks of a host's replicas. Only the goroutine of the write-ahead log writes them.
+// marks keeps the marks of a host's replicas. Only the write-ahead log's group commit writes them.
 type marks struct {
 	files [2]disk.File // nil if the host has no identity to keep them with
 	turn  int
 	// sequence rises with each write, and so tells the later of two states of this node.
 	sequence atomic.Uint64
+
+	// frame and frameFollows are as in Marks. They outlast a start on a wrong folder, as the right one may need them.
+	frame        []byte
+	frameFollows wal.Fingerprint
+	buffer       []byte
 
 	mu  sync.Mutex
 	all []*Mark // sorted by group
@@ -76,7 +87,7 @@ func openMarks(config Config) (*marks, error) {
 	if damaged == len(m.files) {
 		config.Logger.Warn("the marks in the node's identity are damaged, so only the stores can tell whether its folder is old")
 	}
-	m.all = latest.Marks
+	m.all, m.frame, m.frameFollows = latest.Marks, latest.Frame, wal.Fingerprint(latest.FrameFollows)
 	m.sequence.Store(latest.Sequence + sequenceGap)
 	// A process that was killed may have left either file unsynced, and the next write may tear the other.
 	if err := errors.Join(m.files[1-m.turn].Sync(), config.Identity.Sync()); err != nil {
@@ -87,6 +98,18 @@ func openMarks(config Config) (*marks, error) {
 
 func marksError(cause error) error {
 	return fmt.Errorf("keep the marks of the Raft log in the node's identity, which must be writable: %w", cause)
+}
+
+// encodeMarks appends a file's content to a buffer.
+func encodeMarks(buffer []byte, all *Marks) []byte {
+	size := disk.ChecksumBytes + all.SizeVT()
+	buffer = slices.Grow(binary.AppendUvarint(buffer, uint64(size)), size)
+	content := buffer[len(buffer):][:size]
+	if _, err := all.MarshalToSizedBufferVT(content); err != nil {
+		panic(err) // Generated marshalling has no way to fail.
+	}
+	disk.PutChecksum(content)
+	return buffer[:len(buffer)+size]
 }
 
 // decodeMarks returns nil unless a file starts with a length, and so many intact bytes.
@@ -131,6 +154,31 @@ func (m *marks) reconcile(group uint32, log *replicaLog) (forgotten *Position) {
 	return nil
 }
 
+// finish replays the frame that the marks hold, if the log ends just before it.
+func (m *marks) finish(log wal.Fingerprint, replay func(payload []byte) error) error {
+	if len(m.frame) == 0 || log != m.frameFollows {
+		return nil
+	}
+	if err := replay(m.frame); err != nil {
+		return fmt.Errorf("add the frame that the node's identity holds to the Raft log: %w", err)
+	}
+	return nil
+}
+
+// canHold reports whether a frame adds entries, and does nothing else that the marks describe.
+func (m *marks) canHold(records []*Record, frameBytes int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.files[0] != nil && frameBytes <= maxHeldFrameBytes && movesAnEnd(records) && !slices.ContainsFunc(records, func(record *Record) bool {
+		mark := m.of(record.Group)
+		return record.Base != nil || record.Term != mark.Term || record.Vote != mark.Vote
+	})
+}
+
+func movesAnEnd(records []*Record) bool {
+	return slices.ContainsFunc(records, func(record *Record) bool { return record.Base != nil || len(record.Entries) > 0 })
+}
+
 // lower comes before some records are written. A leader may replace entries that it
 // lacks by ones of an earlier term, and the log then ends before its mark.
 func (m *marks) lower(records []*Record) error {
@@ -149,9 +197,15 @@ func (m *marks) lower(records []*Record) error {
 }
 
 // raise comes once they are durable, and before anyone hears of that.
-func (m *marks) raise(records []*Record) error {
+func (m *marks) raise(records []*Record) error { return m.raiseWith(records, nil, 0) }
+
+// raiseWith need not wait for the log, if it is given the records' frame.
+func (m *marks) raiseWith(records []*Record, frame []byte, follows wal.Fingerprint) error {
 	if len(records) == 0 {
 		return nil
+	}
+	if movesAnEnd(records) {
+		m.frame, m.frameFollows = append(m.frame[:0], frame...), follows
 	}
 	m.mu.Lock()
 	for _, record := range records {
@@ -171,9 +225,9 @@ func (m *marks) save() error {
 		return nil
 	}
 	m.mu.Lock()
-	content := disk.WithChecksum(rpc.Marshal(&Marks{Sequence: m.sequence.Add(1), Marks: m.all}))
+	m.buffer = encodeMarks(m.buffer[:0], &Marks{Sequence: m.sequence.Add(1), Marks: m.all, Frame: m.frame, FrameFollows: uint64(m.frameFollows)})
 	m.mu.Unlock()
-	_, err := file.WriteAt(append(binary.AppendUvarint(nil, uint64(len(content))), content...), 0)
+	_, err := file.WriteAt(m.buffer, 0)
 	if err == nil {
 		err = file.Sync()
 	}

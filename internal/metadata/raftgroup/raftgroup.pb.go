@@ -716,7 +716,10 @@ type Marks struct {
 	// Rises with each write.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Sorted by group.
-	Marks         []*Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	Marks []*Mark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	// The last frame that changed the end of a log, if it was written beside the marks, and the fingerprint of the log before it.
+	Frame         []byte `protobuf:"bytes,3,opt,name=frame,proto3" json:"frame,omitempty"`
+	FrameFollows  uint64 `protobuf:"fixed64,4,opt,name=frame_follows,json=frameFollows,proto3" json:"frame_follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +766,20 @@ func (x *Marks) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *Marks) GetFrame() []byte {
+	if x != nil {
+		return x.Frame
+	}
+	return nil
+}
+
+func (x *Marks) GetFrameFollows() uint64 {
+	if x != nil {
+		return x.FrameFollows
+	}
+	return 0
 }
 
 // Mark is how far one replica's durable log has come.
@@ -1279,10 +1296,12 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\aentries\x18\b \x03(\v2\x17.quarry.raftgroup.EntryR\aentries\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"Q\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8c\x01\n" +
 	"\x05Marks\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12,\n" +
-	"\x05marks\x18\x02 \x03(\v2\x16.quarry.raftgroup.MarkR\x05marks\"r\n" +
+	"\x05marks\x18\x02 \x03(\v2\x16.quarry.raftgroup.MarkR\x05marks\x12\x14\n" +
+	"\x05frame\x18\x03 \x01(\fR\x05frame\x12#\n" +
+	"\rframe_follows\x18\x04 \x01(\x06R\fframeFollows\"r\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -12,6 +12,8 @@ import (
 type walOwner struct {
 	host  *Host
 	frame Frame // reused by each group commit
+	// marked is set if the present frame's marks are written beside it.
+	marked bool
 	// began is when the present group commit did.
 	began time.Duration
 	// failed is set for good once the marks could not be written. Nothing is reported durable after that.
@@ -32,6 +34,16 @@ func (o *walOwner) Encode(writes []write) wal.Payload {
 	return &o.frame
 }
 
+// Beside has the marks written at the same time as the log, if they can hold the frame.
+func (o *walOwner) Beside(body []byte, follows wal.Fingerprint) func() {
+	if o.marked = o.host.marks.canHold(o.frame.Records, len(body)); !o.marked {
+		return nil
+	}
+	return func() {
+		o.mark(func(records []*Record) error { return o.host.marks.raiseWith(records, body, follows) })
+	}
+}
+
 // mark changes the marks for the present frame, or else halts the host.
 func (o *walOwner) mark(change func([]*Record) error) bool {
 	if o.failed {
@@ -45,9 +57,10 @@ func (o *walOwner) mark(change func([]*Record) error) bool {
 }
 
 func (o *walOwner) Durable(writes []write) {
-	if !o.mark(o.host.marks.raise) {
+	if o.failed || !o.marked && !o.mark(o.host.marks.raise) {
 		return
 	}
+	o.marked = false
 	if now := o.host.rt.Elapsed(); len(o.frame.Records) > 0 {
 		o.host.logTimes.note(now-o.began, now)
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A frame is a header and a payload, its body. The header, little-endian, is:
@@ -17,6 +19,16 @@ const frameHeaderBytes = 20
 
 func checksum(salt uint32, data []byte) uint32 {
 	return crc32.Update(salt, crc32.MakeTable(crc32.Castagnoli), data)
+}
+
+// Fingerprint stands for all the frames of a segment so far. That of none is zero.
+type Fingerprint uint64
+
+func (f Fingerprint) with(body []byte) Fingerprint {
+	var digest xxhash.Digest
+	digest.ResetWithSeed(uint64(f))
+	_, _ = digest.Write(body) // It has no way to fail.
+	return Fingerprint(digest.Sum64())
 }
 
 func appendFrame(buffer []byte, salt uint32, sequence uint64, payload Payload) []byte {

@@ -51,6 +51,7 @@ type segment struct {
 	number          uint64
 	salt            uint32
 	frames          uint64
+	fingerprint     Fingerprint
 	sizeBytes       int64 // up to the end of the last frame
 	fileBytes       int64
 	checkpointBytes int64
@@ -103,7 +104,8 @@ func (s *segment) publish(dir disk.Dir, checkpoint Payload) (err error) {
 		return err
 	}
 	header := binary.LittleEndian.AppendUint32(append(s.buffer[:0], segmentMagic...), segmentVersion)
-	if err = s.write(binary.LittleEndian.AppendUint32(header, s.salt), checkpoint, 0); err == nil {
+	data, _ := s.encode(binary.LittleEndian.AppendUint32(header, s.salt), checkpoint)
+	if err = s.write(data, 0); err == nil {
 		err = dir.Rename(draftName, segmentName(s.number))
 	}
 	if err == nil {
@@ -116,16 +118,19 @@ func (s *segment) publish(dir disk.Dir, checkpoint Payload) (err error) {
 	return nil
 }
 
-// append makes one frame durable. If that grows the file, it adds headroom of
-// zeros: an fsync that overwrites needs no commit of the file system's journal,
-// and costs less than half as much.
-func (s *segment) append(payload Payload, headroomBytes int64) error {
-	return s.write(s.buffer[:0], payload, headroomBytes)
+// encode adds the next frame to some bytes, and also returns its body. They must be written before the next call.
+func (s *segment) encode(before []byte, payload Payload) (data, body []byte) {
+	s.frames++
+	data = appendFrame(before, s.salt, s.frames, payload)
+	body = data[len(before)+frameHeaderBytes:]
+	s.fingerprint = s.fingerprint.with(body)
+	return data, body
 }
 
-func (s *segment) write(before []byte, payload Payload, headroomBytes int64) error {
-	s.frames++
-	data := appendFrame(before, s.salt, s.frames, payload)
+// write makes an encoded frame durable. If that grows the file, it adds headroom of
+// zeros: an fsync that overwrites needs no commit of the file system's journal,
+// and costs less than half as much.
+func (s *segment) write(data []byte, headroomBytes int64) error {
 	end := s.sizeBytes + int64(len(data))
 	if end > s.fileBytes {
 		data, s.fileBytes = append(data, make([]byte, headroomBytes)...), end+headroomBytes

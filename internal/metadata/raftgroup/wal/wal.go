@@ -38,7 +38,10 @@ type Payload interface {
 type Owner[W any] interface {
 	// Encode returns the one frame for some writes, or nil if they have nothing to store.
 	Encode(writes []W) Payload
-	// Durable is called once that frame is durable. It must not keep the slice.
+	// Beside may return work that is to run while that frame is made durable. It gets the frame's
+	// body, which it must not keep beyond that work, and the fingerprint of the frames before it.
+	Beside(body []byte, follows Fingerprint) func()
+	// Durable is called once that frame is durable, and that work is done. It must not keep the slice.
 	Durable(writes []W)
 	// Checkpoint returns all that is still needed of the frames so far.
 	Checkpoint() Payload
@@ -46,10 +49,11 @@ type Owner[W any] interface {
 
 // Log is a write-ahead log. Open it, Start it, Run it and Close it, in that order.
 type Log[W any] struct {
-	config   Config
-	owner    Owner[W]
-	replayed uint64 // the number of the segment that Open read, or zero
-	segment  *segment
+	config      Config
+	owner       Owner[W]
+	replayed    uint64      // the number of the segment that Open read, or zero
+	fingerprint Fingerprint // of that segment
+	segment     *segment
 
 	wake, full   task.Signal
 	reportedFull bool
@@ -66,12 +70,19 @@ type Log[W any] struct {
 // It changes nothing on the disk. An error from replay ends it: ErrMalformed becomes a
 // DamagedError, and any other means that the frame is sound but not understood.
 func Open[W any](config Config, replay func(payload []byte) error) (*Log[W], error) {
-	replayed, err := replayNewest(config.Dir, replay)
+	var fingerprint Fingerprint
+	replayed, err := replayNewest(config.Dir, func(payload []byte) error {
+		fingerprint = fingerprint.with(payload)
+		return replay(payload)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return &Log[W]{config: config, replayed: replayed, wake: task.NewSignal(), full: task.NewSignal()}, nil
+	return &Log[W]{config: config, replayed: replayed, fingerprint: fingerprint, wake: task.NewSignal(), full: task.NewSignal()}, nil
 }
+
+// Replayed returns the fingerprint of what Open has read.
+func (l *Log[W]) Replayed() Fingerprint { return l.fingerprint }
 
 // Start begins a new segment with the owner's checkpoint, and so leaves any torn frame behind.
 func (l *Log[W]) Start(owner Owner[W]) (err error) {
@@ -148,12 +159,26 @@ func (l *Log[W]) Run(ctx context.Context) error {
 
 func (l *Log[W]) groupCommit(writes []W) error {
 	if payload := l.owner.Encode(writes); payload != nil {
-		if err := l.segment.append(payload, headroomBytes(l.config.SegmentBytes)); err != nil {
+		if err := l.append(payload); err != nil {
 			return err
 		}
 	}
 	l.owner.Durable(writes)
 	return nil
+}
+
+func (l *Log[W]) append(payload Payload) error {
+	s, follows := l.segment, l.segment.fingerprint
+	data, body := s.encode(s.buffer[:0], payload)
+	if work := l.owner.Beside(body, follows); work != nil {
+		done := make(chan struct{})
+		l.config.Runtime.Go(func() {
+			defer close(done)
+			work()
+		})
+		defer l.config.Runtime.Wait(context.Background(), done, task.Forever)
+	}
+	return s.write(data, headroomBytes(l.config.SegmentBytes))
 }
 
 // Close closes the segment, once Run has returned.

@@ -29,6 +29,8 @@ func (w *wordList) Encode(writes []string) Payload {
 	return text(strings.Join(writes, " "))
 }
 
+func (w *wordList) Beside([]byte, Fingerprint) func() { return nil }
+
 func (w *wordList) Durable(writes []string) { w.words = append(w.words, writes...) }
 func (w *wordList) Checkpoint() Payload     { return text(strings.Join(w.words, " ")) }
 
