@@ -35,6 +35,8 @@ func (c *cluster) cutPower(n *node) {
 func TestNoPowerCutLosesAWriteOrMakesAFolderLookOld(t *testing.T) {
 	play(t, 1, func(c *cluster) {
 		only, seemedOld := markedLoner(c)
+		old := c.backUp(only)
+		c.save(only, 2, 0)
 		for round := range 40 {
 			only.disk.LongestSync, only.identity.LongestSync = c.world.Between(0, 6*time.Millisecond), c.world.Between(0, 6*time.Millisecond)
 			process := only.process
@@ -51,6 +53,13 @@ func TestNoPowerCutLosesAWriteOrMakesAFolderLookOld(t *testing.T) {
 					only.store = only.store.Crash()
 				}
 			})
+			if disk, store := only.disk, only.store; c.world.Chance(0.3) { // A torn mark must leave the one before.
+				old()
+				c.start(only)
+				c.check(seemedOld(), "an old folder looks current")
+				c.cutPower(only)
+				only.disk, only.store = disk, store
+			}
 			if c.world.Chance(0.3) {
 				task.All(c.director, func() { c.start(only) }, func() {
 					c.sleep(c.world.Between(time.Nanosecond, 12*time.Millisecond))
