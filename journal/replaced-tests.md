@@ -1083,3 +1083,7 @@ put to the test. It now also kills the leader, a gateway and then all nodes whil
 `TestUpgrading` failed in 2 of its first 300 seeds (15 and 235, on e46679c9). In both, one store of six was lost for good while repacking was paused, so stripes had to wait for the repacker.
 Every run resumes repacking in that case and then demands health, but this test's own check demanded health one step earlier. That check now looks only at the versions,
 and the later one is unchanged, with the same deadline. This is unchecked too.
+## Two tests whose lost write the marks bring back
+
+`TestRecoverOverridesTheMarks` and `TestAGatewayShutsOutNoMetaNodeInARecovery` put back folders that lacked one write, so that a recovery was needed. The marks now hold that write, and the cluster
+goes on without a loss. Each test now loses two writes. Their checks are the same, and `TestTheMarksFinishOneFrameAndNoMore` has the case of one. Nobody else has checked this change yet.

@@ -82,6 +82,7 @@ func TestAGatewayShutsOutNoMetaNodeInARecovery(t *testing.T) {
 				}
 				asked := lieAboutAccess(c, "gateway-2", lie)
 				c.Must(c.Append("default/lost", []byte("lost")))
+				c.Must(c.Append("default/lost", []byte(" too"))) // The marks would bring a single write back.
 				restart(c, allMetas, backup)
 				metas := recoverOnce(c).WithRole(config.Meta)
 				c.Check(*asked && len(metas) == 3 && !slices.ContainsFunc(metas, func(n *roster.Node) bool { return n.RevivedAt != 0 }), "asked: %v; %v", *asked, metas)
