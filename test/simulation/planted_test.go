@@ -167,7 +167,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/raftgroup/witnesses.go", "if len(t.Outdated) > 0 {", "if false {"},
 		}},
 		{"the marks never rise", wrongAnswer + `|` + wrongFolders, []edit{
-			{"metadata/raftgroup/walowner.go", "if !o.mark(o.host.marks.raise) {", "if false {"},
+			{"metadata/raftgroup/marks.go", "if len(records) == 0 {", "if true {"},
 		}},
 		{"a change is acknowledged before the stores know", wrongAnswer + `|` + wrongFolders, []edit{
 			{"metadata/meta/witnessed.go", "if !waits {", "if waits {\nresult, waits = c.Response, false\n}\nif !waits {"},
