@@ -39,8 +39,9 @@ const (
 
 // Tree is a folder that one program at a time writes to. It is safe for concurrent use.
 type Tree struct {
-	root *os.Root
-	lock *os.File
+	root    *os.Root
+	lock    *os.File
+	flusher flusher
 
 	// mu keeps the check of a name and its use together, and guards changed.
 	mu sync.Mutex
@@ -64,7 +65,7 @@ func Open(folder string) (*Tree, error) {
 	if errors.Is(unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
 		return nil, errors.Join(fmt.Errorf("another command is writing to %s", folder), lock.Close(), root.Close())
 	}
-	return &Tree{root: root, lock: lock, changed: map[string]bool{".": true}}, nil
+	return &Tree{root: root, lock: lock, flusher: flusher{folder: lock}, changed: map[string]bool{".": true}}, nil
 }
 
 // Close makes the names that were written durable.
@@ -153,10 +154,10 @@ func (t *Tree) Fill(key string, modified time.Time, existing Existing, fill func
 		if err == nil {
 			err = t.root.Chtimes(partial, modified, modified)
 		}
-		if err == nil {
-			err = file.Sync()
+		if err != nil {
+			return errors.Join(err, file.Close())
 		}
-		return errors.Join(err, file.Close())
+		return t.flusher.close(file)
 	})
 }
 
@@ -220,8 +221,10 @@ func (t *Tree) place(key string, existing Existing, create func(partial string) 
 }
 
 func (t *Tree) move(partial, key string, existing Existing) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	if existing == Keep {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+	}
 	switch found, err := t.root.Lstat(key); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"fernhill.example/quarry/client"
@@ -26,12 +27,18 @@ func (r *run) download(ctx context.Context, s step, attempt int) (Outcome, error
 	if r.preview {
 		return outcome, nil
 	}
+	if err := r.openFiles.Acquire(ctx, 1); err != nil {
+		return outcome, err
+	}
+	release := sync.OnceFunc(func() { r.openFiles.Release(1) })
+	defer release()
 	reader, err := r.job.file(s.path).Open(ctx)
 	if err != nil {
 		return outcome, err
 	}
 	defer reader.Close()
 	got, content := s.timed(reader.Info()), &summedReader{source: reader, observer: r.observer}
+	content.atEnd = release // The next request need not wait for this file to be durable.
 	if err := r.tree.Write(s.path, content, got.Time(), localtree.Replace); err != nil {
 		return outcome, err
 	}
@@ -134,11 +141,15 @@ type summedReader struct {
 	source   io.Reader
 	observer Observer
 	sum      sum
+	atEnd    func()
 }
 
 func (s *summedReader) Read(into []byte) (int, error) {
 	n, err := s.source.Read(into)
 	_, _ = s.sum.Write(into[:n])
 	s.observer.Moved(int64(n))
+	if err != nil && s.atEnd != nil {
+		s.atEnd()
+	}
 	return n, err
 }

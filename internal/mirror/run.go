@@ -17,11 +17,12 @@ import (
 )
 
 // Steps share a budget, which bounds the requests and the memory in use: 2,048 tiny
-// files that go in batches, or 64 requests of their own, or 8 large files.
+// files that wait for a batch or a sync of the disk, or 64 requests of their own, or 8 large files.
 const (
 	budget        = 2048
 	requestWeight = budget / 64
 	largeWeight   = budget / 8
+	smallBytes    = 256 << 10
 	largeBytes    = 4 << 20
 	// attempts is how often a file is tried that keeps being rewritten.
 	attempts = 3
@@ -127,6 +128,8 @@ func (r *run) weight(s step) int64 {
 	case s.action != copyFile:
 	case r.way == up && s.there == nil && fitsBatch(s.here.Size):
 		return 1 + s.here.Size>>15
+	case r.way == down && s.here == nil && s.there.Size <= smallBytes:
+		return 1 + s.there.Size>>15
 	case r.way == up && s.here.Size > largeBytes, r.way == down && s.there.Size > largeBytes:
 		return largeWeight
 	}

@@ -14,7 +14,7 @@ import (
 const pieceBytes = 16 << 20
 
 // fitsBatch is true of the new files that are created by an append, many to a request.
-func fitsBatch(size int64) bool { return size > 0 && size <= 256<<10 }
+func fitsBatch(size int64) bool { return size > 0 && size <= smallBytes }
 
 // upload replaces the whole file once an attempt has lost a race.
 func (r *run) upload(ctx context.Context, s step, attempt int) (Outcome, error) {
