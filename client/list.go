@@ -24,6 +24,8 @@ type Entry struct {
 	Expires        time.Time `json:"expires,omitzero"`
 	FileID         string    `json:"file_id,omitempty"`
 	RewriteVersion int64     `json:"rewrite_version,omitempty"`
+	// OtherNames counts the file's further links.
+	OtherNames int `json:"other_names,omitempty"`
 	// Folder marks a key that ends in "/" and stands for all keys that begin with it.
 	Folder bool `json:"folder,omitempty"`
 }

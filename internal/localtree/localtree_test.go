@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -68,5 +70,24 @@ func TestAFileIsReplacedOnlyWholeAndWhenAskedFor(t *testing.T) {
 	wantOnly(t, inside, "a", "first")
 	if _, err := Open(inside); err == nil {
 		t.Error("two writers share the folder")
+	}
+}
+
+func TestManyFilesThatShareTheirSyncsAreAllWritten(t *testing.T) {
+	folder := t.TempDir()
+	tree, err := Open(folder)
+	if err != nil {
+		t.Fatal(err)
+	}
+	errs := make([]error, 600)
+	var writers sync.WaitGroup
+	for i := range errs {
+		writers.Go(func() {
+			errs[i] = tree.Write(strconv.Itoa(i), strings.NewReader("x"), time.Unix(1, 0), Replace)
+		})
+	}
+	writers.Wait()
+	if found, err := filepath.Glob(folder + "/[0-9]*"); errors.Join(append(errs, err, tree.Close())...) != nil || len(found) != len(errs) {
+		t.Fatalf("%d files were written: %v", len(found), errors.Join(errs...))
 	}
 }

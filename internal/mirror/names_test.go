@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -45,6 +46,34 @@ func TestNoKeyWritesOutsideTheFolder(t *testing.T) {
 			t.Errorf("%s was %s", name, result)
 		}
 	}
+}
+
+func TestAnUploadLeavesAFilesOtherNamesAlone(t *testing.T) {
+	p := begin(t)
+	p.Delete = true
+	p.writeAll(p.here(), "rewritten grown")
+	p.sync(mirror.PlanUpload, results{"rewritten": mirror.Created, "grown": mirror.Created})
+	for _, name := range []string{"rewritten", "grown"} {
+		for i := range 4 { // Some of these lie in other shards than their file.
+			_, err := p.file(name).Link(t.Context(), p.file(fmt.Sprint(name, i)))
+			p.must(err)
+		}
+	}
+	_, err := p.try(mirror.PlanDownload)
+	p.must(err)
+	p.sync(mirror.PlanUpload, results{})
+	want := results{}
+	for i := range 4 {
+		p.here().write(fmt.Sprint("rewritten", i), []byte{byte(i)})
+		p.here().extend(fmt.Sprint("grown", i), tail)
+		want[fmt.Sprint("rewritten", i)], want[fmt.Sprint("grown", i)] = mirror.Replaced, mirror.Replaced
+	}
+	p.sync(mirror.PlanUpload, want)
+	p.sync(mirror.PlanUpload, results{})
+	p.want(p.there(), "rewritten", []byte("rewritten"))
+	p.want(p.there(), "rewritten2", []byte{2})
+	p.want(p.there(), "grown", []byte("grown"))
+	p.want(p.there(), "grown2", []byte("grown"), tail)
 }
 
 func TestAFileAndAFolderChangePlacesOnlyWithDelete(t *testing.T) {

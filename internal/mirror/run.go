@@ -24,6 +24,8 @@ const (
 	largeWeight   = budget / 8
 	smallBytes    = 256 << 10
 	largeBytes    = 4 << 20
+	// mostOpenFiles also bounds the reads of small files. The more of those come together, the more share a round to the shards.
+	mostOpenFiles = 256
 	// attempts is how often a file is tried that keeps being rewritten.
 	attempts = 3
 )
@@ -66,7 +68,7 @@ func (p *Plan) Run(ctx context.Context, observer Observer) (err error) {
 }
 
 func (r *run) all(ctx context.Context) (err error) {
-	r.batcher, r.openFiles = r.job.Client.Batcher(), semaphore.NewWeighted(budget/requestWeight)
+	r.batcher, r.openFiles = r.job.Client.Batcher(), semaphore.NewWeighted(mostOpenFiles)
 	if r.job.Folder != "" {
 		if r.root, err = os.OpenRoot(r.job.Folder); err == nil {
 			defer r.root.Close()

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -32,10 +33,11 @@ func (r *run) upload(ctx context.Context, s step, attempt int) (Outcome, error) 
 		return Outcome{}, err
 	}
 	defer f.close()
+	linked := s.there != nil && s.there.OtherNames > 0
 	if s.there != nil && attempt == 0 && r.job.Existing == Update {
 		if common, err := r.compare(ctx, s, f, s.there.Size); err != nil && !errors.Is(err, client.ErrDataLost) {
 			return Outcome{}, err
-		} else if common != nil && common.info.Size == common.size {
+		} else if common != nil && common.info.Size == common.size && (!linked || common.size == f.Size && common.info.Mtime.Equal(f.mtime())) {
 			return r.extendThere(ctx, s.path, f, common)
 		}
 		if now, _, err := statFile(f.file); err != nil || now != f.stamp { // Its size may be that of another version.
@@ -48,6 +50,9 @@ func (r *run) upload(ctx context.Context, s step, attempt int) (Outcome, error) 
 	}
 	if r.preview {
 		return outcome, nil
+	}
+	if linked {
+		return outcome, r.putApart(ctx, s.path, f)
 	}
 	if err = r.put(ctx, s.path, f); r.job.Existing == Keep && errors.Is(err, client.ErrPreconditionFailed) {
 		return Outcome{Result: Unchanged}, nil
@@ -109,20 +114,39 @@ func (r *run) readSmall(ctx context.Context, name string) (f *localFile, data []
 }
 
 func (r *run) put(ctx context.Context, name string, f *localFile) error {
+	info, s, err := r.send(ctx, r.job.file(name), f, r.optionsFor(name, f))
+	if err == nil {
+		r.noteUpload(name, f, info, s)
+	}
+	return err
+}
+
+// putApart gives a name a new file, so that the old one's other names keep their content. The interim name falls
+// under the same rules, as it begins with the final one. The next attempt takes over one that was left behind.
+func (r *run) putApart(ctx context.Context, name string, f *localFile) error {
+	interim := r.job.file(name + ".quarry-partial")
+	info, s, err := r.send(ctx, interim, f, r.optionsFor(name, f))
+	if err != nil {
+		return err
+	}
+	if info, err = interim.Rename(ctx, r.job.file(name), client.IfMatch(info.ETag)); errors.Is(err, client.ErrNotFound) {
+		return client.ErrChanged
+	} else if err == nil {
+		r.noteUpload(name, f, info, s)
+	}
+	return err
+}
+
+func (r *run) send(ctx context.Context, file client.File, f *localFile, options []client.WriteOption) (client.Info, sum, error) {
 	var last atomic.Pointer[confirmedReader]
 	last.Store(new(confirmedReader))
-	info, err := r.job.file(name).PutFrom(ctx, f.Size, func() io.Reader {
+	info, err := file.PutFrom(ctx, f.Size, func() io.Reader {
 		reader := &confirmedReader{ctx: ctx, f: f, observer: r.observer}
 		last.Store(reader)
 		return reader
-	}, r.optionsFor(name, f)...)
-	switch reader := last.Load(); {
-	case err == nil && reader.offset == f.Size:
-		r.noteUpload(name, f, info, reader.sum)
-	case err != nil && reader.err != nil:
-		return reader.err
-	}
-	return err
+	}, options...)
+	reader := last.Load()
+	return info, reader.sum, cmp.Or(reader.err, err)
 }
 
 // confirmedReader holds a file's last bytes back until it has confirmed all, so that no mix of two versions is stored.

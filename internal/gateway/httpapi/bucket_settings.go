@@ -56,7 +56,7 @@ func checkPublicPrefixes(prefixes []string) error {
 			return invalid("a public prefix has at most %d bytes, and no control character: %.80q", files.MaxKeyBytes, prefix)
 		}
 		if strings.HasSuffix(prefix, "*") {
-			return invalid(`a public prefix is no pattern: write %.80q without the *, or "" for the whole bucket`, prefix)
+			return invalid(`a public prefix is no pattern: write %.80q without the *, or for the whole bucket "" (on the command line, '*')`, prefix)
 		}
 	}
 	return nil

@@ -25,6 +25,7 @@ type listedJSON struct {
 	Expires        string `json:"expires,omitempty"`
 	FileID         uint64 `json:"file_id,string,omitempty"`
 	RewriteVersion uint64 `json:"rewrite_version,omitempty"`
+	OtherNames     uint32 `json:"other_names,omitempty"`
 }
 
 func (x *exchange) list() error {
@@ -56,7 +57,7 @@ func (x *exchange) list() error {
 			continue
 		}
 		file := listedJSON{Key: item.Key, Size: item.Size, Modified: formatTime(item.Info.ChangedAt()), Mtime: formatMtime(item.Info.Attributes)}
-		file.FileID, file.RewriteVersion = item.Info.File, item.Info.RewriteVersion
+		file.FileID, file.RewriteVersion, file.OtherNames = item.Info.File, item.Info.RewriteVersion, item.Info.OtherNames
 		if item.Info.ExpiresAt != 0 {
 			file.Expires = formatTime(item.Info.ExpiresAt)
 		}

@@ -71,7 +71,7 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 		return answered(Outcome_OUTCOME_NO_LEASE), nil
 	}
 	a := &Answer{Result: &Result{Info: v.describeAs(e, link)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
-	a.Result.Info.Attributes, a.Result.Info.BeforeAppends = e.Attributes, e.BeforeAppends
+	a.Result.Info.Attributes, a.Result.Info.BeforeAppends, a.Result.Info.OtherNames = e.Attributes, e.BeforeAppends, otherNames(e)
 	if q.Describe {
 		a.Description = v.description(e)
 	}

@@ -75,6 +75,8 @@ func (v *View) list(q *List) *Answer {
 	return a
 }
 
+func otherNames(e *entry.Entry) uint32 { return uint32(max(len(e.Links)-1, 0)) }
+
 // describeName returns nil for a name that is free.
 func (v *View) describeName(name string, binding *Binding) *Listed {
 	v.names.records.remember(name, decoded[*Binding]{record: binding})
@@ -83,7 +85,7 @@ func (v *View) describeName(name string, binding *Binding) *Listed {
 		return &Listed{Name: name}
 	case e != nil:
 		info := v.describeAs(e, link)
-		info.Attributes = e.Attributes.Listed()
+		info.Attributes, info.OtherNames = e.Attributes.Listed(), otherNames(e)
 		return &Listed{Name: name, Info: info}
 	default:
 		return nil

@@ -908,6 +908,8 @@ type Info struct {
 	// As in the entry. Only the answer to a FileQuery has before_appends.
 	SizedEtag     bool           `protobuf:"varint,40,opt,name=sized_etag,json=sizedEtag,proto3" json:"sized_etag,omitempty"`
 	BeforeAppends *entry.Content `protobuf:"bytes,41,opt,name=before_appends,json=beforeAppends,proto3" json:"before_appends,omitempty"`
+	// How many other names the file has. Only in the answer to a FileQuery, and in a listing.
+	OtherNames    uint32 `protobuf:"varint,210,opt,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1061,13 @@ func (x *Info) GetBeforeAppends() *entry.Content {
 		return x.BeforeAppends
 	}
 	return nil
+}
+
+func (x *Info) GetOtherNames() uint32 {
+	if x != nil {
+		return x.OtherNames
+	}
+	return 0
 }
 
 // Ending is the state of a file when one of its links ended.
@@ -2793,7 +2802,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\apointer\x18\x01 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1b\n" +
 	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x12F\n" +
 	"\x0fprevious_shards\x18\x03 \x03(\v2\x1d.quarry.catalog.PreviousShardR\x0epreviousShards\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xb2\x04\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xd4\x04\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -2817,7 +2826,9 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\rlast_named_at\x18\x18 \x01(\x03R\vlastNamedAt\x12\x1d\n" +
 	"\n" +
 	"sized_etag\x18( \x01(\bR\tsizedEtag\x12<\n" +
-	"\x0ebefore_appends\x18) \x01(\v2\x15.quarry.entry.ContentR\rbeforeAppends\"}\n" +
+	"\x0ebefore_appends\x18) \x01(\v2\x15.quarry.entry.ContentR\rbeforeAppends\x12 \n" +
+	"\vother_names\x18\xd2\x01 \x01(\rR\n" +
+	"otherNames\"}\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +

@@ -243,6 +243,7 @@ func (m *Info) CloneVT() *Info {
 	r.Guest = m.Guest
 	r.LastNamedAt = m.LastNamedAt
 	r.SizedEtag = m.SizedEtag
+	r.OtherNames = m.OtherNames
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -1232,6 +1233,9 @@ func (this *Info) EqualVT(that *Info) bool {
 			return false
 		}
 	} else if !proto.Equal(this.BeforeAppends, that.BeforeAppends) {
+		return false
+	}
+	if this.OtherNames != that.OtherNames {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2751,6 +2755,13 @@ func (m *Info) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OtherNames != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherNames))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.BeforeAppends != nil {
 		if vtmsg, ok := interface{}(m.BeforeAppends).(interface {
@@ -4811,6 +4822,9 @@ func (m *Info) SizeVT() (n int) {
 			l = proto.Size(m.BeforeAppends)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OtherNames != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OtherNames))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7533,6 +7547,25 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherNames", wireType)
+			}
+			m.OtherNames = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherNames |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13728,6 +13761,25 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherNames", wireType)
+			}
+			m.OtherNames = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherNames |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
