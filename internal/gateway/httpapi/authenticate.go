@@ -41,11 +41,13 @@ func (x *exchange) authenticate() (err error) {
 }
 
 func (x *exchange) token() (_ string, given bool) {
-	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
 	// Only shippers need a password. A browser would keep one, and add it to the requests of any page.
-	if user, password, isBasic := x.r.BasicAuth(); isBasic && x.fromShipper {
-		return cmp.Or(password, user), true
+	if x.fromShipper {
+		if user, password, isBasic := x.r.BasicAuth(); isBasic {
+			return cmp.Or(password, user), true
+		}
 	}
+	scheme, token, _ := strings.Cut(x.r.Header.Get("Authorization"), " ")
 	return token, strings.EqualFold(scheme, "Bearer")
 }
 

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -32,7 +31,7 @@ func (x *exchange) change(request *files.Request) (err error) {
 		x.w.WriteHeader(http.StatusNoContent)
 		return nil
 	case catalog.Verb_VERB_APPEND:
-		x.w.Header()["Quarry-Offset"] = []string{strconv.FormatInt(info.Offset, 10)}
+		httpserver.Fields{To: x.w}.AddNumber("Quarry-Offset", uint64(info.Offset))
 	}
 	x.showVersion(info)
 	return nil

@@ -27,6 +27,14 @@ var meaningful = []string{
 	"if", "destination", "overwrite", "x-update-range", "upload-",
 }
 
+// meaningfulByInitial spares each header of each append a look at all of those.
+var meaningfulByInitial = func() (lists [256][]string) {
+	for _, pattern := range meaningful {
+		lists[pattern[0]] = append(lists[pattern[0]], pattern)
+	}
+	return lists
+}()
+
 // incidental are those among them that only say who sends a request, or how it travels. Proxies and tracers add many.
 var incidental = []string{
 	"x-amz-date", "x-amz-content-sha256", "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-request-id", "x-amz-id-2", "x-amz-cf-",
@@ -74,7 +82,7 @@ var neutral = []struct {
 func Asks(name string, values []string) bool {
 	name = strings.ReplaceAll(name, "_", "-") // As a name is spelt where it comes from a variable.
 	isName := func(pattern string) bool { return Fits(name, pattern) }
-	if !slices.ContainsFunc(meaningful, isName) || slices.ContainsFunc(incidental, isName) {
+	if name == "" || !slices.ContainsFunc(meaningfulByInitial[name[0]|('a'-'A')], isName) || slices.ContainsFunc(incidental, isName) {
 		return false
 	}
 	value := strings.Join(values, ",")
@@ -88,7 +96,7 @@ func Asks(name string, values []string) bool {
 
 // Fits reports whether a header, in any case, has a name in lower case, or begins with one that ends in a hyphen.
 func Fits(header, pattern string) bool {
-	if header == "" || header[0]|('a'-'A') != pattern[0] { // Each header of each append comes here for each pattern.
+	if header == "" || header[0]|('a'-'A') != pattern[0] {
 		return false
 	}
 	if strings.HasSuffix(pattern, "-") {

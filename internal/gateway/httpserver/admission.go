@@ -190,20 +190,10 @@ func (c *conn) endHead() {
 }
 
 // beginRequest charges for a head that has been parsed, and notes how to send its answer.
-func (c *conn) beginRequest(r *http.Request) {
-	const separatorBytes = 2
+func (c *conn) beginRequest(r *http.Request, headBytes int) {
 	c.answerOptional.Store(isWrite(r))
 	c.holding.wanted.Store(c.holding.mayHold(r))
-	bytes := len(r.RequestURI)
-	for _, header := range [...]http.Header{r.Header, r.Trailer} {
-		for name, values := range header {
-			bytes += len(name)
-			for _, value := range values {
-				bytes += len(value) + separatorBytes
-			}
-		}
-	}
-	c.weigh(headFactor * int64(bytes))
+	c.weigh(headFactor * int64(headBytes))
 }
 
 // endRequest follows the handler. The connection may be closed to make room even while the end of its answer is sent.

@@ -40,6 +40,8 @@ type answer struct {
 // draft is the memory of an answer.
 type draft struct {
 	header http.Header
+	// fields are the lines that Fields has added.
+	fields []byte
 	out    *bufio.Writer
 	// shortBody is what has been written while the head was not complete.
 	shortBody []byte
@@ -85,6 +87,7 @@ func (a *answer) WriteHeader(status int) {
 	_, a.hasType = header["Content-Type"]
 	a.trailers = header["Trailer"]
 	writeFields(a.out, header)
+	_, _ = a.out.Write(a.fields)
 }
 
 func (a *answer) mayHaveBody() bool {
@@ -199,7 +202,7 @@ func (a *answer) abandon() {
 
 func (a *answer) release() {
 	clear(a.header)
-	a.shortBody = a.shortBody[:0]
+	a.shortBody, a.fields = a.shortBody[:0], a.fields[:0]
 	a.out.Reset(nil)
 	drafts.Put(a.draft)
 	a.draft = nil

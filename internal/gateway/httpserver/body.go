@@ -51,7 +51,11 @@ func KeepPipeline(r *http.Request) {
 // BodyArrived reports whether the rest of a request's body can be read without waiting for its client.
 func BodyArrived(r *http.Request) bool {
 	s := sessionOf(r)
-	return s != nil && s.body.unread >= 0 && s.body.unread <= int64(s.in.Buffered())
+	return s != nil && s.body.arrived()
+}
+
+func (b *body) arrived() bool {
+	return b.unread == 0 || b.unread > 0 && b.unread <= int64(b.session.in.Buffered())
 }
 
 // begin takes the place of a request's body.
@@ -92,7 +96,9 @@ func (b *body) read(buffer []byte, pause time.Duration) (count int, _ error) {
 	if b.uninvited {
 		b.session.answer.WriteHeader(http.StatusContinue)
 	}
-	b.session.conn.allowForRead(b.session.conn.writerStall + pause)
+	if !b.arrived() {
+		b.session.conn.allowForRead(b.session.conn.writerStall + pause)
+	}
 	count, b.err = b.from.Read(buffer)
 	b.unread -= int64(count)
 	return count, b.err

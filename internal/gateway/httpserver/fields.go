@@ -27,6 +27,9 @@ func writeFields(out *bufio.Writer, header http.Header) {
 		name   string
 		values []string
 	}
+	if len(header) == 0 {
+		return
+	}
 	fields := make([]field, 0, 16)
 	for name, values := range header {
 		if httpguts.ValidHeaderFieldName(name) {
@@ -41,15 +44,38 @@ func writeFields(out *bufio.Writer, header http.Header) {
 	}
 }
 
-// writeField turns line breaks into spaces, so that no value can add a header or an answer.
 func writeField(out *bufio.Writer, name, value string) {
-	line := append(append(append(out.AvailableBuffer(), name...), ": "...), value...)
-	for i := len(name); i < len(line); i++ {
-		if line[i] == '\r' || line[i] == '\n' {
-			line[i] = ' '
+	_, _ = out.Write(appendField(out.AvailableBuffer(), name, value))
+}
+
+// appendField turns line breaks into spaces, so that no value can add a header or an answer.
+func appendField(lines []byte, name, value string) []byte {
+	lines = append(append(append(lines, name...), ": "...), value...)
+	for i := len(lines) - len(value); i < len(lines); i++ {
+		if lines[i] == '\r' || lines[i] == '\n' {
+			lines[i] = ' '
 		}
 	}
-	_, _ = out.Write(append(line, "\r\n"...))
+	return append(lines, "\r\n"...)
+}
+
+// Fields adds headers to an answer at a fraction of the cost of its map. They can be neither read nor taken back.
+type Fields struct{ To http.ResponseWriter }
+
+// Add takes a name as net/http would spell it.
+func (f Fields) Add(name, value string) {
+	header := f.To.Header()
+	if a, isOwn := f.To.(*answer); isOwn {
+		a.fields = appendField(a.fields, name, value)
+	} else {
+		header.Add(name, strings.Clone(value)) // So that a caller's value may stay on its stack.
+	}
+}
+
+// AddNumber is Add for a decimal number.
+func (f Fields) AddNumber(name string, number uint64) {
+	var digits [20]byte
+	f.Add(name, string(strconv.AppendUint(digits[:0], number, 10)))
 }
 
 // formattedSecond is a second in Unix time, and as HTTP writes it.

@@ -32,14 +32,30 @@ func (r refusal) Error() string { return r.reason }
 // errNoRequest ends a connection without an answer.
 var errNoRequest = errors.New("the client has left, or sends no request")
 
-// readHead waits for the next request. net/http parses it, and decides where its body ends.
-func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
+// readHead waits for the next request.
+func (s *session) readHead(idleTime time.Duration) (r *http.Request, err error) {
 	s.limit.N = int64(maxHeaderBytes + longHeadBytes - s.in.Buffered())
 	s.conn.allowForRead(idleTime)
 	waited, ok := s.awaitRequestWhileHolding()
 	if !ok {
 		return nil, errNoRequest
 	}
+	if s.plain = readPlain(s.in); s.plain != nil {
+		r, s.headBytes, s.framing.ended = &s.plain.request, s.plain.headBytes, true
+	} else if r, err = s.parseHead(); err != nil {
+		return nil, err
+	}
+	if waited > 0 && !mayBePipelined(r) {
+		s.conn.holding.idle.Add(int64(waited))
+	}
+	s.limit.N, s.afterPost = math.MaxInt64, r.Method == http.MethodPost
+	*r = *r.WithContext(s.ctx) // Written so, it allocates no second request.
+	r.RemoteAddr, r.TLS = s.remoteAddress, s.security
+	return r, nil
+}
+
+// parseHead has net/http parse a head that is not plain, and decide where its body ends.
+func (s *session) parseHead() (*http.Request, error) {
 	buffered, _ := s.in.Peek(s.in.Buffered()) // That reads nothing, and cannot fail.
 	s.framing = framing{}
 	_, _ = s.framing.Write(buffered)
@@ -48,16 +64,25 @@ func (s *session) readHead(idleTime time.Duration) (*http.Request, error) {
 	if s.conn.endHead(); err != nil {
 		return nil, s.explain(err)
 	}
-	if waited > 0 && !mayBePipelined(r) {
-		s.conn.holding.idle.Add(int64(waited))
-	}
-	s.limit.N, s.afterPost = math.MaxInt64, r.Method == http.MethodPost
-	*r = *r.WithContext(s.ctx) // Written so, it allocates no second request.
-	r.RemoteAddr, r.TLS = s.remoteAddress, s.security
 	if !s.framing.hasCaching {
 		delete(r.Header, "Cache-Control")
 	}
+	s.headBytes = headBytes(r)
 	return r, cmp.Or(checkHead(r), s.framing.check(r))
+}
+
+func headBytes(r *http.Request) int {
+	const separatorBytes = 2
+	bytes := len(r.RequestURI)
+	for _, header := range [...]http.Header{r.Header, r.Trailer} {
+		for name, values := range header {
+			bytes += len(name)
+			for _, value := range values {
+				bytes += len(value) + separatorBytes
+			}
+		}
+	}
+	return bytes
 }
 
 // awaitRequest waits for the first bytes of a request, and dates it by the very first. It skips the empty lines that some old clients send after a POST.

@@ -17,6 +17,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/digest"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -25,6 +26,8 @@ import (
 type body struct {
 	from         io.Reader
 	length, read int64
+	// arrived is set if reading it waits for nobody.
+	arrived bool
 	// err is how it ended. Only io.EOF is a success.
 	err error
 
@@ -66,7 +69,7 @@ func (x *exchange) openBody(required algorithm) (*body, error) {
 	if b.digests, err = digest.Watch(x.r, digest.Lists); err != nil {
 		return nil, err
 	}
-	b.sent.from, b.from = x.r.Body, &b.sent
+	b.sent.from, b.from, b.arrived = x.r.Body, &b.sent, httpserver.BodyArrived(x.r)
 	b.declared.checksum, b.declared.trailer = declared, trailer
 	if inHeader != "" {
 		if err := a.check(declared); err != nil {

@@ -22,7 +22,7 @@ func (x *exchange) request(verb catalog.Verb) *files.Request {
 
 // attach makes a body the request's, and has it verified and given its attributes before the commit.
 func (b *body) attach(request *files.Request, attributes func() *entry.Attributes) {
-	request.Body, request.Length = b, b.length
+	request.Body, request.Length, request.Arrived = b, b.length, b.arrived
 	request.Verify = func() (*entry.Attributes, error) {
 		if err := b.verify(); err != nil {
 			return nil, err

@@ -1,0 +1,131 @@
+package httpserver
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// Nearly every head is plain: it has come whole, is of HTTP/1.1, has each header once and on one line, and any
+// body has a length. Such a head can mean only one thing, and is cut up here into memory that is used again.
+// Nothing is refused here. All other heads, well formed or not, go to net/http's parser.
+
+// mostPlainFields bounds the memory that is kept for reuse.
+const mostPlainFields = 24
+
+// plainRequest is the memory of a request with a plain head.
+type plainRequest struct {
+	request http.Request
+	header  http.Header
+	body    sizedBody
+	// headBytes is the length of the head.
+	headBytes int
+	values    [mostPlainFields]string
+}
+
+var plainRequests = sync.Pool{New: func() any { return &plainRequest{header: http.Header{}} }}
+
+// readPlain takes a head from the buffer if it is plain. Otherwise it takes nothing, and returns nil.
+func readPlain(in *bufio.Reader) *plainRequest {
+	buffered, _ := in.Peek(in.Buffered()) // That reads nothing, and cannot fail.
+	end := bytes.Index(buffered, []byte("\r\n\r\n"))
+	if end < 0 {
+		return nil
+	}
+	p := plainRequests.Get().(*plainRequest)
+	if first, fields, _ := strings.Cut(string(buffered[:end]), "\r\n"); !p.parseFirstLine(first) || !p.parseFields(fields) {
+		p.recycle()
+		return nil
+	}
+	p.headBytes, _ = in.Discard(end + len("\r\n\r\n"))
+	if p.request.Body = http.NoBody; p.request.ContentLength > 0 {
+		p.body, p.request.Body = sizedBody{in, p.request.ContentLength}, &p.body
+	}
+	return p
+}
+
+func (p *plainRequest) parseFirstLine(line string) bool {
+	method, rest, _ := strings.Cut(line, " ")
+	target, version, _ := strings.Cut(rest, " ")
+	if version != "HTTP/1.1" || !strings.HasPrefix(target, "/") || !httpguts.ValidHeaderFieldName(method) { // A method is a token too.
+		return false
+	}
+	address, err := url.ParseRequestURI(target)
+	p.request = http.Request{Method: method, RequestURI: target, URL: address, Proto: version, ProtoMajor: 1, ProtoMinor: 1, Header: p.header}
+	return err == nil
+}
+
+func (p *plainRequest) parseFields(lines string) bool {
+	r, count := &p.request, 0
+	for line := range strings.SplitSeq(lines, "\r\n") {
+		name, value, found := strings.Cut(line, ":")
+		if !found || count == mostPlainFields || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return false
+		}
+		switch name, value = http.CanonicalHeaderKey(name), trimBlanks(value); name {
+		case "Host":
+			if r.Host != "" || value == "" {
+				return false
+			}
+			r.Host = value
+			continue
+		case "Content-Length":
+			length, err := strconv.ParseUint(value, 10, 63)
+			if r.ContentLength = int64(length); err != nil {
+				return false
+			}
+		case "Connection":
+			r.Close = httpguts.HeaderValuesContainsToken([]string{value}, "close")
+		case "Transfer-Encoding", "Expect":
+			return false
+		}
+		p.values[count], p.header[name] = value, p.values[count:count+1:count+1]
+		if count++; len(p.header) != count {
+			return false
+		}
+	}
+	return r.Host != "" && httpguts.ValidHostHeader(r.Host)
+}
+
+func trimBlanks(text string) string {
+	for text != "" && (text[0] == ' ' || text[0] == '\t') {
+		text = text[1:]
+	}
+	for text != "" && (text[len(text)-1] == ' ' || text[len(text)-1] == '\t') {
+		text = text[:len(text)-1]
+	}
+	return text
+}
+
+// recycle may be called on nil.
+func (p *plainRequest) recycle() {
+	if p != nil {
+		clear(p.header)
+		plainRequests.Put(p)
+	}
+}
+
+// sizedBody gives io.EOF along with its last bytes, as net/http's does.
+type sizedBody struct {
+	from io.Reader
+	left int64
+}
+
+func (b *sizedBody) Read(buffer []byte) (int, error) {
+	count, err := b.from.Read(buffer[:min(int64(len(buffer)), b.left)])
+	if b.left -= int64(count); b.left == 0 {
+		return count, io.EOF
+	} else if err == io.EOF { //nolint:errorlint // Only that very error is an end.
+		return count, io.ErrUnexpectedEOF
+	}
+	return count, err
+}
+
+func (*sizedBody) Close() error { return nil }
