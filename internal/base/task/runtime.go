@@ -41,10 +41,10 @@ type system struct{ started time.Time }
 func (*system) Now() time.Time           { return time.Now() }
 func (s *system) Elapsed() time.Duration { return time.Since(s.started) }
 func (*system) Random() uint64           { return rand.Uint64() }
-func (*system) Go(work func())           { go work() }
+func (*system) Go(work func())           { go withStack(work) }
 
 func (*system) AfterFunc(delay time.Duration, work func()) (stop func()) {
-	timer := time.AfterFunc(delay, work)
+	timer := time.AfterFunc(delay, func() { withStack(work) })
 	return func() { timer.Stop() }
 }
 
