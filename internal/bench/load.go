@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
@@ -50,9 +52,15 @@ type operation func() (answered time.Time, err error)
 // offer runs an open loop: requests fall due at random, at the given mean rate a
 // second, whatever became of those before. Latency counts from the due time.
 func (m *meter) offer(ctx context.Context, rate float64, duration time.Duration, request operation) {
-	var running sync.WaitGroup
-	defer running.Wait()
 	inFlight := make(chan struct{}, m.connections)
+	type turn struct{ due, ready time.Time }
+	senders := task.NewWorkers(func(t turn) {
+		lateness := time.Since(t.ready)
+		answered, err := request()
+		<-inFlight
+		m.record(t.due, answered, lateness, err)
+	})
+	defer senders.Stop()
 	// Until heldUntil the cluster kept the driver waiting; later delay is the driver's own.
 	var heldUntil time.Time
 	for elapsed := 0.0; rate > 0 && ctx.Err() == nil; {
@@ -81,12 +89,7 @@ func (m *meter) offer(ctx context.Context, rate float64, duration time.Duration,
 		if heldUntil.After(due) {
 			ready = heldUntil
 		}
-		running.Go(func() {
-			lateness := time.Since(ready)
-			answered, err := request()
-			<-inFlight
-			m.record(due, answered, lateness, err)
-		})
+		senders.Start(turn{due, ready})
 	}
 }
 

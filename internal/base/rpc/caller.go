@@ -90,7 +90,7 @@ func (c *caller) start(request incoming) error {
 			return errMalformed // One of the two contexts would never be released.
 		}
 	}
-	c.server.workers.start(call{caller: c, ctx: ctx, handler: c.server.handler(request.route), request: request, claim: claim})
+	c.server.workers.Start(call{caller: c, ctx: ctx, handler: c.server.handler(request.route), request: request, claim: claim})
 	return nil
 }
 

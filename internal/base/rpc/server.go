@@ -24,7 +24,7 @@ type server struct {
 	config     *tls.Config
 	mux        Mux
 	buffers    BufferPool
-	workers    workers
+	workers    *task.Workers[call]
 	handshakes *flow.ConnLimit
 	bulkCalls  *flow.Limit
 	accounts   accounts
@@ -42,7 +42,8 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux M
 func ServeRestricting(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux, restricts func(Identity) bool) error {
 	s := &server{config: config, mux: mux, handshakes: flow.NewConnLimit(maxHandshakes), bulkCalls: flow.NewSemaphore(task.System(), maxBulkCalls)}
 	s.accounts.restricts, s.accounts.of = restricts, map[Identity]*account{}
-	defer s.workers.stop()
+	s.workers = task.NewWorkers(call.serve)
+	defer s.workers.Stop()
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)

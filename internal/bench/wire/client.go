@@ -5,6 +5,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -44,9 +45,8 @@ type Client struct {
 
 type server struct {
 	address string
-	dialer  interface {
-		DialContext(ctx context.Context, network, address string) (net.Conn, error)
-	}
+	// trust is nil for plain HTTP.
+	trust *tls.Config
 
 	mu   sync.Mutex
 	idle []*connection // by age; using the youngest keeps few of them in the caches
@@ -66,13 +66,13 @@ func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, 
 		if err != nil {
 			return nil, fmt.Errorf("gateway address: %w", err)
 		}
-		plain := &net.Dialer{Timeout: dialTimeout}
-		next := &server{address: parsed.Host, dialer: plain}
+		next := &server{address: parsed.Host}
 		if parsed.Port() == "" {
 			next.address = net.JoinHostPort(parsed.Hostname(), parsed.Scheme)
 		}
 		if parsed.Scheme == "https" {
-			next.dialer = &tls.Dialer{NetDialer: plain, Config: trust}
+			next.trust = cmp.Or(trust.Clone(), &tls.Config{})
+			next.trust.ServerName = cmp.Or(next.trust.ServerName, parsed.Hostname())
 		}
 		client.servers = append(client.servers, next)
 	}

@@ -5,12 +5,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"fernhill.example/quarry/internal/base/tcp"
 )
 
 const (
@@ -35,7 +39,7 @@ type connection struct {
 }
 
 func dial(ctx context.Context, target *server, open *atomic.Int64) (*connection, error) {
-	socket, err := target.dialer.DialContext(ctx, "tcp", target.address)
+	socket, err := target.connect(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +48,27 @@ func dial(ctx context.Context, target *server, open *atomic.Int64) (*connection,
 	c.in = bufio.NewReader(&c.socket)
 	c.unwatch = context.AfterFunc(ctx, func() { _ = socket.Close() })
 	return c, nil
+}
+
+// connect goes through package tcp, or the runtime would hand a sender's place to another thread in many a write.
+func (s *server) connect(ctx context.Context) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	dialled, err := new(net.Dialer).DialContext(ctx, "tcp", s.address)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := tcp.New(dialled)
+	if err != nil {
+		return nil, err
+	} else if s.trust == nil {
+		return plain, nil
+	}
+	secured := tls.Client(plain, s.trust)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return nil, errors.Join(err, plain.Close())
+	}
+	return secured, nil
 }
 
 func (c *connection) close() {
