@@ -35,7 +35,11 @@ func (w *write) identify() {
 	if r.Verb != catalog.Verb_VERB_APPEND {
 		effect.Expiry, effect.Fields, expiry = expiry, r.Fields, nil
 	}
-	bare := hashWith(w.body.hash, effect)
+	// Every append comes here, so the effect is encoded without leaving the stack.
+	size := effect.SizeVT()
+	encoded := slices.Grow(make([]byte, 0, 64), size)[:size]
+	_, _ = effect.MarshalToSizedBufferVT(encoded) // It has no way to fail.
+	bare := hashEncoded(w.body.hash, encoded, 0)
 	conditioned := hashWith(bare, r.Conditions.Asked(), r.DestinationConditions)
 	w.fingerprint = hashWith(conditioned, expiry)
 	// A repeat that only leaves some of these out asks for nothing that has not been done.
@@ -77,11 +81,16 @@ func (s *Service) hashKey(request *Request) (key [catalog.KeyBytes]byte) {
 // hashWith returns a hash that also covers some messages. An empty one equals a missing one.
 func hashWith(hash uint64, messages ...rpc.Message) uint64 {
 	for i, message := range messages {
-		if message.SizeVT() > 0 {
-			hash = xxhash.Sum64(append(binary.LittleEndian.AppendUint64(rpc.Marshal(message), hash), byte(i)))
-		}
+		hash = hashEncoded(hash, rpc.Marshal(message), i)
 	}
 	return hash
+}
+
+func hashEncoded(hash uint64, message []byte, place int) uint64 {
+	if len(message) == 0 {
+		return hash
+	}
+	return xxhash.Sum64(append(binary.LittleEndian.AppendUint64(message, hash), byte(place)))
 }
 
 // FirstChoice returns the choice that the first attempt at a request about a name came with.

@@ -119,9 +119,9 @@ func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pa
 	if w.current == nil {
 		w.enter(finished.slab)
 	}
-	written := make([]Written, len(payloads))
+	written, now := make([]Written, len(payloads)), c.rt.Elapsed()
 	for i, chunk := range finished.chunks {
-		written[i] = Written{chunk, w.current, c.rt.Elapsed()}
+		written[i] = Written{chunk, w.current, now}
 		w.current.length = chunk.End
 	}
 	w.current.chunks += len(written)
