@@ -106,7 +106,7 @@ func trimBlanks(text string) string {
 
 // recycle may be called on nil.
 func (p *plainRequest) recycle() {
-	if p != nil {
+	if p != nil && len(p.header) <= mostPlainFields { // A handler may have added some.
 		clear(p.header)
 		plainRequests.Put(p)
 	}

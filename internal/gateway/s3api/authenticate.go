@@ -67,7 +67,7 @@ func (x *exchange) authenticate() (err error) {
 	if x.caller, err = x.Keys.ByAccessKey(httpserver.UntilClosed(x.r), x.signature.accessKey); err != nil {
 		return err
 	}
-	if err := x.signature.verify(x.r, x.query, x.caller.Secret()); err != nil {
+	if err := x.signature.verify(x.r, x.query, x.caller.Secret(), x.signingKeys); err != nil {
 		return err
 	}
 	if err := x.checkAllSigned(); err != nil {

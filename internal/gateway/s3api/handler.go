@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/task"
@@ -26,8 +28,9 @@ import (
 
 const (
 	// documentMemory bounds the XML bodies that are in memory at once, and what they are decoded into.
-	documentMemory = 128 << 20
-	decodedAtOnce  = 4
+	documentMemory  = 128 << 20
+	decodedAtOnce   = 4
+	keptSigningKeys = 256
 
 	requestIDHeader = "X-Amz-Request-Id"
 )
@@ -46,15 +49,19 @@ type handler struct {
 	Config
 	// documents bounds the memory of XML bodies, and decoding the cores that they keep busy.
 	documents, decoding *flow.Limit
+	signingKeys         *signingKeys
 }
 
 // New returns the handler of a port that serves nothing but S3.
 func New(c Config) http.Handler {
 	rt := task.System()
+	keys, _ := lru.New[signer, []byte](keptSigningKeys) // It fails only for a size of zero.
 	return &handler{
 		Config:    c,
 		documents: flow.NewLimit(rt, flow.Config{Capacity: documentMemory}),
 		decoding:  flow.NewSemaphore(rt, decodedAtOnce),
+
+		signingKeys: keys,
 	}
 }
 

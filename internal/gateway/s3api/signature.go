@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"fernhill.example/quarry/internal/gateway/problem"
 )
 
@@ -33,11 +35,19 @@ type signature struct {
 	signingKey []byte
 }
 
+// signingKeys has the keys that have lately signed a request. Deriving one takes four of a signature's five MACs.
+type signingKeys = lru.Cache[signer, []byte]
+
+type signer struct{ secret, scope string }
+
 // verify checks the signature of a request with these parameters.
-func (s *signature) verify(r *http.Request, query url.Values, secret string) error {
-	s.signingKey = []byte("AWS4" + secret)
-	for step := range strings.SplitSeq(s.scope, "/") {
-		s.signingKey = mac(s.signingKey, step)
+func (s *signature) verify(r *http.Request, query url.Values, secret string, keys *signingKeys) error {
+	var known bool
+	if s.signingKey, known = keys.Peek(signer{secret, s.scope}); !known {
+		s.signingKey = []byte("AWS4" + secret)
+		for step := range strings.SplitSeq(s.scope, "/") {
+			s.signingKey = mac(s.signingKey, step)
+		}
 	}
 	var refusal error
 	path, parameters := canonicalPath(r.URL), canonicalQuery(query)
@@ -49,6 +59,9 @@ func (s *signature) verify(r *http.Request, query url.Values, secret string) err
 		text := strings.Join(append(lines, "", strings.Join(s.headers, ";"), s.payload), "\n")
 		err := s.accept(s.last, signatureAlgorithm, s.stamp, s.scope, hexSHA256(text))
 		if err == nil {
+			if !known {
+				keys.Add(signer{secret, strings.Clone(s.scope)}, s.signingKey)
+			}
 			return nil
 		}
 		refusal = cmp.Or(refusal, withFields(err, "CanonicalRequest", text))
@@ -66,6 +79,9 @@ var tidyings = []func(string) string{
 }
 
 func squeeze(value, spaces string) string {
+	if !strings.ContainsAny(value, spaces) {
+		return value
+	}
 	return strings.Join(strings.FieldsFunc(value, func(c rune) bool { return strings.ContainsRune(spaces, c) }), " ")
 }
 
