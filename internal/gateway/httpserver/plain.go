@@ -122,7 +122,7 @@ func (b *sizedBody) Read(buffer []byte) (int, error) {
 	count, err := b.from.Read(buffer[:min(int64(len(buffer)), b.left)])
 	if b.left -= int64(count); b.left == 0 {
 		return count, io.EOF
-	} else if err == io.EOF { //nolint:errorlint // Only that very error is an end.
+	} else if err == io.EOF {
 		return count, io.ErrUnexpectedEOF
 	}
 	return count, err
