@@ -11,8 +11,10 @@
  * NEW shares two stores with OLD when a member is replaced, and none when the group
  * moves to another cell.
  *
- * Without TAILS a witness is told of committed entries, and keeps their position.
- * With TAILS it gets the entries beside the log, and each new leader seals and adopts them.
+ * Without TAILS a witness is told of committed entries, and keeps their position, its point. That is the root group.
+ * With TAILS it may also get the writes that follow a point of the leader's own term, before they are
+ * committed. Each new leader seals a quorum against earlier terms, and adopts what it lacks of their tails.
+ * With FIRST_PANEL, OLD stands for all stores, and there are neither seals nor tails before the change.
  *
  * Each WITHOUT_ flag takes one rule out, and must give a counterexample.
  */
@@ -40,6 +42,9 @@
 #ifndef WIPES
 #define WIPES 0
 #endif
+#ifndef RECOVERIES
+#define RECOVERIES 0	/* Or 1. */
+#endif
 
 typedef Group {
 	byte term = 1;
@@ -53,13 +58,13 @@ typedef Group {
 Group group, backup;
 bool backedUp;
 byte entries, termOf[8];
-byte writes, enters, leaves;	/* The entries of each kind. */
-byte kept[STORES], seal[STORES];
-byte late;	/* A deposed leader's tail, still on its way. */
+byte writes, enters, leaves, recovers;	/* The entries of each kind. */
+byte point[STORES], kept[STORES], seal[STORES];	/* With TAILS, kept is the point and the tail. */
+byte latePoint, late;	/* A deposed leader's point and tail, still on their way. */
 byte answered;	/* The writes that clients have seen. */
 byte rollbacks, wipes, forgetter, forgotten, forgottenSeal;
 
-hidden byte k, j, asked, agreed, best, spare;
+hidden byte k, asked, agreed, granted, best, spare;
 
 #define EACH(k, set) for (k : 0 .. STORES - 1) { if :: (set) >> k & 1 ->
 #define END :: else fi }
@@ -68,7 +73,7 @@ hidden byte k, j, asked, agreed, best, spare;
 #define TWO(set) (((set) & ((set) - 1)) != 0)
 #define COUNT(s) ((s & 1) + (s >> 1 & 1) + (s >> 2 & 1) + (s >> 3 & 1) + (s >> 4 & 1) + (s >> 5 & 1) + (s >> 6 & 1) + (s >> 7))
 #define LAST(l) ((l > 1) + (l > 3) + (l > 7) + (l > 15) + (l > 31) + (l > 63) + (l > 127))
-#define TERM(l) (l == 0 -> 0 : termOf[LAST(l)])
+#define TERM(l) (l == 0 -> 1 : termOf[LAST(l)])
 
 /* Between the two entries of a change, both panels count. */
 #ifdef WITHOUT_OLD_PANEL_IN_CHANGE
@@ -126,7 +131,7 @@ inline propose(kind) {
 
 /* Stores that are in the same panels are interchangeable, and sorting them saves most states. */
 #define exchange(a, b) spare = a; a = b; b = spare
-#define order(s, t) if :: kept[s] * 4 + seal[s] > kept[t] * 4 + seal[t] -> exchange(kept[s], kept[t]); exchange(seal[s], seal[t]) :: else fi
+#define order(s, t) if :: kept[s] * 4 + seal[s] > kept[t] * 4 + seal[t] -> exchange(point[s], point[t]); exchange(kept[s], kept[t]); exchange(seal[s], seal[t]) :: else fi
 inline sortStores() {
 #if WIPES == 0
 	order(1, 2);
@@ -142,52 +147,89 @@ inline sortStores() {
 
 #ifdef TAILS
 
-#ifdef WITHOUT_EXTENDING
-#define ACCEPTS(s, l) (TERM(l) >= seal[s])
+#define GIVEN_UP(l, by) (((l) & recovers) == 0 && ((by) & recovers) != 0)
+#define HOLDS(l, s) (PREFIX(point[s], l) || GIVEN_UP(point[s], l))
+/* A log covers a tail that it has, that a later leader has dealt with, or whose places a quorum has filled with its own entries. */
+#define COVERS(l, s) (PREFIX(kept[s], l) || GIVEN_UP(point[s], l) || TERM(point[s]) < TERM(l) || OUTVOTED(s))
+#ifdef WITHOUT_QUORUM_AGAINST_FORKS
+#define OUTVOTED(s) (COUNT(kept[s]) <= COUNT(group.log))
 #else
-#define ACCEPTS(s, l) (TERM(l) >= seal[s] && (TERM(l) > TERM(kept[s]) || PREFIX(kept[s], l)))
+#define OUTVOTED(s) (COUNT(kept[s]) <= COUNT(group.witnessed))
+#endif
+#ifdef WITHOUT_EXTENDING
+#define ACCEPTS(s, l) (TERM(l) >= seal[s] && HOLDS(l, s))
+#else
+#define ACCEPTS(s, l) (TERM(l) >= seal[s] && HOLDS(l, s) && COVERS(l, s))
 #endif
 #ifdef WITHOUT_WAITING_FOR_TAILS
-#define AGREES(s) (seal[s] <= group.term && (TERM(kept[s]) < group.term || PREFIX(kept[s], group.log)))
+#define AGREES(s) (HOLDS(group.log, s) && COVERS(group.log, s))
 #else
-#define AGREES(s) (seal[s] <= group.term && (TERM(kept[s]) < group.term || PREFIX(kept[s], group.committed)))
+#define AGREES(s) (HOLDS(group.log, s) && COVERS(group.log, s) && (GIVEN_UP(point[s], group.log) || TERM(point[s]) < group.term || COUNT(kept[s]) <= COUNT(group.committed)))
 #endif
-#ifdef WITHOUT_SEALING_THE_TAILS_PANEL
-#define SEALED QUORUM(agreed, group.log)
+#ifdef FIRST_PANEL
+#define HAS_PANEL(l) (((l) & enters) != 0)
 #else
-#define SEALED QUORUM(agreed, group.log | best)
+#define HAS_PANEL(l) true
 #endif
+#define ESTABLISHED (LEADS && TERM(group.committed) == group.term)
+#define MAY_SEND_TAIL (HAS_PANEL(group.committed) && PREFIX(group.log & ~group.committed, writes))
 
-#define keep(s, l) kept[s] = l; seal[s] = TERM(l)
-inline depose() { late = (LEADS -> group.log : late) }
+/* A store moves on to a point and a tail. Within a term it keeps a longer tail of the same log. */
+inline take(at, latest, sent) {
+	kept[at] = (PREFIX(sent, kept[at]) && TERM(sent) == TERM(kept[at]) -> kept[at] : sent);
+	point[at] = (PREFIX(latest, point[at]) -> point[at] : latest);
+	kept[at] = kept[at] | point[at]
+}
 
-/* A new leader seals its panel, and adopts the best tail unless its own log is better. */
-inline hearPanel() {
-	agreed = 0; best = 0; spare = false;
+inline depose() {
+	if
+	:: ESTABLISHED -> latePoint = group.committed; late = (MAY_SEND_TAIL -> group.log : group.committed)
+	:: else
+	fi
+}
+
+/* The leader sends its point alone where a store has no ring, or the next entry is no write. */
+inline tellUpTo(end) {
+	agreed = 0;
 	EACH(k, asked) if
-		:: seal[k] <= group.term ->
-			agreed = agreed | 1 << k;
-#ifndef WITHOUT_SEALS
-			seal[k] = group.term;
-#endif
-			best = (TERM(kept[k]) > TERM(best) || TERM(kept[k]) == TERM(best) && COUNT(kept[k]) >= COUNT(best) -> kept[k] : best)
+		:: ACCEPTS(k, group.log) -> take(k, group.committed, end); agreed = agreed | 1 << k
 		:: else
 	fi END;
-#ifndef WITHOUT_STOPPING_AT_FORKS
-	EACH(k, agreed) EACH(j, agreed) spare = spare || TERM(kept[k]) == TERM(kept[j]) && FORK(kept[k], kept[j]) END END;
+	group.witnessed = (WRITE_QUORUM -> group.witnessed | end : group.witnessed)
+}
+
+/* A new leader seals its panel. It goes on from its own log or from a tail that extends it, if a quorum has no more than that. */
+inline hearPanel(from) {
+	best = (from < STORES && asked >> from & 1 && HOLDS(group.log, from) && TERM(point[from]) == TERM(group.log) && PREFIX(group.log, kept[from]) -> kept[from] : group.log);
+	agreed = 0; granted = 0; spare = group.log;
+	EACH(k, asked) if
+		:: seal[k] < group.term || !HAS_PANEL(group.log) ->
+#ifndef WITHOUT_SEALS
+			seal[k] = (HAS_PANEL(group.log) -> group.term : seal[k]);
 #endif
+			spare = (TERM(kept[k]) == TERM(group.log) -> spare | kept[k] : spare);
+			granted = granted | 1 << k;
 #ifdef WITHOUT_ADOPTING
-	best = 0;
+			agreed = agreed | HOLDS(group.log, k) << k
+#else
+			agreed = agreed | (HOLDS(group.log, k) && COVERS(best, k)) << k
 #endif
-	best = (PREFIX(best, group.log) || TERM(group.log) > TERM(best) -> group.log : best);
+		:: else
+	fi END;
+	/* Nothing but a rollback keeps a store from agreeing to the longest tail. */
+	assert(rollbacks > 0 || best != spare || agreed == granted);
 	if
-	:: !SEALED
-	:: else -> if
-		:: spare || TERM(best) >= group.term || !PREFIX(group.committed, best) || TERM(best) == TERM(group.log) && FORK(best, group.log) ->
-			assert(rollbacks > 0)	/* Nothing else stops a group. */
-		:: else -> group.log = best; group.elected = false; propose(spare)
-		fi
+	:: QUORUM(agreed, group.log) -> group.log = best; group.elected = false; propose(spare)
+	:: else
 	fi
+}
+
+/* The operator gives up what the log lacks. The leader asks nobody, and the stores may have higher terms from the lost history. */
+inline recover() {
+	group.term++; group.elected = false; group.rival = 0; group.witnessed = 0;
+	propose(recovers);
+	group.committed = group.log; answered = answered & group.log;
+	backedUp = false
 }
 
 #else
@@ -203,19 +245,18 @@ inline hearPanel() {
 #define ACCEPTS(s, l) AGREES(s)
 #endif
 
-#define keep(s, l) kept[s] = l
 inline depose() { skip }
-
-#endif
 
 inline tell() {
 	agreed = 0;
 	EACH(k, asked) if
-		:: ACCEPTS(k, group.log) -> keep(k, group.log); agreed = agreed | 1 << k
+		:: ACCEPTS(k, group.log) -> kept[k] = group.log; agreed = agreed | 1 << k
 		:: else
 	fi END;
 	group.witnessed = (WRITE_QUORUM -> group.log : group.witnessed)
 }
+
+#endif
 
 inline read() {
 	agreed = 0;
@@ -240,7 +281,7 @@ inline elect(source, length) {
 		depose();
 		group.term++;
 		group.rival = (group.term < TERMS && spare != group.log -> group.log : 0);
-		group.log = spare; group.witnessed = 0; group.elected = true
+		group.log = spare; group.witnessed = group.witnessed & group.committed; group.elected = true
 	:: else
 	fi
 }
@@ -261,7 +302,6 @@ active proctype World() {
 	:: d_step { LEADS && ROOM && COUNT(writes) < WRITES -> propose(writes) }
 	:: d_step { LEADS && ROOM && COUNT(enters) + COUNT(leaves) < CHANGES && !(group.log & enters) -> propose(enters) }
 	:: d_step { LEADS && ROOM && COUNT(enters) + COUNT(leaves) < CHANGES && MAY_LEAVE && !(group.log & leaves) -> propose(leaves) }
-	:: atomic { LEADS && group.log != 0 -> reach(MEMBERS(group.log)); d_step { tell(); sortStores() } }
 	:: d_step { LEADS -> answer() }
 	:: d_step { LEADS && READABLE && (group.term == 1 || TERM(group.committed) == group.term) -> read() }
 	:: d_step { !backedUp && ROLLBACKS > 0 ->
@@ -269,13 +309,13 @@ active proctype World() {
 		backup.term = group.term; backup.log = group.log; backup.committed = group.committed;
 		backup.witnessed = group.witnessed; backup.rival = group.rival; backup.elected = group.elected
 	}
-	:: d_step { backedUp && rollbacks < ROLLBACKS && REFILLED ->
+	:: d_step { backedUp && rollbacks < ROLLBACKS && REFILLED && (RECOVERIES == 0 || rollbacks == 0 || recovers != 0) ->
 		depose(); rollbacks++;
 		trade(term); trade(log); trade(committed); trade(witnessed); trade(rival); trade(elected)
 	}
 	:: atomic { wipes < WIPES && rollbacks == 0 && REFILLED ->
 		select(forgetter : 0 .. STORES - 1);
-		wipes++; forgotten = kept[forgetter]; forgottenSeal = seal[forgetter]; kept[forgetter] = 0; seal[forgetter] = 0
+		wipes++; forgotten = kept[forgetter]; forgottenSeal = seal[forgetter]; point[forgetter] = 0; kept[forgetter] = 0; seal[forgetter] = 0
 	}
 #ifdef WITHOUT_LEAVERS_MEMORY
 	:: d_step { !OLD_COUNTS -> EACH(k, OLD & ~NEW) kept[k] = 0 END; skip }
@@ -286,11 +326,25 @@ active proctype World() {
 		select(pick : 0 .. entries);
 		if :: d_step { elect(group.log, pick); pick = 0 } :: d_step { elect(group.rival, pick); pick = 0 } fi
 	}
-	:: atomic { group.elected && ROOM -> reach(MEMBERS(255)); d_step { hearPanel(); sortStores() } }
+	:: atomic { group.elected && ROOM ->
+		reach(MEMBERS(group.log)); select(pick : 0 .. STORES);
+		d_step { hearPanel(pick); pick = 0; sortStores() }
+	}
+	:: atomic { ESTABLISHED -> reach(MEMBERS(group.log)); d_step { tellUpTo(group.committed); sortStores() } }
+	:: atomic { ESTABLISHED && MAY_SEND_TAIL && group.log != group.committed -> reach(MEMBERS(group.log)); d_step { tellUpTo(group.log); sortStores() } }
 	:: atomic { late != 0 ->
 		select(pick : 0 .. STORES - 1);
-		d_step { if :: MEMBERS(late) >> pick & 1 && ACCEPTS(pick, late) -> keep(pick, late) :: else fi; pick = 0; sortStores() }
+		d_step {
+			if :: MEMBERS(late) >> pick & 1 && TERM(late) >= seal[pick] && HOLDS(late, pick) && (PREFIX(kept[pick], late) || TERM(point[pick]) < TERM(late)) -> take(pick, latePoint, late) :: else fi;
+			pick = 0; sortStores()
+		}
 	}
+	:: d_step { COUNT(recovers) < RECOVERIES && rollbacks == 1 && ROOM -> recover() }
+#ifdef WITHOUT_KEEPING_THE_RING
+	:: d_step { EACH(k, OLD | NEW) kept[k] = point[k] END; skip }
+#endif
+#else
+	:: atomic { LEADS && group.log != 0 -> reach(MEMBERS(group.log)); d_step { tell(); sortStores() } }
 #endif
 	od
 }
