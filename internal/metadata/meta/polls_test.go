@@ -84,7 +84,7 @@ func TestOneFailedCallLeavesNoStoreUntold(t *testing.T) {
 		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
 		restart(c, allStores, backUp(c, allStores))
 		restartMachines(c, allMetas, backup)
-		c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
+		wantKeptOrStopped(c, "default/saved")
 	})
 }
 

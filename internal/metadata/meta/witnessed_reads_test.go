@@ -47,7 +47,7 @@ func TestWhatWasReadDoesNotVanishWhenWholeMachinesGoBack(t *testing.T) {
 				}
 				c.Carry = nil
 				restartMachines(c, allMetas, backup)
-				c.Until("the status to say so", 20*time.Second, says(c, "an old copy"))
+				wantKeptOrStopped(c, "default/seen")
 			})
 		})
 	}
