@@ -128,7 +128,7 @@ func (n *nemesis) copyWitnessRecords() (putBack func()) {
 	return func() {
 		for _, m := range stores {
 			m.cutPower()
-			for _, name := range []string{store.WitnessFile, store.WitnessFile + ".copy"} {
+			for _, name := range []string{store.WitnessFile, store.WitnessFile + ".copy", store.RingFile + "0", store.RingFile + "1"} {
 				if err := disk.Replace(m.disk.Mount(n.director), name, records[m]); err != nil {
 					n.world.Fail(err)
 				}

@@ -100,24 +100,3 @@ func (h *History) Contains(p *Point, lastIndex uint64) bool {
 	}
 	return false
 }
-
-func (p *Points) find(group uint32) (int, bool) {
-	return slices.BinarySearchFunc(p.GetPoints(), group, func(p *Point, group uint32) int { return cmp.Compare(p.GetGroup(), group) })
-}
-
-// Of returns a group's point, or nil.
-func (p *Points) Of(group uint32) *Point {
-	if at, found := p.find(group); found {
-		return p.Points[at]
-	}
-	return nil
-}
-
-// Set adds a point, in place of any other of its group.
-func (p *Points) Set(point *Point) {
-	if at, found := p.find(point.Group); found {
-		p.Points[at] = point
-	} else {
-		p.Points = slices.Insert(p.Points, at, point)
-	}
-}

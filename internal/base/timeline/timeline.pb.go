@@ -201,7 +201,12 @@ type Points struct {
 	// The store once lost its record, so it may have seen any point of a group that is missing here.
 	Partial bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
 	// The store has these points only in memory, or could not save the last ones.
-	Unsaved       bool `protobuf:"varint,40,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	Unsaved bool `protobuf:"varint,40,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// These two are sorted by group too.
+	Tails []*Tail `protobuf:"bytes,3,rep,name=tails,proto3" json:"tails,omitempty"`
+	Seals []*Seal `protobuf:"bytes,4,rep,name=seals,proto3" json:"seals,omitempty"`
+	// The store has saved the points and the seals, but perhaps not the tails.
+	TailsUnsaved  bool `protobuf:"varint,5,opt,name=tails_unsaved,json=tailsUnsaved,proto3" json:"tails_unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +262,221 @@ func (x *Points) GetUnsaved() bool {
 	return false
 }
 
+func (x *Points) GetTails() []*Tail {
+	if x != nil {
+		return x.Tails
+	}
+	return nil
+}
+
+func (x *Points) GetSeals() []*Seal {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+func (x *Points) GetTailsUnsaved() bool {
+	if x != nil {
+		return x.TailsUnsaved
+	}
+	return false
+}
+
+// Tail is what a store has of a group's log beyond its point: commands of the point's term, which may never have been committed.
+type Tail struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastStamp uint64                 `protobuf:"fixed64,3,opt,name=last_stamp,json=lastStamp,proto3" json:"last_stamp,omitempty"`
+	// Only in the answer to a seal.
+	Entries       []*TailEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tail) Reset() {
+	*x = Tail{}
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tail) ProtoMessage() {}
+
+func (x *Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tail.ProtoReflect.Descriptor instead.
+func (*Tail) Descriptor() ([]byte, []int) {
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Tail) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Tail) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Tail) GetLastStamp() uint64 {
+	if x != nil {
+		return x.LastStamp
+	}
+	return 0
+}
+
+func (x *Tail) GetEntries() []*TailEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// TailEntry is an entry of the log, which only the group's replicas can read or make.
+type TailEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Encrypted     []byte                 `protobuf:"bytes,2,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TailEntry) Reset() {
+	*x = TailEntry{}
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailEntry) ProtoMessage() {}
+
+func (x *TailEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailEntry.ProtoReflect.Descriptor instead.
+func (*TailEntry) Descriptor() ([]byte, []int) {
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TailEntry) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *TailEntry) GetEncrypted() []byte {
+	if x != nil {
+		return x.Encrypted
+	}
+	return nil
+}
+
+// Seal has a store refuse a group's earlier terms. A store grants each term to one candidate.
+type Seal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The candidate's incarnation.
+	Candidate uint64 `protobuf:"fixed64,3,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	// The proof that a meta node has asked for it.
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Seal) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Seal) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Seal) GetCandidate() uint64 {
+	if x != nil {
+		return x.Candidate
+	}
+	return 0
+}
+
+func (x *Seal) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 // History lists the timelines that a group's log has gone through.
 type History struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -278,7 +498,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[2]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +510,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[2]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +523,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *History) GetFounding() uint64 {
@@ -365,7 +585,7 @@ type Panel struct {
 
 func (x *Panel) Reset() {
 	*x = Panel{}
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[3]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +597,7 @@ func (x *Panel) String() string {
 func (*Panel) ProtoMessage() {}
 
 func (x *Panel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[3]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +610,7 @@ func (x *Panel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Panel.ProtoReflect.Descriptor instead.
 func (*Panel) Descriptor() ([]byte, []int) {
-	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Panel) GetCell() uint32 {
@@ -435,7 +655,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[4]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +667,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[4]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +680,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Timeline) GetId() uint64 {
@@ -488,7 +708,8 @@ func (x *Timeline) GetTerm() uint64 {
 type Updates struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Updates []*Update              `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
-	// A client waits, so the store saves them in the quickest way.
+	Seals   []*Seal                `protobuf:"bytes,2,rep,name=seals,proto3" json:"seals,omitempty"`
+	// A client waits, so the store saves them in the quickest way, and answers only about their groups.
 	Urgent        bool `protobuf:"varint,60,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -496,7 +717,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[5]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +729,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[5]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,12 +742,19 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Updates) GetUpdates() []*Update {
 	if x != nil {
 		return x.Updates
+	}
+	return nil
+}
+
+func (x *Updates) GetSeals() []*Seal {
+	if x != nil {
+		return x.Seals
 	}
 	return nil
 }
@@ -546,14 +774,18 @@ type Update struct {
 	// The history does not contain that point.
 	LacksChecked bool `protobuf:"varint,3,opt,name=lacks_checked,json=lacksChecked,proto3" json:"lacks_checked,omitempty"`
 	// A store that has no point of the group is to take this one.
-	Refill        bool `protobuf:"varint,4,opt,name=refill,proto3" json:"refill,omitempty"`
+	Refill bool `protobuf:"varint,4,opt,name=refill,proto3" json:"refill,omitempty"`
+	// The commands that follow latest in its term.
+	Entries []*TailEntry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The store's own tail, if the leader has found that it may be replaced.
+	CheckedTail   *Tail `protobuf:"bytes,6,opt,name=checked_tail,json=checkedTail,proto3" json:"checked_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[6]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +797,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_timeline_timeline_proto_msgTypes[6]
+	mi := &file_internal_base_timeline_timeline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +810,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_timeline_timeline_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Update) GetLatest() *Point {
@@ -609,6 +841,20 @@ func (x *Update) GetRefill() bool {
 	return false
 }
 
+func (x *Update) GetEntries() []*TailEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *Update) GetCheckedTail() *Tail {
+	if x != nil {
+		return x.CheckedTail
+	}
+	return nil
+}
+
 var File_internal_base_timeline_timeline_proto protoreflect.FileDescriptor
 
 const file_internal_base_timeline_timeline_proto_rawDesc = "" +
@@ -625,11 +871,29 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05floor\x18\a \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05stamp\x18< \x01(\x06R\x05stamp\x12\x12\n" +
-	"\x04seal\x182 \x01(\fR\x04seal\"l\n" +
+	"\x04seal\x182 \x01(\fR\x04seal\"\xeb\x01\n" +
 	"\x06Points\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x18\n" +
-	"\aunsaved\x18( \x01(\bR\aunsaved\"\xf9\x01\n" +
+	"\aunsaved\x18( \x01(\bR\aunsaved\x12+\n" +
+	"\x05tails\x18\x03 \x03(\v2\x15.quarry.timeline.TailR\x05tails\x12+\n" +
+	"\x05seals\x18\x04 \x03(\v2\x15.quarry.timeline.SealR\x05seals\x12#\n" +
+	"\rtails_unsaved\x18\x05 \x01(\bR\ftailsUnsaved\"\x90\x01\n" +
+	"\x04Tail\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1d\n" +
+	"\n" +
+	"last_stamp\x18\x03 \x01(\x06R\tlastStamp\x124\n" +
+	"\aentries\x18\x04 \x03(\v2\x1a.quarry.timeline.TailEntryR\aentries\"?\n" +
+	"\tTailEntry\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x06R\x05stamp\x12\x1c\n" +
+	"\tencrypted\x18\x02 \x01(\fR\tencrypted\"d\n" +
+	"\x04Seal\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
+	"\tcandidate\x18\x03 \x01(\x06R\tcandidate\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"\xf9\x01\n" +
 	"\aHistory\x12\x1a\n" +
 	"\bfounding\x18\x01 \x01(\x06R\bfounding\x12\x1e\n" +
 	"\n" +
@@ -648,15 +912,18 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"T\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x81\x01\n" +
 	"\aUpdates\x121\n" +
-	"\aupdates\x18\x01 \x03(\v2\x17.quarry.timeline.UpdateR\aupdates\x12\x16\n" +
-	"\x06urgent\x18< \x01(\bR\x06urgent\"\xad\x01\n" +
+	"\aupdates\x18\x01 \x03(\v2\x17.quarry.timeline.UpdateR\aupdates\x12+\n" +
+	"\x05seals\x18\x02 \x03(\v2\x15.quarry.timeline.SealR\x05seals\x12\x16\n" +
+	"\x06urgent\x18< \x01(\bR\x06urgent\"\x9d\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x06latest\x18\x01 \x01(\v2\x16.quarry.timeline.PointR\x06latest\x120\n" +
 	"\achecked\x18\x02 \x01(\v2\x16.quarry.timeline.PointR\achecked\x12#\n" +
 	"\rlacks_checked\x18\x03 \x01(\bR\flacksChecked\x12\x16\n" +
-	"\x06refill\x18\x04 \x01(\bR\x06refillJ\x04\b<\x10=*\x8e\x01\n" +
+	"\x06refill\x18\x04 \x01(\bR\x06refill\x124\n" +
+	"\aentries\x18\x05 \x03(\v2\x1a.quarry.timeline.TailEntryR\aentries\x128\n" +
+	"\fchecked_tail\x18\x06 \x01(\v2\x15.quarry.timeline.TailR\vcheckedTailJ\x04\b<\x10=*\x8e\x01\n" +
 	"\tObjection\x12\x12\n" +
 	"\x0eOBJECTION_NONE\x10\x00\x12\x1c\n" +
 	"\x18OBJECTION_TOO_FEW_STORES\x10\x01\x12\x19\n" +
@@ -677,30 +944,39 @@ func file_internal_base_timeline_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_timeline_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_timeline_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_base_timeline_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_base_timeline_timeline_proto_goTypes = []any{
-	(Objection)(0),   // 0: quarry.timeline.Objection
-	(*Point)(nil),    // 1: quarry.timeline.Point
-	(*Points)(nil),   // 2: quarry.timeline.Points
-	(*History)(nil),  // 3: quarry.timeline.History
-	(*Panel)(nil),    // 4: quarry.timeline.Panel
-	(*Timeline)(nil), // 5: quarry.timeline.Timeline
-	(*Updates)(nil),  // 6: quarry.timeline.Updates
-	(*Update)(nil),   // 7: quarry.timeline.Update
+	(Objection)(0),    // 0: quarry.timeline.Objection
+	(*Point)(nil),     // 1: quarry.timeline.Point
+	(*Points)(nil),    // 2: quarry.timeline.Points
+	(*Tail)(nil),      // 3: quarry.timeline.Tail
+	(*TailEntry)(nil), // 4: quarry.timeline.TailEntry
+	(*Seal)(nil),      // 5: quarry.timeline.Seal
+	(*History)(nil),   // 6: quarry.timeline.History
+	(*Panel)(nil),     // 7: quarry.timeline.Panel
+	(*Timeline)(nil),  // 8: quarry.timeline.Timeline
+	(*Updates)(nil),   // 9: quarry.timeline.Updates
+	(*Update)(nil),    // 10: quarry.timeline.Update
 }
 var file_internal_base_timeline_timeline_proto_depIdxs = []int32{
-	1, // 0: quarry.timeline.Points.points:type_name -> quarry.timeline.Point
-	5, // 1: quarry.timeline.History.timelines:type_name -> quarry.timeline.Timeline
-	5, // 2: quarry.timeline.History.recovery:type_name -> quarry.timeline.Timeline
-	4, // 3: quarry.timeline.History.panel:type_name -> quarry.timeline.Panel
-	7, // 4: quarry.timeline.Updates.updates:type_name -> quarry.timeline.Update
-	1, // 5: quarry.timeline.Update.latest:type_name -> quarry.timeline.Point
-	1, // 6: quarry.timeline.Update.checked:type_name -> quarry.timeline.Point
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: quarry.timeline.Points.points:type_name -> quarry.timeline.Point
+	3,  // 1: quarry.timeline.Points.tails:type_name -> quarry.timeline.Tail
+	5,  // 2: quarry.timeline.Points.seals:type_name -> quarry.timeline.Seal
+	4,  // 3: quarry.timeline.Tail.entries:type_name -> quarry.timeline.TailEntry
+	8,  // 4: quarry.timeline.History.timelines:type_name -> quarry.timeline.Timeline
+	8,  // 5: quarry.timeline.History.recovery:type_name -> quarry.timeline.Timeline
+	7,  // 6: quarry.timeline.History.panel:type_name -> quarry.timeline.Panel
+	10, // 7: quarry.timeline.Updates.updates:type_name -> quarry.timeline.Update
+	5,  // 8: quarry.timeline.Updates.seals:type_name -> quarry.timeline.Seal
+	1,  // 9: quarry.timeline.Update.latest:type_name -> quarry.timeline.Point
+	1,  // 10: quarry.timeline.Update.checked:type_name -> quarry.timeline.Point
+	4,  // 11: quarry.timeline.Update.entries:type_name -> quarry.timeline.TailEntry
+	3,  // 12: quarry.timeline.Update.checked_tail:type_name -> quarry.timeline.Tail
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_timeline_timeline_proto_init() }
@@ -714,7 +990,7 @@ func file_internal_base_timeline_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_timeline_timeline_proto_rawDesc), len(file_internal_base_timeline_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

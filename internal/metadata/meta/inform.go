@@ -67,7 +67,7 @@ func (s *Server) informWitnesses(ctx context.Context) {
 		chosen := s.chooseWitnesses(all, latest)
 		task.Each(s.rt, len(chosen), len(chosen), func(i int) {
 			w, began := chosen[i], s.rt.Elapsed()
-			w.failed = s.inform(ctx, &w.contact, latest) != nil || w.seen.GetUnsaved()
+			w.failed = s.inform(ctx, &w.contact, updatesOf(latest)) != nil || w.seen.GetUnsaved()
 			w.took = s.rt.Elapsed() - began
 		})
 		now := s.rt.Elapsed()
@@ -121,14 +121,20 @@ func precedes(seen, latest *timeline.Point) bool {
 	return seen.GetTimeline() == latest.Timeline && seen.Index <= latest.Index
 }
 
-// inform tells a store the latest points. It moves on only from a point that has been found in its
+func updatesOf(points []*timeline.Point) (updates []*timeline.Update) {
+	for _, p := range points {
+		updates = append(updates, &timeline.Update{Latest: p})
+	}
+	return updates
+}
+
+// inform tells a store the latest points and tails. It moves on only from what has been found in its
 // group's log or history, so that nobody overwrites the proof of a loss unseen.
-func (s *Server) inform(ctx context.Context, w *contact, latest []*timeline.Point) error {
-	updates := make([]*timeline.Update, len(latest))
-	for i, p := range latest {
-		updates[i] = &timeline.Update{Latest: p}
-		if seen := w.seen.Of(p.Group); precedes(seen, p) && s.host.Holds(seen) {
-			updates[i].Checked = seen
+func (s *Server) inform(ctx context.Context, w *contact, latest []*timeline.Update) error {
+	updates := slices.Clone(latest)
+	for i, u := range latest {
+		if seen := w.seen.Of(u.Latest.Group); precedes(seen, u.Latest) && s.host.Holds(seen) {
+			updates[i] = s.checked(u, w.seen)
 		}
 	}
 	var unchecked error
@@ -140,49 +146,71 @@ func (s *Server) inform(ctx context.Context, w *contact, latest []*timeline.Poin
 		if w.seen = seen; try == informTries || updates[0].LacksChecked || unchecked != nil {
 			break
 		}
-		if updates, unchecked = s.checkPoints(ctx, w, updates); len(updates) == 0 || !updates[0].LacksChecked {
-			for _, p := range s.refillable(ctx, seen, latest) {
-				updates = append(updates, &timeline.Update{Latest: p, Refill: true})
-			}
+		if updates, unchecked = s.checkPoints(ctx, w, updates); len(updates) > 0 && updates[0].LacksChecked {
+			continue
+		}
+		for _, group := range s.refillable(ctx, seen, (&timeline.Updates{Updates: latest}).Groups()) {
+			u := latest[slices.IndexFunc(latest, func(u *timeline.Update) bool { return u.Latest.Group == group })]
+			updates = append(updates, &timeline.Update{Latest: u.Latest, Entries: u.Entries, Refill: true})
 		}
 	}
 	return unchecked
 }
 
-// refillable returns those of some points that a store may be given though it has none of their groups. It cannot tell old metadata from current, so
+// checked returns an update that may replace a store's point, and also its tail if that has nothing which this node lacks.
+func (s *Server) checked(u *timeline.Update, seen *timeline.Points) *timeline.Update {
+	group := u.Latest.Group
+	u = &timeline.Update{Latest: u.Latest, Entries: u.Entries, Checked: seen.Of(group)}
+	if tail := seen.TailOf(group); s.host.Covers(u.Checked, tail) {
+		u.CheckedTail = tail
+	}
+	return u
+}
+
+// refillable returns those of some groups that a store may be given though it has no point of them. It cannot tell old metadata from current, so
 // all members of the panel are asked first. A quorum must answer, in which the empty ones count, and none may have seen what this node lacks.
-func (s *Server) refillable(ctx context.Context, seen *timeline.Points, points []*timeline.Point) (missing []*timeline.Point) {
+func (s *Server) refillable(ctx context.Context, seen *timeline.Points, groups []uint32) (missing []uint32) {
 	var all witness.Quorum
-	for _, p := range points {
-		if seen.Of(p.Group) == nil && s.rt.Elapsed() >= time.Duration(s.noRefillUntil[p.Group].Load()) {
-			missing, all = append(missing, p), append(all, s.host.Quorum(p.Group)...)
+	for _, group := range groups {
+		if seen.Of(group) == nil && s.rt.Elapsed() >= time.Duration(s.noRefillUntil[group].Load()) {
+			missing, all = append(missing, group), append(all, s.host.Quorum(group)...)
 		}
 	}
 	if len(missing) == 0 {
 		return nil
 	}
 	answers := s.survey(ctx, all.Stores())
-	return slices.DeleteFunc(missing, func(p *timeline.Point) bool {
-		refused := !s.host.Quorum(p.Group).IsAmong(namesOf(answers)) || slices.ContainsFunc(answers, func(w raftgroup.Witness) bool {
-			return w.Seen.Of(p.Group) != nil && !s.host.Holds(w.Seen.Of(p.Group))
+	return slices.DeleteFunc(missing, func(group uint32) bool {
+		_, leading := s.host.Leading(group) // A candidate has yet to adopt the tails.
+		refused := !s.host.Quorum(group).IsAmong(namesOf(answers)) || slices.ContainsFunc(answers, func(w raftgroup.Witness) bool {
+			p := w.Seen.Of(group)
+			return p != nil && (!s.host.Holds(p) || leading && !s.host.Covers(p, w.Seen.TailOf(group)))
 		})
 		if refused {
-			s.noRefillUntil[p.Group].Store(int64(s.rt.Elapsed() + refillPause))
+			s.noRefillUntil[group].Store(int64(s.rt.Elapsed() + refillPause))
 		}
 		return refused
 	})
 }
 
-// hasReached reports whether a store's point, which may be nil, is one of this node's log, and no earlier than another.
-func (s *Server) hasReached(seen, p *timeline.Point) bool {
-	return seen != nil && seen.Recoveries >= p.Recoveries && seen.Index >= p.Index && s.host.Holds(seen)
+// hasReached reports whether a store has this node's log up to an index of a point's term, by its own point or by its tail.
+func (s *Server) hasReached(seen *timeline.Points, p *timeline.Point, index uint64) bool {
+	own, tail := seen.Of(p.Group), seen.TailOf(p.Group)
+	if own == nil || own.Recoveries < p.Recoveries || !s.host.Holds(own) {
+		return false
+	}
+	return own.Index >= index || tail.GetLastIndex() >= index && own.SharesTerm(p) && s.host.HasTail(own, tail)
 }
 
 // checkPoints returns the updates that a store has not taken, with what has been found out about its own points.
 func (s *Server) checkPoints(ctx context.Context, w *contact, sent []*timeline.Update) (updates []*timeline.Update, _ error) {
 	for _, u := range sent {
-		if own := w.seen.Of(u.Latest.Group); own != nil && !s.hasReached(own, u.Latest) {
-			updates = append(updates, &timeline.Update{Latest: u.Latest, Checked: own})
+		group := u.Latest.Group
+		if seal := w.seen.SealOf(group); seal.GetTerm() > u.Latest.Term && s.isHeard(w.name) {
+			defer s.host.HearSeal(seal) // Only a leader can find out below that it is outdated.
+		}
+		if w.seen.Of(group) != nil && !s.hasReached(w.seen, u.Latest, u.Stretch().LastIndex()) {
+			updates = append(updates, s.checked(u, w.seen))
 		}
 	}
 	errs := make([]error, len(updates))

@@ -1,7 +1,9 @@
 package meta
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -161,7 +163,7 @@ func (s *Server) awaitLoan(ctx context.Context, r *roster.Roster) bool {
 // So it only moves a store along the timeline that the store is in, and never objects.
 func (s *Server) tellBeforeLoan(ctx context.Context, w *contact, points []*timeline.Point) []witness.Verdict {
 	seen, err := s.seenBy(ctx, w.name)
-	update := &timeline.Update{Latest: points[0]}
+	update := &timeline.Update{Latest: slices.MaxFunc(points, func(a, b *timeline.Point) int { return cmp.Compare(a.Index, b.Index) })}
 	if own := seen.Of(roster.RootGroup); err == nil && own.GetTimeline() == update.Latest.Timeline {
 		if s.host.Holds(own) {
 			update.Checked = own
@@ -170,7 +172,7 @@ func (s *Server) tellBeforeLoan(ctx context.Context, w *contact, points []*timel
 		seen, err = s.tell(ctx, w, []*timeline.Update{update})
 	}
 	if own := seen.Of(roster.RootGroup); err == nil && own != nil && precedes(update.Latest, own) && !seen.Unsaved {
-		return []witness.Verdict{witness.Agrees}
+		return slices.Repeat([]witness.Verdict{witness.Agrees}, len(points))
 	}
-	return []witness.Verdict{witness.Abstains}
+	return make([]witness.Verdict, len(points))
 }

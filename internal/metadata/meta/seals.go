@@ -38,24 +38,37 @@ type sealingWitnesses struct {
 	key []byte
 }
 
-func (w sealingWitnesses) Seen(ctx context.Context, address string) (*timeline.Points, error) {
-	return w.check(w.stores.Seen(ctx, address))
+func (w sealingWitnesses) Seen(ctx context.Context, address string, groups ...uint32) (*timeline.Points, error) {
+	return w.check(w.stores.Seen(ctx, address, groups...))
 }
 
 func (w sealingWitnesses) Witness(ctx context.Context, address string, request *timeline.Updates) (*timeline.Points, error) {
-	request = request.CloneVT()
-	mac := hmac.New(sha256.New, w.key)
-	for _, update := range request.Updates {
-		update.Latest.Seal = sealOf(mac, update.Latest)
+	mac, signed := hmac.New(sha256.New, w.key), &timeline.Updates{Urgent: request.Urgent}
+	for _, u := range request.Updates {
+		latest := u.Latest.CloneVT()
+		latest.Seal = sealOf(mac, latest)
+		signed.Updates = append(signed.Updates, &timeline.Update{
+			Latest: latest, Checked: u.Checked, LacksChecked: u.LacksChecked, Refill: u.Refill, Entries: u.Entries, CheckedTail: u.CheckedTail,
+		})
 	}
-	return w.check(w.stores.Witness(ctx, address, request))
+	for _, seal := range request.Seals {
+		seal = seal.CloneVT()
+		seal.Proof = proofOf(mac, seal)
+		signed.Seals = append(signed.Seals, seal)
+	}
+	return w.check(w.stores.Witness(ctx, address, signed))
 }
 
 func (w sealingWitnesses) check(seen *timeline.Points, err error) (*timeline.Points, error) {
 	if err != nil {
 		return nil, err
 	}
-	mac := hmac.New(sha256.New, w.key) // Each read waits for this, and an answer has a point for every group.
+	mac := hmac.New(sha256.New, w.key)
+	for _, seal := range seen.Seals {
+		if !hmac.Equal(seal.Proof, proofOf(mac, seal)) {
+			return nil, errForgedPoint
+		}
+	}
 	for i, p := range seen.Points {
 		if p.Group > entry.MaxShards || i > 0 && p.Group <= seen.Points[i-1].Group || !hmac.Equal(p.Seal, sealOf(mac, p)) {
 			return nil, errForgedPoint
@@ -71,6 +84,14 @@ func sealOf(mac hash.Hash, p *timeline.Point) []byte {
 	mac.Reset()
 	mac.Write(rpc.Marshal(p))
 	p.Seal = claimed
+	return mac.Sum(nil)[:sealBytes]
+}
+
+// proofOf hashes a zero byte first, with which no point begins.
+func proofOf(mac hash.Hash, seal *timeline.Seal) []byte {
+	mac.Reset()
+	mac.Write([]byte{0})
+	mac.Write(rpc.Marshal(&timeline.Seal{Group: seal.Group, Term: seal.Term, Candidate: seal.Candidate}))
 	return mac.Sum(nil)[:sealBytes]
 }
 

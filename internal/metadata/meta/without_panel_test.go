@@ -104,8 +104,10 @@ func TestAForkIsRecognizedThoughItsLogIsGoneBeforeItMeetsAStore(t *testing.T) {
 			if !ok {
 				return nil
 			}
-			if latest := updates.Updates[0].Latest; updates.Urgent && lost == nil && latest.Group == 1 {
-				lost = latest.CloneVT()
+			for _, u := range updates.Updates {
+				if updates.Urgent && lost == nil && u.Latest.Group == 1 && len(u.Entries) == 0 {
+					lost = u.Latest.CloneVT()
+				}
 			}
 			return rpc.ErrNotSent
 		}

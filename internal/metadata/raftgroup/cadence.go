@@ -40,6 +40,7 @@ func (c *cadence) current() time.Duration {
 func (c *cadence) run(ctx context.Context) {
 	h := c.host
 	for h.rt.Wait(ctx, c.wake, task.Forever) && ctx.Err() == nil {
+		h.config.Flushed()
 		// Messages leave after the group commit. If that takes the whole interval, they leave without waiting for it.
 		if !h.wal.Flush() {
 			h.outbox.sendPosted()

@@ -65,7 +65,9 @@ func (g *group) membersChanged(index uint64, change Change) {
 		g.endLeadership()
 		return
 	}
-	g.lead.track(next)
+	if g.lead.track(next); change.Kind == Remove {
+		g.proposeSecret()
+	}
 	g.lead.release()
 	g.lead.askForRead() // A round of reads may be waiting for the member that has left.
 }

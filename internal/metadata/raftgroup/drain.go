@@ -51,7 +51,7 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 		k.role, k.leader = soft.RaftState, soft.Lead
 	}
 	if k.leader != raft.None {
-		g.election.objection = Objection{}
+		g.election.objection, g.election.unsealed = Objection{}, Objection{}
 	}
 	if k.term != term {
 		k.acknowledged = 0

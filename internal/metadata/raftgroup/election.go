@@ -23,6 +23,9 @@ type election struct {
 	// objection is the witnesses' reason, if they last refused and there has been no leader since.
 	objection Objection
 	consent   consent
+	sealing   *sealing
+	// unsealed is why the last round of seals has found no quorum, if there has been no leader since.
+	unsealed Objection
 	// firstPanel is the one that the witnesses who last allowed this replica to lead would make.
 	firstPanel *timeline.Panel
 }
@@ -157,6 +160,9 @@ func (g *group) countVotes() {
 		return
 	}
 	if !e.witnessed && !g.panelConsents() {
+		return
+	}
+	if !g.sealed() {
 		return
 	}
 	for _, held := range e.grants {

@@ -148,6 +148,18 @@ func (g *group) doUnsent(work func()) bool {
 	return true
 }
 
+// look is doUnsent for work that changes nothing in the library.
+func (g *group) look(work func()) {
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.stopped.Load() {
+		work()
+	}
+}
+
 func (g *group) step(m *raftpb.Message) {
 	// The library refuses only what it is right to ignore, such as an answer
 	// from a node that has since been removed.

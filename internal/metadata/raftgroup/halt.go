@@ -72,7 +72,7 @@ func (h *Host) checkEntry(group uint32, entry *raftpb.Entry) error {
 		return nil
 	case kind == commandKind:
 		return h.config.CheckCommand(group, command)
-	case len(entry.Data) == 0, kind == confirmationKind && len(command) == 0:
+	case len(entry.Data) == 0, kind == confirmationKind && len(command) == 0, kind == secretKind && len(command) == secretBytes:
 		return nil
 	case kind == timelineKind && len(command) >= timelineCommandBytes:
 		return panelSchema.Check(command[timelineCommandBytes:])

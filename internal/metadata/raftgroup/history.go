@@ -123,7 +123,7 @@ func (h *Host) Contains(ctx context.Context, p *timeline.Point) (bool, error) {
 // Holds reports whether this node's replica has a point's entry. It asks nobody.
 func (h *Host) Holds(p *timeline.Point) (held bool) {
 	g := h.group(p.Group)
-	g.do(func() { held = g.holds(p) })
+	g.look(func() { held = g.holds(p) })
 	return held
 }
 

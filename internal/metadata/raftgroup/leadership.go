@@ -24,6 +24,7 @@ type leadership struct {
 	// followers has an entry for each member, the leader included.
 	followers map[uint64]*follower
 	reads     reads
+	tail      tail
 	// changeIndex is where the latest change of members stands in the log.
 	changeIndex uint64
 	// timeUnknown is set if it could not tell the time at the last tick.

@@ -21,6 +21,7 @@ func (g *group) beginLeadership() {
 	if g.election.witnessed || g.acceptedRecoveries() > 0 {
 		g.proposeTimeline()
 	}
+	g.proposeSecret()
 }
 
 func (g *group) endLeadership() {

@@ -33,7 +33,7 @@ func (h *Host) Panel(group uint32) (panel *timeline.Panel) {
 // Quorum returns the stores without which this node's replica may answer nothing.
 func (h *Host) Quorum(group uint32) (quorum witness.Quorum) {
 	g := h.group(group)
-	g.do(func() { quorum = g.quorum() })
+	g.look(func() { quorum = g.quorum() })
 	return quorum
 }
 

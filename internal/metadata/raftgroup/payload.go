@@ -14,6 +14,7 @@ const (
 	remarkedKind     = 4 // as commandKind, but the rest of the stamp goes before the command: eight bytes of doubt, and one for a setback
 	witnessedKind    = 5 // as remarkedKind, and eight more bytes say up to which index the panel has witnessed the log
 	panelKind        = 6 // the number is random, and a timeline.Panel follows
+	secretKind       = 7 // the number is random, and the secret of the tails follows
 
 	remarkBytes          = 9
 	witnessedBytes       = 8

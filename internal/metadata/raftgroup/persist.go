@@ -24,7 +24,9 @@ func (g *group) persist(m *raftpb.Message, ready *raft.Ready) {
 	}
 	if len(m.Entries) > 0 {
 		job.record.FirstIndex, job.record.Entries = m.Entries[0].GetIndex(), fromRaftEntries(m.Entries)
-		g.known.lastIndex = m.Entries[len(m.Entries)-1].GetIndex()
+		if g.known.lastIndex = m.Entries[len(m.Entries)-1].GetIndex(); g.lead != nil {
+			g.lead.tail.add(m.Entries, g.lead.term)
+		}
 	}
 	for _, response := range m.Responses {
 		switch to := response.GetTo(); {

@@ -931,8 +931,10 @@ type State struct {
 	// The terms and stamps of the entries that the panel is not known to have witnessed. The last is that at index.
 	UnwitnessedTerms  []uint64 `protobuf:"varint,21,rep,packed,name=unwitnessed_terms,json=unwitnessedTerms,proto3" json:"unwitnessed_terms,omitempty"`
 	UnwitnessedStamps []uint64 `protobuf:"fixed64,22,rep,packed,name=unwitnessed_stamps,json=unwitnessedStamps,proto3" json:"unwitnessed_stamps,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Encrypts the entries that the witnesses get.
+	TailSecret    []byte `protobuf:"bytes,23,opt,name=tail_secret,json=tailSecret,proto3" json:"tail_secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -1031,6 +1033,13 @@ func (x *State) GetUnwitnessedTerms() []uint64 {
 func (x *State) GetUnwitnessedStamps() []uint64 {
 	if x != nil {
 		return x.UnwitnessedStamps
+	}
+	return nil
+}
+
+func (x *State) GetTailSecret() []byte {
+	if x != nil {
+		return x.TailSecret
 	}
 	return nil
 }
@@ -1310,7 +1319,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x06LogEnd\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12,\n" +
 	"\x03end\x18\x02 \x01(\v2\x1a.quarry.raftgroup.PositionR\x03end\x128\n" +
-	"\tforgotten\x18\x03 \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\"\xb1\x02\n" +
+	"\tforgotten\x18\x03 \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\"\xd2\x02\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1321,7 +1330,9 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\adropped\x18\a \x01(\bR\adropped\x12\x1a\n" +
 	"\bprotocol\x18\x14 \x01(\rR\bprotocol\x12+\n" +
 	"\x11unwitnessed_terms\x18\x15 \x03(\x04R\x10unwitnessedTerms\x12-\n" +
-	"\x12unwitnessed_stamps\x18\x16 \x03(\x06R\x11unwitnessedStamps\"\x8d\x02\n" +
+	"\x12unwitnessed_stamps\x18\x16 \x03(\x06R\x11unwitnessedStamps\x12\x1f\n" +
+	"\vtail_secret\x18\x17 \x01(\fR\n" +
+	"tailSecret\"\x8d\x02\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +

@@ -24,10 +24,17 @@ type View struct {
 
 // Read returns a view that holds every command committed before the call.
 func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
+	return h.ReadAfter(ctx, group, func() (uint64, error) { return 0, nil })
+}
+
+// ReadAfter is Read for a caller that has asked the witnesses meanwhile, and then returns how far they have seen the log come. The view
+// holds that too. If this machine has resumed from a snapshot, its lost self may have acknowledged an entry that is not committed here yet.
+func (h *Host) ReadAfter(ctx context.Context, group uint32, witnessed func() (index uint64, _ error)) (*View, error) {
+	var logged uint64 // Later entries are newer than the call, in any history.
 	var round *readRound
 	var err error = &NotLeaderError{}
 	g := h.group(group)
-	if g.do(func() { round, err = g.joinRead() }); err != nil {
+	if g.do(func() { round, err = g.joinRead(); logged = g.known.lastIndex }); err != nil {
 		return nil, err
 	}
 	if !h.rt.Wait(ctx, round.done, narrowTimeout) {
@@ -38,12 +45,41 @@ func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
 	if round.err != nil {
 		return nil, round.err
 	}
+	seen, err := witnessed()
+	if err == nil {
+		err = g.awaitApplied(ctx, min(seen, logged))
+	}
+	if err != nil {
+		return nil, err
+	}
 	view, err := h.view(g, task.Forever)
 	if err == nil && view.Latest.UnixNano() == untilWitnessed { // It was paused meanwhile. Callers ask again after this.
 		view.Close()
 		return nil, &NotLeaderError{}
 	}
 	return view, err
+}
+
+// awaitApplied fails if the replica stops leading first.
+func (g *group) awaitApplied(ctx context.Context, index uint64) error {
+	for index > 0 {
+		var moved <-chan struct{}
+		var err error = &NotLeaderError{}
+		g.look(func() {
+			if err = nil; g.lead == nil {
+				err = g.notLeader()
+			} else if g.applied.Index < index {
+				moved = g.lead.reads.nextApplied()
+			}
+		})
+		if moved == nil {
+			return err
+		}
+		if !g.host.rt.Wait(ctx, moved, task.Forever) {
+			return fmt.Errorf("wait for entry %d of group %d: %w", index, g.id, ctx.Err())
+		}
+	}
+	return nil
 }
 
 func (g *group) joinRead() (*readRound, error) {

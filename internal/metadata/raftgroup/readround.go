@@ -26,6 +26,22 @@ type reads struct {
 	applying []*readRound // confirmed, and waiting for their index to be applied
 	// quickest are the voters whose answers confirmed the last round.
 	quickest []uint64
+	// moved, unless it is nil, is closed when more has been applied, or the term ends.
+	moved chan struct{}
+}
+
+func (r *reads) nextApplied() <-chan struct{} {
+	if r.moved == nil {
+		r.moved = make(chan struct{})
+	}
+	return r.moved
+}
+
+func (r *reads) wake() {
+	if r.moved != nil {
+		close(r.moved)
+		r.moved = nil
+	}
 }
 
 type readRound struct {
@@ -119,6 +135,7 @@ func (l *leadership) readConfirmed(read raft.ReadState, applied *State) {
 }
 
 func (r *reads) fail(err error) {
+	r.wake()
 	for _, round := range append(r.applying, r.asking, r.forming) {
 		if round != nil {
 			round.err = err

@@ -36,6 +36,9 @@ func (g *group) entryAt(index uint64) (term, stamp uint64, found bool) {
 		at := len(s.UnwitnessedTerms) - 1 - int(s.Index-index)
 		return s.UnwitnessedTerms[at], s.UnwitnessedStamps[at], true
 	}
+	if l := g.lead; l != nil && index >= l.tail.first && index-l.tail.first < uint64(len(l.tail.entries)) {
+		return l.term, l.tail.entries[index-l.tail.first].stamp, true
+	}
 	if l := g.log; index > l.baseIndex && index <= l.lastIndex() && !g.logIsReplaced() {
 		term, _ = l.termAt(index)
 		_, stamp, _ = decodePayload(l.entries[index-l.baseIndex-1].data)

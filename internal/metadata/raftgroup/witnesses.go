@@ -170,7 +170,10 @@ func (g *group) objection() Objection {
 	if !isQuorum(g.known.members.voters, g.inContact) {
 		return Objection{}
 	}
-	return g.election.objection
+	if e := &g.election; e.objection.Witness == "" && e.unsealed.Witness != "" {
+		return e.unsealed
+	}
+	return cmp.Or(g.election.objection, g.election.unsealed)
 }
 
 // objectionIn returns the gravest objection.

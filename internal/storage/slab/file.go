@@ -39,8 +39,31 @@ func (e *Engine) OverwriteFile(name string, content []byte) error {
 	if err != nil {
 		return e.WriteFile(name, content)
 	}
-	if _, err = file.WriteAt(content, 0); err == nil {
-		err = e.sync(file)
+	return e.patch(file, content, 0)
+}
+
+// PatchFile is OverwriteFile for any part of a file that exists.
+func (e *Engine) PatchFile(name string, content []byte, offset int64) error {
+	file, err := e.dir.Open(name)
+	if err != nil {
+		return err
+	}
+	return e.patch(file, content, offset)
+}
+
+// patch also works while the engine is suspended, as these files are how that ends.
+func (e *Engine) patch(file disk.File, content []byte, offset int64) error {
+	_, err := file.WriteAt(content, offset)
+	if err == nil && e.sync(file) != nil && e.failed.Load() {
+		err = ErrFailed
 	}
 	return writeError(errors.Join(err, file.Close()))
+}
+
+// RemoveFile removes such a file durably, if it exists.
+func (e *Engine) RemoveFile(name string) error {
+	if err := e.dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return e.syncDirectory()
 }

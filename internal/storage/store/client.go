@@ -177,9 +177,9 @@ func (c Client) Witness(ctx context.Context, address string, request *timeline.U
 	return c.points(ctx, address, witnessRoute, request)
 }
 
-// Seen returns the latest point of each group that a store has heard of.
-func (c Client) Seen(ctx context.Context, address string) (*timeline.Points, error) {
-	return c.points(ctx, address, seenRoute, &SeenRequest{})
+// Seen returns what a store has of some groups, or without any of all that it has heard of.
+func (c Client) Seen(ctx context.Context, address string, groups ...uint32) (*timeline.Points, error) {
+	return c.points(ctx, address, seenRoute, &SeenRequest{Groups: groups})
 }
 
 func (c Client) points(ctx context.Context, address string, route rpc.Route, request rpc.Message) (*timeline.Points, error) {

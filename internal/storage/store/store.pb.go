@@ -1523,7 +1523,9 @@ func (x *ReachResponse) GetAnswered() bool {
 
 // SeenRequest asks how far a store has seen the metadata come.
 type SeenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without any, it asks about all.
+	Groups        []uint32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1558,13 @@ func (x *SeenRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SeenRequest.ProtoReflect.Descriptor instead.
 func (*SeenRequest) Descriptor() ([]byte, []int) {
 	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SeenRequest) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
 }
 
 var File_internal_storage_store_store_proto protoreflect.FileDescriptor
@@ -1659,8 +1668,9 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\fReachRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"+\n" +
 	"\rReachResponse\x12\x1a\n" +
-	"\banswered\x18\x01 \x01(\bR\banswered\"\r\n" +
-	"\vSeenRequest*\xb1\x01\n" +
+	"\banswered\x18\x01 \x01(\bR\banswered\"%\n" +
+	"\vSeenRequest\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups*\xb1\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x13\n" +
 	"\x0fREFUSAL_MISSING\x10\x01\x12\x12\n" +

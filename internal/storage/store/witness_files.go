@@ -20,8 +20,8 @@ const WitnessFile = "WITNESS"
 
 const (
 	recordHeaderBytes = 1 + 8 + 4
-	// largestPointBytes is more than a sealed point can take.
-	largestPointBytes = 96
+	// largestGroupBytes is more than a group's point and seal can take.
+	largestGroupBytes = 144
 )
 
 // witnessFiles is for one caller at a time.
@@ -30,6 +30,8 @@ type witnessFiles struct {
 	// files has the one that is written next in front.
 	files [2]witnessFile
 	saves uint64
+	// latest are the points in the newer file.
+	latest []*timeline.Point
 	// reserveBytes is the room for the points of all groups.
 	reserveBytes int
 }
@@ -64,6 +66,7 @@ func openWitnessFiles(engine *slab.Engine) (f *witnessFiles, latest *timeline.Po
 			addRecentOfFormat10(latest, content)
 		}
 	}
+	f.latest = latest.GetPoints()
 	return f, latest, nil
 }
 
@@ -103,7 +106,7 @@ func (f *witnessFiles) write(points *timeline.Points) error {
 		err = f.writePadded(encoded, 0)
 	}
 	if err == nil {
-		f.files[0], f.files[1] = f.files[1], f.files[0]
+		f.files[0], f.files[1], f.latest = f.files[1], f.files[0], points.Points
 	}
 	return err
 }

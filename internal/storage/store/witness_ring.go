@@ -1,0 +1,125 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/storage/slab"
+)
+
+// Tails are too large to be written anew at each save, so a store that has some keeps a ring: two files that it fills in turn,
+// one lap each. A lap begins with a record of all groups, and each further record has those that have changed. A record is a
+// checksum, the lap's number, a length and a timeline.Updates. The files are filled with zeros in advance, so an fsync
+// allocates nothing, and works on a full disk.
+
+// RingFile is the name of those files, but for a last digit.
+const RingFile = WitnessFile + ".ring"
+
+const (
+	ringHeaderBytes = 8 + 8 + 4
+	// A file doubles whenever a lap has taken less than shortLap.
+	smallestRingBytes, largestRingBytes = 32 << 10, 4 << 20
+	shortLap                            = time.Second
+)
+
+// ring is for one caller at a time.
+type ring struct {
+	engine *slab.Engine
+	// sizes are those of the files. The present lap lies in the one with its parity.
+	sizes [2]int
+	lap   uint64
+	began time.Duration
+	// used is how much of its file the lap has filled, or zero if the next record must begin another.
+	used int
+}
+
+func ringName(lap uint64) string { return fmt.Sprint(RingFile, lap%2) }
+
+// openRing also returns the records of the last lap.
+func openRing(engine *slab.Engine) (r *ring, records []*timeline.Updates, _ error) {
+	r = &ring{engine: engine}
+	for i := range r.sizes {
+		name := ringName(uint64(i))
+		content, err := engine.ReadFile(name)
+		if err == nil { // A process that was killed may have left it unsynced, and the next lap overwrites the other.
+			err = engine.PatchFile(name, nil, 0)
+		}
+		if disk.IsShortage(err) {
+			return nil, nil, fmt.Errorf("read %s: %w", name, err)
+		}
+		r.sizes[i] = len(content)
+		if lap, found := decodeLap(content); lap > r.lap {
+			r.lap, records = lap, found
+		}
+	}
+	return r, records, nil
+}
+
+// decodeLap stops at the first record that is torn, or left from an earlier lap.
+func decodeLap(content []byte) (lap uint64, records []*timeline.Updates) {
+	for len(content) >= ringHeaderBytes {
+		number, end := binary.LittleEndian.Uint64(content[8:]), ringHeaderBytes+int(binary.LittleEndian.Uint32(content[16:]))
+		if end > len(content) || lap != 0 && number != lap {
+			break
+		}
+		record := &timeline.Updates{}
+		if _, intact := disk.CutChecksum(content[:end]); !intact || record.UnmarshalVT(content[ringHeaderBytes:end]) != nil {
+			break
+		}
+		lap, records, content = number, append(records, record), content[end:]
+	}
+	return lap, records
+}
+
+func encodeRingRecord(lap uint64, record *timeline.Updates) []byte {
+	encoded := rpc.Marshal(record)
+	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, lap), uint32(len(encoded)))
+	return disk.WithChecksum(append(header, encoded...))
+}
+
+func (r *ring) exists() bool { return r.sizes != [2]int{} }
+
+// write makes the changed groups durable with one fsync. If it must begin a lap, it asks for all.
+func (r *ring) write(now time.Duration, changed *timeline.Updates, all func() *timeline.Updates) error {
+	if record, at := encodeRingRecord(r.lap, changed), r.used; at > 0 && at+len(record) <= r.sizes[r.lap%2] {
+		r.used = 0
+		err := r.engine.PatchFile(ringName(r.lap), record, int64(at))
+		if err == nil {
+			r.used = at + len(record)
+		}
+		return err
+	}
+	lap, wanted := r.lap+1, max(r.sizes[r.lap%2], smallestRingBytes)
+	if r.used > 0 && now-r.began < shortLap {
+		wanted = min(2*wanted, largestRingBytes)
+	}
+	record, size := encodeRingRecord(lap, all()), &r.sizes[lap%2]
+	padded := record
+	if wanted = max(wanted, 2*len(record)); wanted > *size {
+		padded = append(record, make([]byte, wanted-len(record))...)
+	}
+	r.used = 0
+	err := r.engine.OverwriteFile(ringName(lap), padded)
+	if errors.Is(err, slab.ErrFull) && len(record) <= *size {
+		padded, err = record, r.engine.OverwriteFile(ringName(lap), record)
+	}
+	if err == nil {
+		r.lap, r.began, r.used, *size = lap, now, len(record), max(*size, len(padded))
+	}
+	return err
+}
+
+// remove gives the room back.
+func (r *ring) remove() error {
+	r.used = 0
+	err := errors.Join(r.engine.RemoveFile(ringName(r.lap+1)), r.engine.RemoveFile(ringName(r.lap)))
+	if err == nil {
+		r.sizes = [2]int{}
+	}
+	return err
+}
