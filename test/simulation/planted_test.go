@@ -34,6 +34,8 @@ const (
 	lostBytes   = `fsck still finds \{Files:\d+ MissingChunks:[1-9]|no copy within reach|no fault excuses|still not been answered|lost its data`
 	// Only TestWrongMetadata can find this.
 	wrongFolders = `run on the wrong folders`
+	// No checker says this. It sends a bug to TestLastMoment.
+	lastMoment = `lost in the last moment`
 )
 
 func plantedBugs() []plantedBug {
@@ -173,7 +175,19 @@ func plantedBugs() []plantedBug {
 			{"metadata/meta/witnessed.go", "if !waits {", "if waits {\nresult, waits = c.Response, false\n}\nif !waits {"},
 		}},
 		{"stores forget what they have witnessed", wrongAnswer + `|` + wrongFolders, []edit{
-			{"storage/store/witness.go", "if w.saved[file] >= changes {", "if w.saved[file] >= changes || true {"},
+			{"storage/store/witness_save.go", "if w.saved[file] >= changes {", "if w.saved[file] >= changes || true {"},
+		}},
+		{"a new leader ignores the tails", wrongAnswer + `|` + lastMoment, []edit{
+			{"metadata/raftgroup/election.go", "if !g.sealed() {", "if false {"},
+		}},
+		{"a tail is not saved", wrongAnswer + `|` + lastMoment, []edit{
+			{"storage/store/witness_save.go", "if w.inRing >= changes {", "if true {"},
+		}},
+		{"a ring is read only up to its first record", wrongAnswer + `|` + lastMoment, []edit{
+			{"storage/store/witness_ring.go", "lap != 0 && number != lap", "lap != 0"},
+		}},
+		{"any tail passes for one that the log has", wrongAnswer + `|` + lastMoment, []edit{
+			{"metadata/raftgroup/tail.go", "t.LastIndex <= witnessed", "witnessed > 0"},
 		}},
 		{"no pause grows", `a storm`, []edit{
 			{"base/task/wait.go", "b.last = min(max(2*b.last, b.First), b.Longest)", "b.last = b.First"},
@@ -240,6 +254,8 @@ func TestPlantedBugs(t *testing.T) {
 			test := "TestSeeds$"
 			if strings.Contains(bug.caughtAs, wrongFolders) {
 				test = "TestWrongMetadata$"
+			} else if strings.Contains(bug.caughtAs, lastMoment) {
+				test = "TestLastMoment$"
 			} else if i >= len(plantedBugs())+len(plantedOutageBugs()) {
 				test = "TestUpgrading$"
 			} else if i >= len(plantedBugs()) {

@@ -86,6 +86,19 @@ func TestWrongMetadata(t *testing.T) {
 	}
 }
 
+func TestLastMoment(t *testing.T) {
+	count := seedsToRun()
+	if *seedCount == 0 {
+		count = (count + 9) / 10
+	}
+	ran, exercised := runSeeds(t, count, RunLastMoment)
+	for _, what := range []string{wentOnFromTails, stoppedInstead} {
+		if t.Logf("%s: %d", what, exercised[what]); ran >= 20 && exercised[what] == 0 {
+			t.Errorf("never exercised: %s", what)
+		}
+	}
+}
+
 func TestUpgrading(t *testing.T) {
 	count := seedsToRun()
 	if *seedCount == 0 {
