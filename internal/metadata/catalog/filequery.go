@@ -44,7 +44,7 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 
 // find begins the answer to a file query. It returns no entry if that is the whole answer.
 func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
-	if q.Public && !v.isPublic(cmp.Or(q.GetTarget().GetName(), q.ConfinedTo)) {
+	if q.GetPublic() && !v.isPublic(cmp.Or(q.GetTarget().GetName(), q.ConfinedTo)) {
 		return answered(Outcome_OUTCOME_OTHER_BUCKET), nil
 	}
 	e, link, redirect := v.locate(q.GetTarget())
