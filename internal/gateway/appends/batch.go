@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -19,7 +20,10 @@ func (s *Stager) runBatch(slab *chunks.SlabWriter, requests []*request) (writeTi
 			batch = append(batch, r.writes...)
 		}
 	}
+	var notice meta.Notice
+	notes := s.notes.take()
 	if len(batch) > 0 {
+		notice = s.meta.Announce(shardsOf(batch))
 		began := s.rt.Elapsed()
 		s.noteWrites(began, len(batch))
 		err := store(slab, batch)
@@ -28,10 +32,20 @@ func (s *Stager) runBatch(slab *chunks.SlabWriter, requests []*request) (writeTi
 			batch = nil
 		}
 	}
-	if batch = append(batch, s.notes.take()...); len(batch) > 0 {
-		s.submit(batch)
+	if batch = append(batch, notes...); len(batch) > 0 {
+		s.submit(batch, notice)
 	}
 	return writeTime
+}
+
+func shardsOf(batch []planned) (shards []uint32) {
+	var seen [entry.MaxShards + 1]bool
+	for i := range batch {
+		if shard := batch[i].shard; !seen[shard] {
+			seen[shard], shards = true, append(shards, shard)
+		}
+	}
+	return shards
 }
 
 func store(slab *chunks.SlabWriter, batch []planned) error {
@@ -48,7 +62,7 @@ func store(slab *chunks.SlabWriter, batch []planned) error {
 
 // submit commits a batch on behalf of its requests. If each request were woken to
 // commit for itself, the batch would fall apart, and the shards would get many small log entries.
-func (s *Stager) submit(unsorted []planned) {
+func (s *Stager) submit(unsorted []planned, notice meta.Notice) {
 	batch := make([]*planned, len(unsorted))
 	for i := range batch {
 		batch[i] = &unsorted[i]
@@ -62,7 +76,7 @@ func (s *Stager) submit(unsorted []planned) {
 	var writes [][]*planned
 	for len(batch) > 0 {
 		count := nextEntry(batch)
-		entries, writes = append(entries, meta.ShardCommands{Shard: batch[0].shard, Commands: commands[:count]}), append(writes, batch[:count])
+		entries, writes = append(entries, meta.ShardCommands{Shard: batch[0].shard, Commands: commands[:count], Notice: notice}), append(writes, batch[:count])
 		batch, commands = batch[count:], commands[count:]
 	}
 	s.meta.SubmitAll(context.Background(), entries, func(entry int, reply Reply) {

@@ -60,7 +60,7 @@ type queryQueue = queue[*catalog.Query, *catalog.Answer]
 
 func (c *Client) askInTurn(ctx context.Context, q *queryQueue, weight int, queries ...*catalog.Query) Reply[*catalog.Answer] {
 	return await(ctx, c, q.shard, func(done func(Reply[*catalog.Answer])) {
-		q.add(ctx, queries, weight, done)
+		q.add(ctx, queries, weight, 0, done)
 		c.dispatchQueries(q)
 	})
 }

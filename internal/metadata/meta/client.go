@@ -56,6 +56,9 @@ type Client struct {
 	// process tells this process's Elapsed from that of all others. It is zero until Identify.
 	process atomic.Uint64
 
+	// notices is the number of the last one.
+	notices atomic.Uint64
+
 	// vetting is nil unless VetMetaNodes was called.
 	vetting *vetting
 

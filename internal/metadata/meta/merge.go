@@ -58,8 +58,13 @@ func merge(proposals []proposal) raftgroup.Proposal {
 	for _, p := range proposals[1:] {
 		command, commands = append(command, p.Command...), commands+p.Commands
 	}
-	dated := slices.ContainsFunc(proposals, func(p proposal) bool { return p.Group != roster.RootGroup && !p.Undated })
-	return raftgroup.Proposal{Group: proposals[0].Group, Command: command, Dated: dated, Done: func(result any, err error) {
+	dated, checked := false, uint64(1)
+	for _, p := range proposals {
+		if p.Group != roster.RootGroup && !p.Undated {
+			dated, checked = true, covering(checked, p.checked)
+		}
+	}
+	return raftgroup.Proposal{Group: proposals[0].Group, Command: command, Dated: dated, Checked: checked, Done: func(result any, err error) {
 		response, _ := result.(*Response)
 		if len(proposals) == 1 {
 			proposals[0].done(respond(response, err))

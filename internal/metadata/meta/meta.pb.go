@@ -279,6 +279,8 @@ type ProposeRequest struct {
 	Essential bool `protobuf:"varint,11,opt,name=essential,proto3" json:"essential,omitempty"`
 	// No command of the batch is a step of a user's change, so it may be stamped at once.
 	Undated bool `protobuf:"varint,41,opt,name=undated,proto3" json:"undated,omitempty"`
+	// The number of a NoticeRequest that was sent after all the batch's requests had come, or zero.
+	Notice uint64 `protobuf:"fixed64,42,opt,name=notice,proto3" json:"notice,omitempty"`
 	// See ForwardedRequest.
 	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -364,11 +366,71 @@ func (x *ProposeRequest) GetUndated() bool {
 	return false
 }
 
+func (x *ProposeRequest) GetNotice() uint64 {
+	if x != nil {
+		return x.Notice
+	}
+	return 0
+}
+
 func (x *ProposeRequest) GetForwardTo() uint64 {
 	if x != nil {
 		return x.ForwardTo
 	}
 	return 0
+}
+
+// NoticeRequest says that commands for some shards will follow. It has no answer.
+type NoticeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoticeRequest) Reset() {
+	*x = NoticeRequest{}
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoticeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoticeRequest) ProtoMessage() {}
+
+func (x *NoticeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoticeRequest.ProtoReflect.Descriptor instead.
+func (*NoticeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NoticeRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *NoticeRequest) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
 }
 
 // ProposeAllRequest is a round: the proposals for several shards that one node leads.
@@ -385,7 +447,7 @@ type ProposeAllRequest struct {
 
 func (x *ProposeAllRequest) Reset() {
 	*x = ProposeAllRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[2]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +459,7 @@ func (x *ProposeAllRequest) String() string {
 func (*ProposeAllRequest) ProtoMessage() {}
 
 func (x *ProposeAllRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[2]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +472,7 @@ func (x *ProposeAllRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeAllRequest.ProtoReflect.Descriptor instead.
 func (*ProposeAllRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProposeAllRequest) GetProposals() []*ProposeRequest {
@@ -450,7 +512,7 @@ type AskRequest struct {
 
 func (x *AskRequest) Reset() {
 	*x = AskRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[3]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +524,7 @@ func (x *AskRequest) String() string {
 func (*AskRequest) ProtoMessage() {}
 
 func (x *AskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[3]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +537,7 @@ func (x *AskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskRequest.ProtoReflect.Descriptor instead.
 func (*AskRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AskRequest) GetShard() uint32 {
@@ -526,7 +588,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[4]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +600,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[4]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +613,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProbeRequest) GetCall() uint64 {
@@ -581,7 +643,7 @@ type ForwardedRequest struct {
 
 func (x *ForwardedRequest) Reset() {
 	*x = ForwardedRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[5]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +655,7 @@ func (x *ForwardedRequest) String() string {
 func (*ForwardedRequest) ProtoMessage() {}
 
 func (x *ForwardedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[5]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +668,7 @@ func (x *ForwardedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRequest.ProtoReflect.Descriptor instead.
 func (*ForwardedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForwardedRequest) GetRoute() string {
@@ -642,7 +704,7 @@ type SuccessorRequest struct {
 
 func (x *SuccessorRequest) Reset() {
 	*x = SuccessorRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[6]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +716,7 @@ func (x *SuccessorRequest) String() string {
 func (*SuccessorRequest) ProtoMessage() {}
 
 func (x *SuccessorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[6]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +729,7 @@ func (x *SuccessorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuccessorRequest.ProtoReflect.Descriptor instead.
 func (*SuccessorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SuccessorRequest) GetGroup() uint32 {
@@ -698,7 +760,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[7]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +772,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[7]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +785,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchRequest) GetFileQuery() *catalog.FileQuery {
@@ -770,7 +832,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +844,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[8]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +857,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScanRequest) GetShard() uint32 {
@@ -846,7 +908,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +920,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[9]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +933,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClaimRequest) GetShard() uint32 {
@@ -904,7 +966,7 @@ type BacklogsRequest struct {
 
 func (x *BacklogsRequest) Reset() {
 	*x = BacklogsRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[10]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +978,7 @@ func (x *BacklogsRequest) String() string {
 func (*BacklogsRequest) ProtoMessage() {}
 
 func (x *BacklogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[10]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +991,7 @@ func (x *BacklogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BacklogsRequest.ProtoReflect.Descriptor instead.
 func (*BacklogsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{11}
 }
 
 // Backlogs may be a little stale.
@@ -942,7 +1004,7 @@ type Backlogs struct {
 
 func (x *Backlogs) Reset() {
 	*x = Backlogs{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[11]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1016,7 @@ func (x *Backlogs) String() string {
 func (*Backlogs) ProtoMessage() {}
 
 func (x *Backlogs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[11]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1029,7 @@ func (x *Backlogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlogs.ProtoReflect.Descriptor instead.
 func (*Backlogs) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Backlogs) GetShards() []*Backlog {
@@ -995,7 +1057,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[12]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1069,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[12]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1082,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Backlog) GetShard() uint32 {
@@ -1081,7 +1143,7 @@ type RosterRequest struct {
 
 func (x *RosterRequest) Reset() {
 	*x = RosterRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1155,7 @@ func (x *RosterRequest) String() string {
 func (*RosterRequest) ProtoMessage() {}
 
 func (x *RosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[13]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1168,7 @@ func (x *RosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterRequest.ProtoReflect.Descriptor instead.
 func (*RosterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RosterRequest) GetVersion() uint64 {
@@ -1167,7 +1229,7 @@ type AccessRequest struct {
 
 func (x *AccessRequest) Reset() {
 	*x = AccessRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1241,7 @@ func (x *AccessRequest) String() string {
 func (*AccessRequest) ProtoMessage() {}
 
 func (x *AccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[14]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1254,7 @@ func (x *AccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRequest.ProtoReflect.Descriptor instead.
 func (*AccessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
 }
 
 // SyncKeys has a gateway catch up with all rotations, and is also its answer.
@@ -1204,7 +1266,7 @@ type SyncKeys struct {
 
 func (x *SyncKeys) Reset() {
 	*x = SyncKeys{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1278,7 @@ func (x *SyncKeys) String() string {
 func (*SyncKeys) ProtoMessage() {}
 
 func (x *SyncKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[15]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1291,7 @@ func (x *SyncKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncKeys.ProtoReflect.Descriptor instead.
 func (*SyncKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
 }
 
 type MetaAddressesRequest struct {
@@ -1244,7 +1306,7 @@ type MetaAddressesRequest struct {
 
 func (x *MetaAddressesRequest) Reset() {
 	*x = MetaAddressesRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1318,7 @@ func (x *MetaAddressesRequest) String() string {
 func (*MetaAddressesRequest) ProtoMessage() {}
 
 func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[16]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1331,7 @@ func (x *MetaAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddressesRequest.ProtoReflect.Descriptor instead.
 func (*MetaAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MetaAddressesRequest) GetWithEndedKeys() bool {
@@ -1306,7 +1368,7 @@ type MetaAddresses struct {
 
 func (x *MetaAddresses) Reset() {
 	*x = MetaAddresses{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1380,7 @@ func (x *MetaAddresses) String() string {
 func (*MetaAddresses) ProtoMessage() {}
 
 func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[17]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1393,7 @@ func (x *MetaAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaAddresses.ProtoReflect.Descriptor instead.
 func (*MetaAddresses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MetaAddresses) GetTargets() []string {
@@ -1388,7 +1450,7 @@ type RefreshCordonsRequest struct {
 
 func (x *RefreshCordonsRequest) Reset() {
 	*x = RefreshCordonsRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1462,7 @@ func (x *RefreshCordonsRequest) String() string {
 func (*RefreshCordonsRequest) ProtoMessage() {}
 
 func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[18]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1475,7 @@ func (x *RefreshCordonsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefreshCordonsRequest.ProtoReflect.Descriptor instead.
 func (*RefreshCordonsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RefreshCordonsRequest) GetShard() uint32 {
@@ -1443,7 +1505,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1517,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[19]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1530,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcceptLossRequest) GetIncarnation() uint64 {
@@ -1495,7 +1557,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1569,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[20]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1582,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CompareRequest) GetPoints() []*timeline.Point {
@@ -1544,7 +1606,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1618,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1631,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Comparison) GetCurrent() []uint32 {
@@ -1622,7 +1684,7 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
 	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x124\n" +
 	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\x12,\n" +
-	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"\xdb\x01\n" +
+	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"\xf3\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -1631,9 +1693,13 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x1c\n" +
 	"\tessential\x18\v \x01(\bR\tessential\x12\x18\n" +
-	"\aundated\x18) \x01(\bR\aundated\x12\x1d\n" +
+	"\aundated\x18) \x01(\bR\aundated\x12\x16\n" +
+	"\x06notice\x18* \x01(\x06R\x06notice\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"\x81\x01\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"?\n" +
+	"\rNoticeRequest\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x81\x01\n" +
 	"\x11ProposeAllRequest\x129\n" +
 	"\tproposals\x18\x01 \x03(\v2\x1b.quarry.meta.ProposeRequestR\tproposals\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x06R\x04call\x12\x1d\n" +
@@ -1751,62 +1817,63 @@ func file_internal_metadata_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(Status)(0),                   // 0: quarry.meta.Status
 	(*Response)(nil),              // 1: quarry.meta.Response
 	(*ProposeRequest)(nil),        // 2: quarry.meta.ProposeRequest
-	(*ProposeAllRequest)(nil),     // 3: quarry.meta.ProposeAllRequest
-	(*AskRequest)(nil),            // 4: quarry.meta.AskRequest
-	(*ProbeRequest)(nil),          // 5: quarry.meta.ProbeRequest
-	(*ForwardedRequest)(nil),      // 6: quarry.meta.ForwardedRequest
-	(*SuccessorRequest)(nil),      // 7: quarry.meta.SuccessorRequest
-	(*WatchRequest)(nil),          // 8: quarry.meta.WatchRequest
-	(*ScanRequest)(nil),           // 9: quarry.meta.ScanRequest
-	(*ClaimRequest)(nil),          // 10: quarry.meta.ClaimRequest
-	(*BacklogsRequest)(nil),       // 11: quarry.meta.BacklogsRequest
-	(*Backlogs)(nil),              // 12: quarry.meta.Backlogs
-	(*Backlog)(nil),               // 13: quarry.meta.Backlog
-	(*RosterRequest)(nil),         // 14: quarry.meta.RosterRequest
-	(*AccessRequest)(nil),         // 15: quarry.meta.AccessRequest
-	(*SyncKeys)(nil),              // 16: quarry.meta.SyncKeys
-	(*MetaAddressesRequest)(nil),  // 17: quarry.meta.MetaAddressesRequest
-	(*MetaAddresses)(nil),         // 18: quarry.meta.MetaAddresses
-	(*RefreshCordonsRequest)(nil), // 19: quarry.meta.RefreshCordonsRequest
-	(*AcceptLossRequest)(nil),     // 20: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),        // 21: quarry.meta.CompareRequest
-	(*Comparison)(nil),            // 22: quarry.meta.Comparison
-	(*catalog.Result)(nil),        // 23: quarry.catalog.Result
-	(*catalog.Answer)(nil),        // 24: quarry.catalog.Answer
-	(*roster.Roster)(nil),         // 25: quarry.roster.Roster
-	(*roster.Receipt)(nil),        // 26: quarry.roster.Receipt
-	(catalog.Outcome)(0),          // 27: quarry.catalog.Outcome
-	(*timeline.Point)(nil),        // 28: quarry.timeline.Point
-	(*catalog.Rival)(nil),         // 29: quarry.catalog.Rival
-	(*catalog.Query)(nil),         // 30: quarry.catalog.Query
-	(*roster.Node)(nil),           // 31: quarry.roster.Node
-	(*catalog.FileQuery)(nil),     // 32: quarry.catalog.FileQuery
-	(*raftgroup.LogEnd)(nil),      // 33: quarry.raftgroup.LogEnd
+	(*NoticeRequest)(nil),         // 3: quarry.meta.NoticeRequest
+	(*ProposeAllRequest)(nil),     // 4: quarry.meta.ProposeAllRequest
+	(*AskRequest)(nil),            // 5: quarry.meta.AskRequest
+	(*ProbeRequest)(nil),          // 6: quarry.meta.ProbeRequest
+	(*ForwardedRequest)(nil),      // 7: quarry.meta.ForwardedRequest
+	(*SuccessorRequest)(nil),      // 8: quarry.meta.SuccessorRequest
+	(*WatchRequest)(nil),          // 9: quarry.meta.WatchRequest
+	(*ScanRequest)(nil),           // 10: quarry.meta.ScanRequest
+	(*ClaimRequest)(nil),          // 11: quarry.meta.ClaimRequest
+	(*BacklogsRequest)(nil),       // 12: quarry.meta.BacklogsRequest
+	(*Backlogs)(nil),              // 13: quarry.meta.Backlogs
+	(*Backlog)(nil),               // 14: quarry.meta.Backlog
+	(*RosterRequest)(nil),         // 15: quarry.meta.RosterRequest
+	(*AccessRequest)(nil),         // 16: quarry.meta.AccessRequest
+	(*SyncKeys)(nil),              // 17: quarry.meta.SyncKeys
+	(*MetaAddressesRequest)(nil),  // 18: quarry.meta.MetaAddressesRequest
+	(*MetaAddresses)(nil),         // 19: quarry.meta.MetaAddresses
+	(*RefreshCordonsRequest)(nil), // 20: quarry.meta.RefreshCordonsRequest
+	(*AcceptLossRequest)(nil),     // 21: quarry.meta.AcceptLossRequest
+	(*CompareRequest)(nil),        // 22: quarry.meta.CompareRequest
+	(*Comparison)(nil),            // 23: quarry.meta.Comparison
+	(*catalog.Result)(nil),        // 24: quarry.catalog.Result
+	(*catalog.Answer)(nil),        // 25: quarry.catalog.Answer
+	(*roster.Roster)(nil),         // 26: quarry.roster.Roster
+	(*roster.Receipt)(nil),        // 27: quarry.roster.Receipt
+	(catalog.Outcome)(0),          // 28: quarry.catalog.Outcome
+	(*timeline.Point)(nil),        // 29: quarry.timeline.Point
+	(*catalog.Rival)(nil),         // 30: quarry.catalog.Rival
+	(*catalog.Query)(nil),         // 31: quarry.catalog.Query
+	(*roster.Node)(nil),           // 32: quarry.roster.Node
+	(*catalog.FileQuery)(nil),     // 33: quarry.catalog.FileQuery
+	(*raftgroup.LogEnd)(nil),      // 34: quarry.raftgroup.LogEnd
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	23, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	24, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	25, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	26, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	24, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	25, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	26, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	27, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
-	27, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
-	28, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
-	29, // 8: quarry.meta.Response.rival:type_name -> quarry.catalog.Rival
+	28, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
+	29, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
+	30, // 8: quarry.meta.Response.rival:type_name -> quarry.catalog.Rival
 	2,  // 9: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	30, // 10: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	31, // 11: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
-	32, // 12: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	32, // 13: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
-	13, // 14: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	31, // 15: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	28, // 16: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	33, // 17: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	31, // 10: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	32, // 11: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
+	33, // 12: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	33, // 13: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	14, // 14: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	32, // 15: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	29, // 16: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	34, // 17: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1825,7 +1892,7 @@ func file_internal_metadata_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_meta_meta_proto_rawDesc), len(file_internal_metadata_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,6 +46,7 @@ type waiter[Request, T any] struct {
 	queuedAt time.Duration
 	requests []Request
 	weight   int
+	notice   Notice
 	done     func(Reply[T])
 }
 
@@ -83,10 +84,10 @@ func (q *queue[Request, T]) serve(c *Client, shard uint32, limits queueLimits) {
 }
 
 // add does not block. It calls done once and in bounded time, provided that its caller then calls take.
-func (q *queue[Request, T]) add(ctx context.Context, requests []Request, weight int, done func(Reply[T])) {
+func (q *queue[Request, T]) add(ctx context.Context, requests []Request, weight int, notice Notice, done func(Reply[T])) {
 	// No caller fills the queue alone, or one long batch of appends would have all others refused while it waits.
 	weight = min(weight, q.limits.queueWeight/2)
-	w := waiter[Request, T]{ctx, q.client.rt.Elapsed(), requests, weight, done}
+	w := waiter[Request, T]{ctx, q.client.rt.Elapsed(), requests, weight, notice, done}
 	q.mu.Lock()
 	allowed := longestWait
 	if w.queuedAt < q.sheddingUntil {
@@ -159,6 +160,14 @@ func (q *queue[Request, T]) take() (b *batch[Request, T]) {
 		w.done(Reply[T]{Err: unavailable(q.shard)})
 	}
 	return b
+}
+
+func (b *batch[Request, T]) notice() Notice {
+	notice := b.members[0].notice
+	for _, w := range b.members {
+		notice = covering(notice, w.notice)
+	}
+	return notice
 }
 
 // finish deals out the reply. Its caller then calls take, as others may be waiting for the batch's place.

@@ -8,6 +8,7 @@ import "fernhill.example/quarry/internal/base/rpc"
 var (
 	proposeRoute    = rpc.Route{Name: "meta.propose"}
 	proposeAllRoute = rpc.Route{Name: "meta.propose_all"}
+	noticeRoute     = rpc.Route{Name: "meta.notice"}
 	awaitRoute      = rpc.Route{Name: "meta.await"}
 	askRoute        = rpc.Route{Name: "meta.ask"}
 	watchRoute      = rpc.Route{Name: "meta.watch"}

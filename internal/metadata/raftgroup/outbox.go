@@ -69,7 +69,7 @@ func (o *outbox) sendPosted() {
 	o.batches, o.sizeBytes, o.sending = nil, 0, true
 	o.mu.Unlock()
 	for _, p := range batches {
-		o.send(p)
+		o.sendEnvelope(p.to, &Envelope{Messages: p.messages})
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -84,14 +84,14 @@ func (o *outbox) run(ctx context.Context) {
 	}
 }
 
-func (o *outbox) send(p peerBatch) {
-	address := o.config.Address(p.to)
+func (o *outbox) sendEnvelope(to uint64, envelope *Envelope) {
+	address := o.config.Address(to)
 	if address == "" {
 		return
 	}
-	envelope := &Envelope{From: o.config.ID, Messages: p.messages, Sequence: o.marks.sequence.Load()}
-	o.sequences.sign(envelope, p.to)
-	o.clocks.sign(envelope, p.to)
+	envelope.From, envelope.Sequence = o.config.ID, o.marks.sequence.Load()
+	o.sequences.sign(envelope, to)
+	o.clocks.sign(envelope, to)
 	// An envelope that is refused is one more that was lost.
 	_ = o.config.Network.Send(address, rpc.Route{Name: envelopeRoute, Class: rpc.Small}, envelope)
 }

@@ -41,9 +41,12 @@ type Envelope struct {
 	Received      uint64 `protobuf:"fixed64,120,opt,name=received,proto3" json:"received,omitempty"`
 	HeardReceived uint64 `protobuf:"fixed64,121,opt,name=heard_received,json=heardReceived,proto3" json:"heard_received,omitempty"`
 	// How much of elapsed_nanos went by in leaps, without the ticks in between.
-	LeaptNanos    int64 `protobuf:"varint,10,opt,name=leapt_nanos,json=leaptNanos,proto3" json:"leapt_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaptNanos int64 `protobuf:"varint,10,opt,name=leapt_nanos,json=leaptNanos,proto3" json:"leapt_nanos,omitempty"`
+	// The number of a time check that is to be answered at once, and that of one which this answers.
+	TimeCheck         uint64 `protobuf:"varint,11,opt,name=time_check,json=timeCheck,proto3" json:"time_check,omitempty"`
+	AnsweredTimeCheck uint64 `protobuf:"varint,12,opt,name=answered_time_check,json=answeredTimeCheck,proto3" json:"answered_time_check,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -163,6 +166,20 @@ func (x *Envelope) GetHeardReceived() uint64 {
 func (x *Envelope) GetLeaptNanos() int64 {
 	if x != nil {
 		return x.LeaptNanos
+	}
+	return 0
+}
+
+func (x *Envelope) GetTimeCheck() uint64 {
+	if x != nil {
+		return x.TimeCheck
+	}
+	return 0
+}
+
+func (x *Envelope) GetAnsweredTimeCheck() uint64 {
+	if x != nil {
+		return x.AnsweredTimeCheck
 	}
 	return 0
 }
@@ -1241,7 +1258,7 @@ var File_internal_metadata_raftgroup_raftgroup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\xda\x03\n" +
+	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\xa9\x04\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
@@ -1257,7 +1274,10 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x0eheard_received\x18y \x01(\x06R\rheardReceived\x12\x1f\n" +
 	"\vleapt_nanos\x18\n" +
 	" \x01(\x03R\n" +
-	"leaptNanosJ\x04\b\x04\x10\x05\"\xcb\x05\n" +
+	"leaptNanos\x12\x1d\n" +
+	"\n" +
+	"time_check\x18\v \x01(\x04R\ttimeCheck\x12.\n" +
+	"\x13answered_time_check\x18\f \x01(\x04R\x11answeredTimeCheckJ\x04\b\x04\x10\x05\"\xcb\x05\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +

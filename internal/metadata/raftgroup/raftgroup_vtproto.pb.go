@@ -37,6 +37,8 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Received = m.Received
 	r.HeardReceived = m.HeardReceived
 	r.LeaptNanos = m.LeaptNanos
+	r.TimeCheck = m.TimeCheck
+	r.AnsweredTimeCheck = m.AnsweredTimeCheck
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*Message, len(rhs))
 		for k, v := range rhs {
@@ -444,6 +446,12 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.LeaptNanos != that.LeaptNanos {
+		return false
+	}
+	if this.TimeCheck != that.TimeCheck {
+		return false
+	}
+	if this.AnsweredTimeCheck != that.AnsweredTimeCheck {
 		return false
 	}
 	if this.Sequence != that.Sequence {
@@ -1039,6 +1047,16 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.AnsweredTimeCheck != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredTimeCheck))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.TimeCheck != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeCheck))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.LeaptNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaptNanos))
@@ -2114,6 +2132,12 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.LeaptNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaptNanos))
 	}
+	if m.TimeCheck != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeCheck))
+	}
+	if m.AnsweredTimeCheck != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnsweredTimeCheck))
+	}
 	if m.Sequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
@@ -2695,6 +2719,44 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaptNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeCheck", wireType)
+			}
+			m.TimeCheck = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeCheck |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredTimeCheck", wireType)
+			}
+			m.AnsweredTimeCheck = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnsweredTimeCheck |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5407,6 +5469,44 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaptNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeCheck", wireType)
+			}
+			m.TimeCheck = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeCheck |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredTimeCheck", wireType)
+			}
+			m.AnsweredTimeCheck = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnsweredTimeCheck |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

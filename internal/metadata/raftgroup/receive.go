@@ -36,6 +36,9 @@ func (h *Host) receiveEnvelope(connection context.Context, request []byte) error
 	h.checkReverted(&envelope)
 	h.clocks.hear(&envelope)
 	h.liveness.hear(connection, envelope.From, h.ticks.Load())
+	if h.hearTimeCheck(&envelope); len(envelope.Messages) == 0 {
+		return nil
+	}
 	for _, m := range envelope.Messages {
 		if !m.wellFormed() {
 			continue
