@@ -1087,3 +1087,14 @@ and the later one is unchanged, with the same deadline. This is unchecked too.
 
 `TestRecoverOverridesTheMarks` and `TestAGatewayShutsOutNoMetaNodeInARecovery` put back folders that lacked one write, so that a recovery was needed. The marks now hold that write, and the cluster
 goes on without a loss. Each test now loses two writes. Their checks are the same, and `TestTheMarksFinishOneFrameAndNoMore` has the case of one. Nobody else has checked this change yet.
+
+## Tests whose lost write the tails bring back
+
+With [tails](two-rounds.md), whole machines that lack only the last write take it from the stores and go on. Five tests demanded that they stop. Nobody else has checked these changes yet.
+
+| test | change |
+|---|---|
+| `TestAnyMajorityOfTheStoresKnowsOfAnAcknowledgedChange`, `TestWhatWasReadDoesNotVanishWhenWholeMachinesGoBack`, `TestOneFailedCallLeavesNoStoreUntold`, `TestWholeMachinesThatGoBackByAMomentDenyNoWrite` | The faults are the same. The file must now be found, or the status must call the metadata an old copy. "Not found" fails at once |
+| `TestTwoOldFoldersCatchUpUnlessTheThirdLags` | It loses two writes, and has the same checks |
+| `TestAForkIsRecognizedThoughItsLogIsGoneBeforeItMeetsAStore` | It forges the first update that has no tail, as only that names the change's own position |
+| the simulation's `copyWitnessRecords` | It puts the ring back with the other records |

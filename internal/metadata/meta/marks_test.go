@@ -71,7 +71,8 @@ func TestTwoOldFoldersCatchUpUnlessTheThirdLags(t *testing.T) {
 					c.Sleep(5 * time.Second)
 				}
 				backup := backUp(c, allMetas[:2])
-				c.Must(c.Append("default/log", []byte(" saved")))
+				c.Must(c.Append("default/log", []byte(" sa"))) // The marks and the tails would bring a single write back.
+				c.Must(c.Append("default/log", []byte("ved")))
 				c.Sleep(20 * time.Millisecond)
 				right := restart(c, allMetas[:2], backup)
 				if c.Heal(); lags {
