@@ -5,7 +5,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 
 | | |
 |---|---|
-| **Writing and repacking** | [two rounds for an append, or one](one-round-appends.md) · [a digest of the range](range-digest.md) · [how eagerly to merge](merging.md) · [small slabs](small-slabs.md) · [followers](followers.md) · [order in a batch](order-in-a-batch.md) · [very long files](long-files.md), and [bounded commands](bounded-commands.md) |
+| **Writing and repacking** | [two rounds for an append, or one](one-round-appends.md) · [a digest of the range](range-digest.md) · [how eagerly to merge](merging.md) · [small slabs](small-slabs.md) · [followers](followers.md) · [later repacks](later-repacks.md) · [order in a batch](order-in-a-batch.md) · [very long files](long-files.md), and [bounded commands](bounded-commands.md) |
 | **Keeping bytes** | [slabs and holds](slabs-and-holds.md) · [reader leases](reader-leases.md) · [a store's restart](restart-closes-growing-copies.md) · [compression](compression.md) · [stripes](stripes.md) · [anti-entropy](tallies.md) · [a full cluster](a-full-cluster.md) · [who vouches for a folder](who-vouches-for-a-folder.md) · [calling bytes lost](calling-bytes-lost.md) |
 | **Metadata** | [the engine](metadata-engine.md) · [old and empty disks](coming-back.md) · [changing members](changing-members.md), and [their model](model-of-members.md) · [two stale disks in turn](strangers.md) · [all disks stale at once](witnesses.md) · [panels](panels.md) · [the model of panels](model-of-panels.md) · [silent leaders](silent-leaders.md) · [faster failover](failover.md) · [telling the time](telling-the-time.md) · [heartbeats](heartbeats.md) · [fewer messages](fewer-messages.md) · [listings and long queries](listings.md) · [a slow shard](slow-shards.md) · [slabs during an outage](slabs-during-an-outage.md), and [their model](model-of-silent-shards.md) |
 | **The APIs** | [S3](s3.md) · [searching](search.md) · [media, sharing and proxies](media.md) · [keys](keys.md) · [buckets' rules](bucket-rules.md), and [how files follow them](files-follow-rules.md) · [calls that take effect once](calls-that-take-effect-once.md) · [slow clients](slow-clients.md) · [admission](admission.md), and [surges](surges.md) · [clients that do not wait](clients-that-do-not-wait.md), and [the order of requests](order-of-requests.md) · [requests with two meanings](requests-with-two-meanings.md) · [encoded bodies](encoded-bodies.md) · [ranges of a growing file](ranges-of-growing-files.md) · [what clients and proxies send](what-clients-send.md) · [reading the APIs against the contract](reading-the-doors.md) · [clients and gateways](clients-and-gateways.md) · [log shippers](ingest.md), and [what their records cost](ingest-speed.md) |

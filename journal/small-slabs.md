@@ -21,3 +21,8 @@ chunks: a full slab of tiny files would otherwise be merged for ever. Compressed
 The lightest are merged, as long as the heaviest of them is at most twice the others together. What stays grows threefold from slab to slab.
 
 **What cannot be moved.** A slab with a lost frame never empties, and would have its neighbours rewritten at each survey. After three tries it is left out until the next hourly survey.
+
+**The result.** The same puts for eight minutes, on real processes: 2,400 files lay in 607 slabs when the puts stopped, where the count had begun to level off, and in 86 three minutes later.
+A million files of one byte lay in 307 slabs, which were rightly left alone.
+
+**Under faults.** A run of the simulation is too short for many merges. So it was also built with a survey every 3 s, slabs of 4 s, and a merge of any two: 400 seeds made 4,382 merges, and passed.

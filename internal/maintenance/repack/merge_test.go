@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/test/rig"
 )
@@ -103,5 +105,41 @@ func TestSmallSlabsWaitForTheEndOfAPauseAndOutlastARestart(t *testing.T) {
 		c.Check(slabsOf(c, count) == count, "during the pause, %d slabs became %d", count, slabsOf(c, count))
 		c.Must(c.Repacker.Resume(ctx))
 		c.Until("one slab", 2*time.Minute, func() bool { return slabsOf(c, count) == 1 })
+	})
+}
+
+// Users overwrite one file and delete another after the merge has read them. Later the repacker dies with some output written.
+func TestAMergeUndoesNoWriteAndLeavesNoOrphan(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const count = 16
+		ctx := context.Background()
+		trickle(c, count, func(int, *files.Request) {})
+		c.Until("the first repacks", time.Minute, func() bool { return swapsSoFar(c) == count })
+		overwritten, content := trickled(count - 1)
+		deleted, _ := trickled(count - 2)
+		proposals := 0
+		c.Carry = func(_ context.Context, from string, message rpc.Message) error {
+			if from != "repacker-1" || !rig.Proposes(message, func(command *catalog.Command) bool { return command.GetSwap() != nil }) {
+				return nil
+			}
+			if proposals++; proposals == 1 {
+				c.Must(c.Write(catalog.Verb_VERB_OVERWRITE, overwritten, 7, []byte("new")))
+				c.Must(c.Write(catalog.Verb_VERB_DELETE, deleted, 0, nil))
+			} else if proposals == 2 {
+				c.Runtime.Go(c.Processes["repacker-1"].Kill)
+				c.Sleep(time.Second)
+			}
+			return nil
+		}
+		c.Until("the second proposal", 5*time.Minute, func() bool { return proposals >= 2 })
+		c.Sleep(2 * time.Second)
+		c.Start("repacker-1")
+		c.Sleep(5 * time.Minute)
+
+		copy(content[7:], "new")
+		c.Check(bytes.Equal(c.Read(overwritten), content), "the overwrite was undone")
+		c.Check(slabsOf(c, count-2) == 1, "the other files lie in %d slabs", slabsOf(c, count-2))
+		found, err := c.Inspector.Fsck(ctx)
+		c.Check(err == nil && found == inspect.Fsck{Files: count - 1, DeadBytes: found.DeadBytes}, "fsck finds %+v: %v", found, err)
 	})
 }

@@ -47,17 +47,14 @@ type Repacker struct {
 	buffers     rpc.BufferPool
 	// lostAt holds when extents were last found lost.
 	lostAt *lru.Cache[chunks.Place, time.Duration]
-	// waitingSince holds when each growing file was first put off.
-	waitingSince *lru.Cache[uint64, int64]
 }
 
 // New returns a Repacker that writes under the session's leases.
 func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, logger *slog.Logger) *Repacker {
 	lostAt, _ := lru.New[chunks.Place, time.Duration](rememberedLost) // It fails only for a size of zero.
-	waitingSince, _ := lru.New[uint64, int64](rememberedGrowing)
 	return &Repacker{
-		lostAt: lostAt, waitingSince: waitingSince,
-		rt: rt, meta: metadata, session: session, chunks: data.ForBulk(), logger: logger,
+		lostAt: lostAt,
+		rt:     rt, meta: metadata, session: session, chunks: data.ForBulk(), logger: logger,
 		rounds: flow.NewSemaphore(rt, roundsAtOnce), reserves: flow.NewSemaphore(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
 		requested: flow.NewSemaphore(rt, requestedAtOnce),
 	}

@@ -135,14 +135,10 @@ func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (resu
 	default:
 		result = served{pause: min(time.Duration(r.meta.Shards())*sparsePausePerShard, longestSparsePause)}
 	}
-	var putOff []*catalog.RepackReport
-	if effort == Tiered {
-		files, putOff = r.putOffGrowing(ctx, shard, files)
-	}
-	for ; len(files)+len(putOff) > 0; putOff = nil {
+	for len(files) > 0 {
 		var jobs []*job
 		var failure error
-		jobs, files, failure = r.serveSome(ctx, shard, files, putOff, effort)
+		jobs, files, failure = r.serveSome(ctx, shard, files, effort)
 		if err = errors.Join(err, failure); slices.ContainsFunc(jobs, (*job).starved) {
 			return served{busy: true, starved: true, pause: meta.ClaimLength}, err // The same files then come first again.
 		}
@@ -158,7 +154,8 @@ func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (resu
 }
 
 // serveSome repacks and reports on as many files as memory allows, and returns the others.
-func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, reports []*catalog.RepackReport, effort Effort) (jobs []*job, others []uint64, err error) {
+func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, effort Effort) (jobs []*job, others []uint64, err error) {
+	var reports []*catalog.RepackReport
 	for extents := 0; len(files) > 0 && extents < heldExtents; {
 		cover := r.session.BeginRead(shard)
 		defer cover.End()
