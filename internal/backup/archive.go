@@ -5,8 +5,8 @@
 //	index.go     the lines of an index, and its two copies
 //	history.go   which indexes there are, and how they follow each other
 //	state.go     the files that a chain of indexes adds up to
-//	round.go     brings a backup up to date, through changes.go, fetch.go, packer.go and chain.go
-//	point.go     the files of one point, with blocks.go for their bytes
+//	round.go     brings a backup up to date, through resume.go, changes.go, fetch.go, packer.go and chain.go
+//	point.go     the files of one point, with blocks.go and gather.go for their bytes
 //	verify.go, prune.go
 //
 // No object is ever changed, and nobody takes a lock: see prune.go for why that is safe.
@@ -37,10 +37,11 @@ const Format = 1
 
 // The objects of a backup.
 const (
-	LabelName    = "quarry-backup.json"
-	packFolder   = "packs"
-	indexFolder  = "index"
-	prunedFolder = "pruned"
+	LabelName     = "quarry-backup.json"
+	packFolder    = "packs"
+	indexFolder   = "index"
+	prunedFolder  = "pruned"
+	summaryFolder = "summaries"
 )
 
 var (
@@ -138,7 +139,7 @@ func OpenOrCreate(ctx context.Context, s store.Store, key *Key) (*Archive, error
 	if err != nil && !errors.Is(err, ErrNoPoint) {
 		return nil, err
 	}
-	if err := s.Prepare(ctx, packFolder, indexFolder, prunedFolder); err != nil || a.ID != "" {
+	if err := s.Prepare(ctx, packFolder, indexFolder, prunedFolder, summaryFolder); err != nil || a.ID != "" {
 		return a, err
 	}
 	if err == nil { // The key must fit what is there.

@@ -8,8 +8,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 )
 
-// cachedBlocks is for blocks that files share. A file that has grown for so many rounds
-// has a piece in as many blocks, and the files next to it have theirs in the same ones.
+// cachedBlocks is for blocks that files share. Files are restored in the order in which they were packed.
 const cachedBlocks = 512
 
 func (a *Archive) readBlock(ctx context.Context, b *block) ([]byte, error) {
@@ -36,36 +35,48 @@ func (a *Archive) readBlock(ctx context.Context, b *block) ([]byte, error) {
 	return plain, nil
 }
 
-// blockCache reads a block once for all who need it at about the same time.
+// blockCache reads a block or a window once for all who need it at about the same time.
 type blockCache struct {
-	read   func(*block) ([]byte, error)
-	recent *lru.Cache[*block, func() ([]byte, error)]
+	read            func(*block) ([]byte, error)
+	gathering       *gathering
+	blocks, windows *lru.Cache[*block, func() loaded]
 }
 
-func newBlockCache(read func(*block) ([]byte, error)) *blockCache {
-	recent, _ := lru.New[*block, func() ([]byte, error)](cachedBlocks) // It fails only for no size.
-	return &blockCache{read, recent}
+func newBlockCache(g *gathering, read func(*block) ([]byte, error)) *blockCache {
+	c := &blockCache{read: read, gathering: g}
+	c.blocks, _ = lru.New[*block, func() loaded](cachedBlocks) // It fails only for no size.
+	c.windows, _ = lru.New[*block, func() loaded](cachedWindows)
+	return c
 }
 
 // bytesOf returns nil for zeros.
 func (c *blockCache) bytesOf(x extent) ([]byte, error) {
-	if x.block == nil {
+	switch {
+	case x.block == nil:
 		return nil, nil
-	} else if x.length == x.block.Size {
+	case c.gathering.parts[x.block] != nil:
+		return cached(c.windows, x.block, func() loaded { return c.gathering.load(x.block, c.read) }).slice(x)
+	case x.length == x.block.Size:
 		return c.read(x.block)
 	}
-	read, cached := c.recent.Get(x.block)
-	if !cached {
-		read = sync.OnceValues(func() ([]byte, error) { return c.read(x.block) })
-		if other, raced, _ := c.recent.PeekOrAdd(x.block, read); raced {
-			read = other
+	return cached(c.blocks, x.block, func() loaded {
+		plain, err := c.read(x.block)
+		if err != nil {
+			return loaded{err: err}
+		}
+		return loaded{bytes: plain}
+	}).slice(x)
+}
+
+func cached(recent *lru.Cache[*block, func() loaded], b *block, load func() loaded) loaded {
+	once, found := recent.Get(b)
+	if !found {
+		once = sync.OnceValue(load)
+		if other, raced, _ := recent.PeekOrAdd(b, once); raced {
+			once = other
 		}
 	}
-	plain, err := read()
-	if err != nil {
-		return nil, err
-	}
-	return plain[x.skip:][:x.length], nil
+	return once()
 }
 
 // extentReader reads extents one after another.

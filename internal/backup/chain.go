@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 )
@@ -38,31 +37,12 @@ type chain struct {
 	pending    indexBody
 	oldestPack id
 
+	// summarized is the count of the state's versions that a start would not have to read again.
+	summarized int64
+
 	roundBegan, savedAt time.Time
 	// sent counts the round's bytes of packs and indexes.
 	sent int64
-}
-
-// resume goes on from the newest index that is sound. If that cannot be read, all is copied again.
-func (a *Archive) resume(ctx context.Context, h *history, warn func(error)) (*chain, error) {
-	c := a.beginChain(h)
-	for _, i := range slices.Backward(h.kept()) {
-		if _, missing := h.ancestry(i); missing == "" && !h.sound(i) {
-			continue
-		}
-		if err := a.replay(ctx, h, i, c.state); err != nil {
-			return nil, err
-		}
-		if c.head = h.indexes[i]; len(c.state.damage) > 0 {
-			warn(fmt.Errorf("all files are copied again, because %w", c.state.damage[0]))
-			cluster := c.state.Cluster
-			c = a.beginChain(h)
-			c.state.Cluster = cluster
-			break
-		}
-		return c, a.completeIndex(ctx, c.head)
-	}
-	return c, nil
 }
 
 // beginChain needs no earlier index.

@@ -132,10 +132,7 @@ func (f *fetcher) take(wanted *client.Wanted, file *client.Exported, bytes io.Re
 	for _, hole := range file.Holes {
 		lacking -= hole.Length
 	}
-	ownPacks := lacking >= ownPacksBytes
-	if ownPacks {
-		f.flush()
-	}
+	f.setUnshared(lacking >= ownPacksBytes)
 	reached, err := f.copyAround(file, has, bytes)
 	if f.progress += reached - has; err != nil {
 		*wanted = client.Wanted{Content: client.Content{FileID: id, RewriteVersion: rewrite, Size: reached}}
@@ -145,7 +142,7 @@ func (f *fetcher) take(wanted *client.Wanted, file *client.Exported, bytes io.Re
 	if !f.chain.describes(id, file.Stamp) {
 		v.Stamp, v.Description = file.Stamp, &file.Description
 	}
-	if f.lineOf(id, rewrite).Version = v; ownPacks || len(f.lines) >= longestPackLines {
+	if f.lineOf(id, rewrite).Version = v; f.unshared || len(f.lines) >= longestPackLines {
 		f.flush()
 	}
 	f.progress++

@@ -35,7 +35,7 @@ func TestFormat1Opens(t *testing.T) {
 		must(t, err)
 		found, selection := map[string]string{}, p.Select("")
 		for _, f := range selection.files {
-			content, err := io.ReadAll(f.open(newBlockCache(func(b *block) ([]byte, error) { return a.readBlock(t.Context(), b) })))
+			content, err := io.ReadAll(f.open(newBlockCache(selection.gathering, func(b *block) ([]byte, error) { return a.readBlock(t.Context(), b) })))
 			must(t, err)
 			found[f.names[0]], descriptions[f.names[0]] = string(content), *f.Description
 		}

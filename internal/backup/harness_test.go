@@ -17,7 +17,7 @@ import (
 	"fernhill.example/quarry/internal/backup/store"
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -113,7 +113,7 @@ func (s *interrupted) Delete(ctx context.Context, name string) error {
 
 // world is a store with a clock that moves on with each look, and the files of each point that a backup has confirmed.
 type world struct {
-	t         *testing.T
+	t         testing.TB
 	store     *memoryStore
 	key       *Key
 	mu        sync.Mutex
@@ -121,7 +121,7 @@ type world struct {
 	confirmed map[id]map[string]string
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t testing.TB) *world {
 	return &world{t: t, store: &memoryStore{objects: map[string][]byte{}}, clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), confirmed: map[id]map[string]string{}}
 }
 
@@ -191,8 +191,9 @@ func (w *world) read(at time.Time) (p *Point, files map[string]string, lost []st
 	p, err := a.Point(w.t.Context(), at)
 	must(w.t, err)
 	files = map[string]string{}
-	blocks := newBlockCache(func(b *block) ([]byte, error) { return a.readBlock(w.t.Context(), b) })
-	for _, f := range p.Select("").files {
+	selection := p.Select("")
+	blocks := newBlockCache(selection.gathering, func(b *block) ([]byte, error) { return a.readBlock(w.t.Context(), b) })
+	for _, f := range selection.files {
 		if content, err := io.ReadAll(f.open(blocks)); err == nil {
 			files[f.names[0]] = string(content)
 		} else {

@@ -51,6 +51,8 @@ const (
 	pointKind kind = "point"
 	// A base has all that the index of the same id adds up to with its ancestors.
 	baseKind kind = "base"
+	// A summary is a base without pieces, and has one copy. See resume.go.
+	summaryKind kind = "summary"
 )
 
 // indexName has the parent too, so that a listing shows the whole history.
@@ -62,10 +64,19 @@ type indexName struct {
 }
 
 func (n indexName) object(copyNumber int) string {
-	if n.parent == "" {
+	if n.kind == summaryKind {
+		return summaryFolder + "/" + string(n.id)
+	} else if n.parent == "" {
 		n.parent = noParent
 	}
 	return fmt.Sprintf("%s/%s_%s_%s.%d", indexFolder, n.id, n.kind, n.parent, copyNumber)
+}
+
+func (n indexName) copies() int {
+	if n.kind == summaryKind {
+		return 1
+	}
+	return indexCopies
 }
 
 // history is a tree of indexes. It forks where two backups ran at once.

@@ -111,10 +111,10 @@ func (a *Archive) writeIndex(ctx context.Context, name indexName, h header, body
 		return 0, err
 	}
 	sealed, err := a.seal(nil, append(append(text, '\n'), body.text...))
-	for number := 1; number <= indexCopies && err == nil; number++ {
+	for number := 1; number <= name.copies() && err == nil; number++ {
 		err = a.store.Put(ctx, name.object(number), sealed)
 	}
-	return indexCopies * int64(len(sealed)), err
+	return int64(name.copies() * len(sealed)), err
 }
 
 // completeIndex writes the second copy of an index whose writer was killed before that.
@@ -143,16 +143,22 @@ type index struct {
 	header
 	name       indexName
 	compressed []byte
+	// These are its lines, once it has been parsed.
+	blocks []*block
+	files  []*line
 }
 
-// readIndex takes the first copy that is sound.
+// readIndex parses the first copy that is sound.
 func (a *Archive) readIndex(ctx context.Context, name indexName) (x *index, err error) {
-	for number := 1; number <= indexCopies; number++ {
+	for number := 1; number <= name.copies(); number++ {
 		if x, err = a.readCopy(ctx, name, number); !errors.Is(err, ErrDamaged) {
 			break
 		}
 	}
-	return x, err
+	if err != nil {
+		return nil, err
+	}
+	return x, x.parse()
 }
 
 func (a *Archive) readCopy(ctx context.Context, name indexName, number int) (*index, error) {
@@ -193,11 +199,10 @@ func (x *index) decompress(use func(io.Reader) error) error {
 	return use(text)
 }
 
-// each visits the lines behind the header, with the blocks so far. Their pieces lie within those.
-func (x *index) each(visit func(l *line, blocks []*block)) error {
+// parse reads the lines behind the header. Their pieces lie within its blocks.
+func (x *index) parse() error {
 	return x.decompress(func(text io.Reader) error {
 		lines := jsontext.NewDecoder(text)
-		var blocks []*block
 		for err := lines.SkipValue(); ; {
 			l := new(line)
 			if err == nil {
@@ -208,12 +213,13 @@ func (x *index) each(visit func(l *line, blocks []*block)) error {
 				return nil
 			case errors.Is(err, json.ErrUnknownName):
 				return fmt.Errorf("%s: %w", x.name.object(1), errLaterRelease)
-			case err != nil || !l.fits(blocks):
+			case err != nil || !l.fits(x.blocks):
 				return fmt.Errorf("%s has a malformed line before byte %d", x.name.object(1), lines.InputOffset())
 			case l.Block != nil:
-				blocks = append(blocks, l.Block)
+				x.blocks = append(x.blocks, l.Block)
+			default:
+				x.files = append(x.files, l)
 			}
-			visit(l, blocks)
 		}
 	})
 }

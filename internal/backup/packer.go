@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// blockBytes is the most that a restore reads and decompresses to get at one byte.
-	blockBytes = 1 << 20
-	packBytes  = 8 * blockBytes
+	// A block is what a restore reads and decompresses to get at one byte, so those that files share are shorter.
+	blockBytes, sharedBlockBytes = 1 << 20, 256 << 10
+	packBytes                    = 8 * blockBytes
 	// packsAtOnce is how many packs are being sealed and stored.
 	packsAtOnce = 8
 )
@@ -35,11 +35,28 @@ type uploads struct {
 // packer cuts files' bytes into packs. The chain gets each pack's lines once the pack is stored, and in order.
 type packer struct {
 	*uploads
-	// plain is the pack so far, whose blocks begin at each multiple of blockBytes.
+	// plain is the pack so far, whose blocks begin at each multiple of blockBytes().
 	plain []byte
-	lines []line
+	// unshared is set while packs take the bytes of only one file.
+	unshared bool
+	lines    []line
 	// previous is closed when the chain has the lines of all earlier packs.
 	previous chan struct{}
+}
+
+func (p *packer) blockBytes() int {
+	if p.unshared {
+		return blockBytes
+	}
+	return sharedBlockBytes
+}
+
+// setUnshared ends the pack if it is of the other kind, or unshared.
+func (p *packer) setUnshared(unshared bool) {
+	if p.unshared || unshared {
+		p.flush()
+	}
+	p.unshared = unshared
 }
 
 // lineOf returns the line to which news of some content goes.
@@ -56,11 +73,11 @@ func (p *packer) copy(file, rewrite uint64, offset, end int64, source io.Reader)
 		if p.plain == nil {
 			p.plain = packBuffers.Get().(*packBuffer)[:0]
 		}
-		used := len(p.plain)
+		used, blockBytes := len(p.plain), p.blockBytes()
 		next := p.plain[used : used+int(min(end-offset, int64(blockBytes-used%blockBytes)))]
 		count, err := io.ReadFull(source, next)
-		if next = next[:count]; count == blockBytes && bytes.Equal(next, zeros[:]) {
-			p.skip(file, rewrite, offset, blockBytes)
+		if next = next[:count]; count == blockBytes && bytes.Equal(next, zeros[:count]) {
+			p.skip(file, rewrite, offset, int64(count))
 		} else if count > 0 {
 			l := p.lineOf(file, rewrite)
 			l.Pieces = append(l.Pieces, piece{Offset: offset, Length: int64(count), Block: used/blockBytes + 1, Skip: int64(used % blockBytes)})
@@ -91,10 +108,10 @@ func (p *packer) flush() {
 	if len(p.lines) == 0 {
 		return
 	}
-	plain, lines, previous, done := p.plain, p.lines, p.previous, make(chan struct{})
+	plain, blockBytes, lines, previous, done := p.plain, p.blockBytes(), p.lines, p.previous, make(chan struct{})
 	p.plain, p.lines, p.previous = nil, nil, done
 	p.group.Go(func() error {
-		blocks, err := p.store(plain)
+		blocks, err := p.store(plain, blockBytes)
 		if err != nil {
 			return err
 		}
@@ -112,7 +129,7 @@ func (p *packer) flush() {
 	})
 }
 
-func (u *uploads) store(plain []byte) (blocks []line, err error) {
+func (u *uploads) store(plain []byte, blockBytes int) (blocks []line, err error) {
 	if plain != nil {
 		defer packBuffers.Put((*packBuffer)(plain[:cap(plain)]))
 	}

@@ -82,19 +82,23 @@ type Selection struct {
 	Buckets map[string]json.RawMessage
 	Bytes   int64
 
-	point *Point
-	files []selected
+	point     *Point
+	files     []selected
+	gathering *gathering
 }
 
 type selected struct {
 	id uint64
 	*file
 	names, guestNames []string
+	// holes are left out of its bytes, which are those of toRead.
+	holes  []client.ByteRange
+	toRead []extent
 }
 
 // Select takes BUCKET/ or BUCKET/PREFIX, or "" for everything.
 func (p *Point) Select(prefix string) *Selection {
-	s := &Selection{Buckets: map[string]json.RawMessage{}, point: p}
+	s := &Selection{Buckets: map[string]json.RawMessage{}, point: p, gathering: newGathering(windowBytes)}
 	for bucket, document := range p.state.Buckets {
 		if prefix == "" || prefix == bucket+"/" {
 			s.Buckets[bucket] = json.RawMessage(document)
@@ -122,8 +126,12 @@ func (p *Point) Select(prefix string) *Selection {
 				}
 			}
 		}
+		if f.holes, f.toRead = f.longHoles(), f.needed(); f.holes != nil {
+			f.toRead = slices.DeleteFunc(slices.Clone(f.toRead), func(x extent) bool { return x.block == nil })
+		}
+		f.toRead = s.gathering.gather(f.toRead)
 		s.files, s.Bytes = append(s.files, f), s.Bytes+f.Size
-		for _, hole := range f.holes() {
+		for _, hole := range f.holes {
 			s.Bytes -= hole.Length
 		}
 	}
@@ -140,7 +148,7 @@ func censusOrder(a, b uint64) int {
 func (s *Selection) Restore(ctx context.Context, target restore.Target, progress func(bytes int64), report func(restore.Outcome)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	blocks := newBlockCache(func(b *block) ([]byte, error) {
+	blocks := newBlockCache(s.gathering, func(b *block) ([]byte, error) {
 		plain, err := s.point.archive.readBlock(ctx, b)
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			cancel(err)
@@ -149,7 +157,7 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 	})
 	err := restore.Run(ctx, target, func(yield func(restore.File, error) bool) {
 		for _, f := range s.files {
-			file := restore.File{Description: *f.Description, Size: f.Size, Holes: f.holes(), Open: func(context.Context) io.Reader {
+			file := restore.File{Description: *f.Description, Size: f.Size, Holes: f.holes, Open: func(context.Context) io.Reader {
 				return counting{f.open(blocks), progress}
 			}}
 			if file.Names, file.GuestNames, file.Modified = f.names, f.guestNames, f.Modified; !yield(file, nil) {
@@ -164,18 +172,15 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-func (f *file) open(blocks *blockCache) io.Reader {
+func (f *selected) open(blocks *blockCache) io.Reader {
 	if f.size < f.Size {
 		return failingReader{errLostIndex}
 	}
-	if f.holes() == nil {
-		return blocks.open(f.needed())
-	}
-	return blocks.open(slices.DeleteFunc(slices.Clone(f.needed()), func(x extent) bool { return x.block == nil }))
+	return blocks.open(f.toRead)
 }
 
-// holes returns none unless they are too long to be written as zeros.
-func (f *file) holes() (holes []client.ByteRange) {
+// longHoles returns none unless they are too long to be written as zeros.
+func (f *file) longHoles() (holes []client.ByteRange) {
 	const sparseFrom = 64 << 20
 	var zeros int64
 	for _, x := range f.needed() {

@@ -125,7 +125,7 @@ func (a *Archive) writeBases(ctx context.Context, h *history, before id) error {
 }
 
 func refusePrune(damage error) error {
-	return fmt.Errorf("nothing was deleted, because %w. If no other prune was running, make a backup and keep only that", damage)
+	return fmt.Errorf("nothing was deleted, because %w. If no other prune was running, make a backup with --full and keep only that", damage)
 }
 
 func (s *state) asBase() (*indexBody, error) {
@@ -133,6 +133,9 @@ func (s *state) asBase() (*indexBody, error) {
 	var lines []line
 	lineOf := func(id uint64, c *content) line {
 		l := line{File: id, Rewrite: c.rewrite}
+		if s.brief && c.size > 0 {
+			l.Pieces = []piece{{Length: c.size}}
+		}
 		for _, x := range c.extents {
 			if x.block != nil && numbers[x.block] == 0 {
 				numbers[x.block], lines = len(numbers)+1, append(lines, line{Block: x.block})
@@ -192,6 +195,9 @@ func (a *Archive) sweep(ctx context.Context) (deletedPacks int, _ error) {
 	if err := eachAtOnce(dropped, func(name indexName) error { return a.deleteIndex(ctx, name) }); err != nil {
 		return 0, err
 	}
+	if err := a.deleteSummaries(ctx, h); err != nil {
+		return 0, err
+	}
 	// A clock that is ahead must not make orphans of the packs of a backup that is running.
 	orphanedBefore := min(a.newID(""), h.ids[len(h.ids)-1]).time().Add(-orphanAge)
 	packs = slices.DeleteFunc(packs, func(name string) bool {
@@ -225,24 +231,25 @@ func (a *Archive) packsOf(ctx context.Context, names []indexName) (packs map[id]
 		if errors.Is(err, ErrDamaged) {
 			damage = err
 			continue
-		} else if err == nil {
-			err = x.each(func(l *line, _ []*block) {
-				if l.Block != nil {
-					packs[l.Block.Pack] = true
-				}
-			})
-		}
-		if err != nil {
+		} else if err != nil {
 			return nil, err
+		}
+		for _, b := range x.blocks {
+			packs[b.Pack] = true
 		}
 	}
 	return packs, damage
 }
 
+// eachAtOnce starts no more work after an error.
 func eachAtOnce[T any](items []T, work func(T) error) error {
-	var group errgroup.Group
-	group.SetLimit(blocksAtOnce)
+	const atOnce = 16
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(atOnce)
 	for _, item := range items {
+		if failed.Err() != nil {
+			break
+		}
 		group.Go(func() error { return work(item) })
 	}
 	return group.Wait()

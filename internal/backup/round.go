@@ -147,7 +147,11 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	if err == nil && r.SkipIdle && c.head.kind == pointKind && len(c.pending.text) == 0 && h.sameAs(c.state.header) {
 		err = c.check(ctx, c.head)
 	} else if err == nil {
-		err = c.save(ctx, pointKind, h)
+		if err = c.save(ctx, pointKind, h); err == nil {
+			if err := c.summarize(ctx); err != nil && ctx.Err() == nil {
+				r.Warn(fmt.Errorf("the next start will take longer: %w", err))
+			}
+		}
 	}
 	return Summary{
 		Point: c.head.id.time(), Began: h.Began, Files: int64(len(c.state.files)), Unread: h.Unread,

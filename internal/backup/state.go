@@ -144,8 +144,8 @@ func (a *Archive) replay(ctx context.Context, h *history, last id, s *state) err
 		if x.name.kind != stepKind && x.Buckets != nil {
 			s.header = x.header
 		}
-		if err := x.each(s.apply); err != nil {
-			return err
+		for _, l := range x.files {
+			s.apply(l, x.blocks)
 		}
 	}
 	return nil

@@ -7,11 +7,7 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
-
-const blocksAtOnce = 16
 
 // Verdict is what a verification has found.
 type Verdict struct {
@@ -132,17 +128,14 @@ func (v *verification) checkIndex(ctx context.Context, name indexName, copies in
 	if sound == nil {
 		return nil
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(blocksAtOnce)
-	err := sound.each(func(l *line, _ []*block) {
-		if l.Block != nil && ctx.Err() == nil {
-			group.Go(func() error { return v.checkBlock(ctx, l.Block) })
-		}
-	})
-	if err := errors.Join(err, group.Wait()); err != nil {
-		return err
+	err := sound.parse()
+	if err == nil {
+		err = eachAtOnce(sound.blocks, func(b *block) error { return v.checkBlock(ctx, b) })
 	}
-	return sound.each(visit)
+	for _, l := range sound.files {
+		visit(l, sound.blocks)
+	}
+	return err
 }
 
 func (v *verification) checkBlock(ctx context.Context, b *block) error {
