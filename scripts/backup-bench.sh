@@ -27,6 +27,7 @@ new() { "$quarry" --cluster "$dir/new" "$@"; }
 
 # timed LABEL COUNT UNIT COMMAND... prints the count a second.
 timed() {
+	sync # No step pays for the writes of the one before.
 	label=$1 count=$2 unit=$3 began=$(date +%s.%N)
 	shift 3
 	"$@" >/dev/null

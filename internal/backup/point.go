@@ -78,6 +78,8 @@ func (a *Archive) Point(ctx context.Context, at time.Time) (*Point, error) {
 
 // Selection is the part of a point that has names with some prefix.
 type Selection struct {
+	// Cluster is the id of the one that was backed up.
+	Cluster string
 	// Buckets has the rules and settings of those that are selected, or have a file that is.
 	Buckets map[string]json.RawMessage
 	Bytes   int64
@@ -98,7 +100,7 @@ type selected struct {
 
 // Select takes BUCKET/ or BUCKET/PREFIX, or "" for everything.
 func (p *Point) Select(prefix string) *Selection {
-	s := &Selection{Buckets: map[string]json.RawMessage{}, point: p, gathering: newGathering(windowBytes)}
+	s := &Selection{Cluster: p.state.Cluster, Buckets: map[string]json.RawMessage{}, point: p, gathering: newGathering(windowBytes)}
 	for bucket, document := range p.state.Buckets {
 		if prefix == "" || prefix == bucket+"/" {
 			s.Buckets[bucket] = json.RawMessage(document)

@@ -100,19 +100,37 @@ func (r *restoreRun) restore(ctx context.Context, cmd *cobra.Command, selection 
 		options.RetryFor = restoreRetryFor
 	}
 	return r.withClientOf(options, func(c *client.Client) error {
-		for _, bucket := range slices.Sorted(maps.Keys(selection.Buckets)) {
-			settings := existing
-			if r.prefix != "" && r.prefix != bucket+"/" {
-				settings = restore.Keep
-			}
-			if result, err := restore.Bucket(ctx, c, bucket, selection.Buckets[bucket], settings); err != nil {
-				return fmt.Errorf("bucket %s: %w", bucket, err)
-			} else if result == restore.Taken {
-				warnf(cmd, "bucket %s keeps its rules and settings, which differ from the backup's", bucket)
-			}
+		if err := r.restoreBuckets(ctx, cmd, c, selection); err != nil {
+			return err
 		}
 		return r.restoreFiles(ctx, cmd, selection, restore.IntoCluster(c, existing))
 	})
+}
+
+// restoreBuckets brings back no rule or public prefix that someone may have removed, unless it is told to, and says what it sets.
+func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *client.Client, selection *backup.Selection) error {
+	cluster, err := c.ClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	for _, bucket := range slices.Sorted(maps.Keys(selection.Buckets)) {
+		existing, document := restore.KeepEvenIfBare, selection.Buckets[bucket]
+		switch whole := r.prefix == "" || r.prefix == bucket+"/"; {
+		case whole && r.overwrite:
+			existing = restore.Overwrite
+		case cluster != selection.Cluster && (whole || bucket == client.DefaultBucket):
+			existing = restore.Keep
+		}
+		switch result, err := restore.Bucket(ctx, c, bucket, document, existing); {
+		case err != nil:
+			return fmt.Errorf("bucket %s: %w", bucket, err)
+		case result == restore.Taken:
+			warnf(cmd, "bucket %s keeps its rules and settings, which differ from the backup's", bucket)
+		case result == restore.Restored && !restore.IsBare(document):
+			warnf(cmd, "bucket %s has the backup's rules and settings: %.1000s", bucket, []byte(document))
+		}
+	}
+	return nil
 }
 
 // leftOut is how --json names a file that was not restored.

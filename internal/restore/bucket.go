@@ -10,8 +10,7 @@ import (
 )
 
 // Bucket makes a bucket with the rules and settings of a [client.Client.BucketDocument]. It goes before the bucket's files.
-// One that is there with other rules or settings is Taken, unless it is as new and has no files, like the bucket "default"
-// of a new cluster: rules that were removed must not come back with a file.
+// One that is there with other rules or settings is Taken, unless it has none and no files, like the bucket "default" of a new cluster.
 func Bucket(ctx context.Context, c *client.Client, name string, document json.RawMessage, existing Existing) (Result, error) {
 	current, err := c.BucketDocument(ctx, name)
 	switch {
@@ -21,7 +20,7 @@ func Bucket(ctx context.Context, c *client.Client, name string, document json.Ra
 	case sameJSON(current, document):
 		return Present, nil
 	case existing == Overwrite:
-	case !sameJSON(current, []byte(`{"rules": []}`)):
+	case existing == KeepEvenIfBare || !IsBare(current):
 		return Taken, nil
 	default:
 		if page, err := c.ListPage(ctx, name, "", "", 1); err != nil || len(page.Files) > 0 {
@@ -30,6 +29,9 @@ func Bucket(ctx context.Context, c *client.Client, name string, document json.Ra
 	}
 	return Restored, c.PutBucketDocument(ctx, name, document)
 }
+
+// IsBare reports whether a bucket's document has no rules and no settings.
+func IsBare(document json.RawMessage) bool { return sameJSON(document, []byte(`{"rules": []}`)) }
 
 func sameJSON(a, b []byte) bool {
 	var first, second any

@@ -20,6 +20,8 @@ type Existing int
 const (
 	Keep Existing = iota
 	Overwrite
+	// KeepEvenIfBare is for a [Bucket] whose rules and settings someone may have removed, and whose files may all have expired.
+	KeepEvenIfBare
 )
 
 type cluster struct {

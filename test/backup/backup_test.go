@@ -110,6 +110,9 @@ func readFolder(t testing.TB, folder string) map[string]string {
 			content, err = os.ReadFile(filepath.Join(folder, path))
 			files[path] = string(content)
 		}
+		if errors.Is(err, fs.ErrNotExist) { // A node deletes files as it runs.
+			return nil
+		}
 		return err
 	}))
 	return files

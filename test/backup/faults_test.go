@@ -172,7 +172,14 @@ func listPoints(t *testing.T, cluster *testcluster.Cluster, place string) []stri
 // backUpUnderFaults runs two backups into one place. It kills them, a prune, and nodes, and takes the place away for a while.
 func backUpUnderFaults(t *testing.T, cluster *testcluster.Cluster, place string, random *rand.Rand) {
 	follow := func() *testcluster.Invocation {
-		return testcluster.Invoke(t, "--cluster", cluster.Dir, "backup", place, "--follow", "--interval", "200ms")
+		backup := testcluster.Invoke(t, "--cluster", cluster.Dir, "backup", place, "--follow", "--interval", "200ms", "--retry-for", "1m")
+		testcluster.Eventually(t, 2*testcluster.Timeout, func() error { // One that started while the place is away would make a new one.
+			if said := backup.Output(); !strings.Contains(said, "point ") {
+				return fmt.Errorf("a backup has made no point: %s", said)
+			}
+			return nil
+		})
+		return backup
 	}
 	awaitPoints := func() {
 		since := time.Now().UTC().Format("2006-01-02T15:04:05.000Z")

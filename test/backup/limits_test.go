@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/backup"
 	"fernhill.example/quarry/internal/backup/store"
+	"fernhill.example/quarry/internal/restore"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -25,7 +26,7 @@ func TestHardFiles(t *testing.T) {
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *testcluster.Cluster, client.File, string)
-	}{{"sparse", sparseFile}, {"interrupted", interruptedFile}, {"damaged", damagedFile}, {"lost", lostFile}} {
+	}{{"sparse", sparseFile}, {"interrupted", interruptedFile}, {"damaged", damagedFile}, {"expired", expiredFiles}, {"lost", lostFile}} {
 		t.Run(test.name, func(t *testing.T) {
 			file := connect(t, cluster).File("default", test.name)
 			test.run(t, cluster, file, t.TempDir())
@@ -126,6 +127,31 @@ func damagedFile(t *testing.T, cluster *testcluster.Cluster, file client.File, p
 	}
 	sound.WantContent([]byte("sound"))
 	cluster.File(t, "damaged").WantMissing()
+}
+
+// A file that has expired in the backup must cost the cluster neither a live name nor a change of rules.
+func expiredFiles(t *testing.T, cluster *testcluster.Cluster, file client.File, place string) {
+	c, ctx, done := connect(t, cluster), t.Context(), wrote(t)
+	must(t, c.PutBucketDocument(ctx, "oops", []byte(`{"public_prefixes": [""], "rules": [{"prefix": "", "ttl_seconds": 3600}]}`)))
+	ruled, twin := c.File("oops", "ruled"), c.File("default", "twin")
+	done(ruled.Put(ctx, strings.NewReader("ruled")))
+	backUp(t, cluster, place)
+	must(t, ruled.Delete(ctx))
+	must(t, c.PutBucketDocument(ctx, "oops", []byte(`{"public_prefixes": [], "rules": []}`)))
+	wantExit(t, cluster, 0, "restore", place)
+	document, err := c.BucketDocument(ctx, "oops")
+	if info, statErr := ruled.Stat(ctx); errors.Join(err, statErr) != nil || !restore.IsBare(document) || !info.Expires.IsZero() {
+		t.Errorf("the bucket has %s, and the file expires at %v: %v, %v", document, info.Expires, err, statErr)
+	}
+	must(t, ruled.Delete(ctx))
+
+	done(file.Put(ctx, strings.NewReader("live")))
+	done(file.Link(ctx, twin))
+	expired := oldFile([]byte("old"), file.String())
+	expired.Lifetime.TTL = time.Minute
+	wantRestore(t, restore.IntoCluster(c, restore.Overwrite), map[string]restore.Result{file.String(): restore.Expired}, expired)
+	cluster.File(t, "expired").WantContent([]byte("live"))
+	must(t, twin.Delete(ctx))
 }
 
 // The backup of a file whose bytes the cluster has lost must keep the version before.

@@ -56,14 +56,14 @@ func (v *View) description(e *entry.Entry) *entry.Description {
 }
 
 // checkRestore says why a put with a past cannot be made, or returns DONE. It replaces no file that has
-// other names, because those would get its content too.
+// other names, because those would get its content too. That refusal comes last, as the sender then frees the name.
 func (s *Shard) checkRestore(c *Change, existing *entry.Entry) Outcome {
-	if len(existing.GetLinks()) > 1 {
-		return Outcome_OUTCOME_EXISTS
-	}
 	trial := &entry.Entry{Expiry: s.rules.expiryOf(c, c.Target.Name)}
 	if trial.Restore(c.Past, c.Target.Name, s.rules.current(), s.summary.Now); trial.ExpiresAt() <= s.summary.Now {
 		return Outcome_OUTCOME_EXPIRY_IN_PAST
+	}
+	if len(existing.GetLinks()) > 1 {
+		return Outcome_OUTCOME_EXISTS
 	}
 	return Outcome_OUTCOME_DONE
 }
