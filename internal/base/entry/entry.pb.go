@@ -1394,7 +1394,7 @@ func (x *Entry) GetModifiedDoubt() int64 {
 	return 0
 }
 
-// Arrivals says when the latest of some requests began to arrive. It is replaced, and never changed.
+// Arrivals says when the latest of some requests began to arrive.
 type Arrivals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// None began after this time on the shard's clock.

@@ -86,7 +86,8 @@ func (s *Shard) change(c *Change) *Result {
 	s.noteChange(e, c)
 	offset := s.alter(e, c)
 	s.entries.put(e.Id, e)
-	info := s.describeFor(c, e, link)
+	done := s.newSuccess()
+	info := s.fillInfo(done.Info, e, link).shownTo(c)
 	info.Offset = offset
 	if sums := e.Attributes.GetSums(); sums != nil && c.Verb == Verb_VERB_SET_ATTRIBUTES { // A repeat must show them too.
 		info.Attributes = &entry.Attributes{Sums: sums}
@@ -94,7 +95,8 @@ func (s *Shard) change(c *Change) *Result {
 	if c.Verb == Verb_VERB_DELETE {
 		s.retire(e, link)
 	}
-	done := s.receipts.issue(c, info)
+	s.receipts.keep(c, info)
+	done.Info = info
 	if c.editsLayout() {
 		return done.about(e)
 	}
@@ -103,10 +105,14 @@ func (s *Shard) change(c *Change) *Result {
 
 // describeFor returns what the change's sender may know of a file.
 func (s *Shard) describeFor(c *Change, e *entry.Entry, link *entry.Link) *Info {
+	return s.describeAs(e, link).shownTo(c)
+}
+
+func (i *Info) shownTo(c *Change) *Info {
 	if c.Confined {
-		return s.describeAs(e, link).Confined()
+		return i.Confined()
 	}
-	return s.describeAs(e, link)
+	return i
 }
 
 // editsLayout is true of the changes that alter a file's content and may keep some of it.

@@ -15,11 +15,12 @@ func (c *core) rewriteVersion(e *entry.Entry) uint64 {
 	return e.RewriteVersion
 }
 
-func (c *core) describe(e *entry.Entry) *Info {
-	if e == nil {
-		return nil
-	}
-	info := &Info{
+func (c *core) describe(e *entry.Entry) *Info { return c.describeAs(e, nil) }
+
+// fillInfo is describeAs into the caller's memory.
+func (c *core) fillInfo(info *Info, e *entry.Entry, link *entry.Link) *Info {
+	*info = Info{
+		NamedAt: link.GetNamedAt(), Guest: link.GetGuest(),
 		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: c.rewriteVersion(e),
 		Size: e.Size, ModifiedAt: e.ModifiedAt, LastNamedAt: e.LastNamedAt, Extents: e.Extents, Tag: e.Attributes.GetTag(), Tier: e.Tier, SizedEtag: e.SizedEtag,
 	}
@@ -31,11 +32,10 @@ func (c *core) describe(e *entry.Entry) *Info {
 
 // describeAs describes a file under one of its names.
 func (c *core) describeAs(e *entry.Entry, link *entry.Link) *Info {
-	info := c.describe(e)
-	if info != nil {
-		info.NamedAt, info.Guest = link.GetNamedAt(), link.GetGuest()
+	if e == nil {
+		return nil
 	}
-	return info
+	return c.fillInfo(&Info{}, e, link)
 }
 
 // Confined returns what a key may know that has a right to the name's bucket only. Of a guest link that is

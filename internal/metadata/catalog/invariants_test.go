@@ -75,7 +75,7 @@ func checkInvariants(t rapid.TB, v *View, slabs []*Slab) {
 		return true
 	}
 	v.r.Scan(pageSpace.key(), pageSpace.end(), func(key, value []byte) bool { return count(decode[ExtentPage](key, value).Extents) })
-	v.r.Scan(entrySpace.key(), entrySpace.end(), func(key, value []byte) bool { return count(lastPage(decode[entry.Entry](key, value))) })
+	v.r.Scan(entrySpace.key(), entrySpace.end(), func(key, value []byte) bool { return count(v.pages.lastPage(decode[entry.Entry](key, value))) })
 	for _, slab := range slabs {
 		if got := v.holds.get(slab.Id).GetLiveBytes(); got != live[slab.Id] {
 			t.Fatalf("slab %x is held for %d bytes, and has %d", slab.Id, got, live[slab.Id])

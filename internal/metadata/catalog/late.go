@@ -74,7 +74,12 @@ func concernedSince(command awaited) int64 { return awaitedAt(command) - setBack
 
 // arrival is the record of one request.
 func (c *core) arrival(beganAt, age int64, timing *Timing) *entry.Arrivals {
-	return &entry.Arrivals{Latest: c.dated(beganAt, age), Process: timing.GetProcess(), Moment: timing.GetBegan()}
+	return c.fillArrival(&entry.Arrivals{}, beganAt, age, timing) // This much is inlined, so the record can stay on the stack.
+}
+
+func (c *core) fillArrival(a *entry.Arrivals, beganAt, age int64, timing *Timing) *entry.Arrivals {
+	a.Latest, a.Process, a.Moment = c.dated(beganAt, age), timing.GetProcess(), timing.GetBegan()
+	return a
 }
 
 // adopted is a record that may have been dated by another shard.
@@ -200,7 +205,7 @@ func (s *Shard) noteChange(e *entry.Entry, c *Change) {
 		// The expiry is now this put's, so no other may yield to it.
 		e.Writes, e.ReplacedExpiryChanges, e.ExpiryChanges = arrival.With(e.Writes), e.ReplacedExpiryChanges.With(e.ExpiryChanges), nil
 	case c.Verb != Verb_VERB_PUT_PART:
-		e.Writes = arrival.With(e.Writes)
+		e.Writes = arrival.AddTo(e.Writes)
 	}
 }
 

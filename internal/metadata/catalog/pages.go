@@ -13,7 +13,11 @@ import (
 // pageTable stores each file's layout in pages of a few extents. The last page lies inside the
 // entry. So an append changes one record however long the file is, and a small
 // file is read, repacked and deleted without a scan.
-type pageTable struct{ *core }
+type pageTable struct {
+	*core
+	// memory is set while the extents that are decoded are needed only for the present command.
+	memory *extentMemory
+}
 
 // scan visits a layout's closed pages that reach past an offset, in order. The scan ends with
 // the last of them, so that it does not step over the deleted keys that a truncation has left.
@@ -22,7 +26,7 @@ func (t *pageTable) scan(e *entry.Entry, from int64, visit func(end int64, exten
 		return
 	}
 	t.r.Scan(pageKey(e.Id, e.Layout, from+1), pageKey(e.Id, e.Layout, e.LastPageFrom+1), func(key, value []byte) bool {
-		return visit(int64(number(key, 2)), decodePage(key, value))
+		return visit(int64(number(key, 2)), decodePage(key, value, t.memory))
 	})
 }
 
@@ -31,8 +35,8 @@ func detached(file, layout uint64) *entry.Entry {
 	return &entry.Entry{Id: file, Layout: layout, LastPageFrom: entry.MaxSize}
 }
 
-func lastPage(e *entry.Entry) []*entry.Extent {
-	return decodePage(entrySpace.key(e.Id), e.LastPage)
+func (t *pageTable) lastPage(e *entry.Entry) []*entry.Extent {
+	return decodePage(entrySpace.key(e.Id), e.LastPage, t.memory)
 }
 
 // scanExtents visits the extents that overlap [from, to), in order.
@@ -50,7 +54,7 @@ func (t *pageTable) scanExtents(e *entry.Entry, from, to int64, visit func(*entr
 		t.scan(e, from, visitPage)
 	}
 	if more && to > e.LastPageFrom {
-		visitPage(entry.MaxSize, lastPage(e))
+		visitPage(entry.MaxSize, t.lastPage(e))
 	}
 }
 
@@ -82,7 +86,7 @@ func (t *pageTable) window(e *entry.Entry, from, to int64, limit int) window {
 		return end < w.to
 	})
 	if w.to > e.LastPageFrom {
-		add(lastPage(e))
+		add(t.lastPage(e))
 	}
 	last := len(extents)
 	for last > first && extents[last-1].Offset >= w.to {
@@ -159,8 +163,8 @@ func appendExtent(page []byte, x *entry.Extent) []byte {
 // extentsField is the number of ExtentPage.extents.
 const extentsField protowire.Number = 1
 
-// decodePage takes the memory of all its extents at once.
-func decodePage(key, page []byte) []*entry.Extent {
+// decodePage takes the memory of all its extents at once. That is new memory if from is nil.
+func decodePage(key, page []byte, from *extentMemory) []*entry.Extent {
 	count, size := 0, 0
 	for field := range protocol.Fields(page) {
 		count, size = count+1, size+protowire.SizeTag(extentsField)+protowire.SizeBytes(len(field.Bytes))
@@ -168,13 +172,10 @@ func decodePage(key, page []byte) []*entry.Extent {
 	if size != len(page) {
 		damaged(key, io.ErrUnexpectedEOF)
 	}
-	extents, memory := make([]*entry.Extent, 0, count), make([]struct {
-		extent entry.Extent
-		chunk  entry.Chunk
-	}, count)
+	extents, memory := make([]*entry.Extent, 0, count), from.take(count)
 	for field := range protocol.Fields(page) {
 		m := &memory[len(extents)]
-		m.extent.Chunk, extents = &m.chunk, append(extents, &m.extent)
+		m.extent.Chunk, m.chunk.Macs, extents = &m.chunk, m.macs[:0], append(extents, &m.extent)
 		if err := m.extent.UnmarshalVT(field.Bytes); err != nil {
 			damaged(key, err)
 		}

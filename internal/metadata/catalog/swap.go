@@ -50,6 +50,8 @@ func (s *Shard) swap(c *Swap) *Result {
 	if s.exhausted() {
 		limit = s.Limits.FreeExtents
 	}
+	s.pages.borrowMemory()
+	defer s.pages.returnMemory()
 	e, w, refusal := s.compare(c, limit)
 	extents := w.inside
 	s.charge(len(extents))

@@ -30,6 +30,9 @@ type table[K cmp.Ordered, V any, P message[V]] struct {
 	cached  *cacheUser
 	decoded map[K]decoded[P]
 	changed []K
+	// last is the decoded record that was used last, under lastID. A command asks for the same one again and again.
+	last   decoded[P]
+	lastID K
 	// These are buffers.
 	key, encoded []byte
 }
@@ -40,12 +43,21 @@ type decoded[P any] struct {
 }
 
 func (t *table[K, V, P]) get(r kv.Reader, id K) P {
-	d, ok := t.decoded[id]
+	d, ok := t.lookUp(id)
 	if !ok {
 		d.record = t.load(r, id)
 		t.remember(id, d)
 	}
 	return d.record
+}
+
+func (t *table[K, V, P]) lookUp(id K) (d decoded[P], ok bool) {
+	if t.last.record != nil && t.lastID == id {
+		return t.last, true
+	}
+	d, ok = t.decoded[id]
+	t.last, t.lastID = d, id
+	return d, ok
 }
 
 // load ignores the decoded records.
@@ -62,12 +74,12 @@ func (t *table[K, V, P]) remember(id K, d decoded[P]) {
 	if t.decoded == nil {
 		t.decoded = map[K]decoded[P]{}
 	}
-	t.decoded[id] = d
+	t.decoded[id], t.last, t.lastID = d, d, id
 }
 
 // put notes a new or changed record; nil deletes it.
 func (t *table[K, V, P]) put(id K, record P) {
-	d := t.decoded[id]
+	d, _ := t.lookUp(id)
 	if !d.changed {
 		t.changed = append(t.changed, id)
 	}
@@ -90,7 +102,7 @@ func (t *table[K, V, P]) flush(w kv.Writer, most int) {
 		}
 		t.cached.write(t.key, t.encoded, record != nil)
 	}
-	if t.changed = t.changed[:0]; len(t.decoded) > most {
+	if t.changed, t.last = t.changed[:0], (decoded[P]{}); len(t.decoded) > most {
 		clear(t.decoded)
 	}
 }

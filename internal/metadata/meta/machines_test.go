@@ -65,6 +65,7 @@ var checker Server
 
 func (r *replica) apply(firstRound int, entries [][]byte) {
 	batch := r.store.NewBatch()
+	r.machine.SetUnheard(len(entries) > 1)
 	keys := kv.WriterWithin(batch, r.prefix)
 	for i, command := range entries {
 		mustDecode(checker.checkCommand(r.settings.Shard, command))
