@@ -9,25 +9,33 @@ import (
 	"fernhill.example/quarry/internal/base/kv"
 )
 
-// A RecordCache has two generations. Those of all shards share clusterGenerationBytes, so that a
-// node's memory does not grow with their number. A MiB holds about 2,000 files.
-const clusterGenerationBytes, leastGenerationBytes, mostGenerationBytes = 128 << 20, 128 << 10, 4 << 20
+// A RecordCache has two generations. Those of a node's replicas share nodeGenerationBytes, so that its
+// memory does not grow with their number. A MiB holds about 1,200 files that are being appended to.
+const nodeGenerationBytes, leastGenerationBytes, mostGenerationBytes = 80 << 20, 128 << 10, 32 << 20
 
 // RecordCache keeps the names, entries and holds that a shard has used lately, as they are stored.
 // It has no pointers, so the garbage collector need not look into it. The shard writes every
 // change through it, and its views may read it too.
 type RecordCache struct {
+	mu              sync.Mutex
 	generationBytes int
-
-	mu sync.Mutex
 	// What is used goes into young. When that is full it becomes old, and old is forgotten.
 	young, old generation
 	// completeTo is the log index up to which every change has been written through.
 	completeTo uint64
 }
 
-func newRecordCache(shards int) *RecordCache {
-	return &RecordCache{generationBytes: min(max(clusterGenerationBytes/max(shards, 1), leastGenerationBytes), mostGenerationBytes)}
+func newRecordCache(replicas int) *RecordCache {
+	c := &RecordCache{}
+	c.ShareWith(replicas)
+	return c
+}
+
+// ShareWith sizes the cache for a node that has so many replicas of shards. A smaller size takes effect as the generations change.
+func (c *RecordCache) ShareWith(replicas int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.generationBytes = min(max(nodeGenerationBytes/max(replicas, 1), leastGenerationBytes), mostGenerationBytes)
 }
 
 type generation struct {
@@ -105,16 +113,27 @@ func (c *RecordCache) keep(hash uint64, key, value []byte, exists bool, since ui
 	if size > int(record.roomBytes) {
 		room := size + len(value)/2 // An entry grows with each append.
 		record.offset, record.roomBytes = uint32(len(g.bytes)), uint32(room)
-		g.bytes = append(g.bytes, make([]byte, room)...)
+		g.extend(room, c.generationBytes)
 	}
 	record.since, record.keyBytes, record.valueBytes, record.exists = since, uint32(len(key)), uint32(len(value)), exists
 	g.byHash[hash] = record
 	copy(g.bytes[record.offset:], key)
 	copy(g.bytes[record.offset+record.keyBytes:], value)
 	if len(g.bytes) >= c.generationBytes {
-		clear(c.old.byHash)
+		if clear(c.old.byHash); cap(c.old.bytes) > c.generationBytes*3/2 {
+			c.old = generation{}
+		}
 		c.young, c.old = generation{c.old.byHash, c.old.bytes[:0]}, c.young
 	}
+}
+
+// extend doubles its memory when it must, but not beyond what a full generation needs.
+func (g *generation) extend(room, fullBytes int) {
+	length := len(g.bytes) + room
+	if length > cap(g.bytes) {
+		g.bytes = append(make([]byte, 0, max(min(2*length, fullBytes+leastGenerationBytes), length)), g.bytes...)
+	}
+	g.bytes = g.bytes[:length]
 }
 
 func (c *RecordCache) complete(index uint64) {

@@ -14,8 +14,9 @@ import (
 
 // The values are so large that the generations change every few steps.
 func TestTheCacheNeverDiffersFromAReadersSnapshot(t *testing.T) {
+	const replicas = 256
 	rapid.Check(t, func(t *rapid.T) {
-		store, shard := kv.NewMemory(), &cacheUser{cache: newRecordCache(1), isShard: true}
+		store, shard := kv.NewMemory(), &cacheUser{cache: newRecordCache(replicas), isShard: true}
 		snapshots := []kv.Reader{store.NewSnapshot()}
 		drawKey := func() []byte { return []byte{byte(rapid.IntRange(0, 7).Draw(t, "key"))} }
 		compare := func(user *cacheUser, r kv.Reader) {
@@ -37,10 +38,10 @@ func TestTheCacheNeverDiffersFromAReadersSnapshot(t *testing.T) {
 			// A snapshot may replace the shard, while views still have its old cache.
 			replaced, batch := shard.cache, store.NewBatch()
 			if rapid.IntRange(0, 19).Draw(t, "replace") == 0 {
-				shard.cache = newRecordCache(1)
+				shard.cache = newRecordCache(replicas)
 			}
 			compare(shard, batch)
-			key, size := drawKey(), rapid.SampledFrom([]int{-1, 0, 1, 100, 140, mostGenerationBytes / 5}).Draw(t, "size")
+			key, size := drawKey(), rapid.SampledFrom([]int{-1, 0, 1, 100, 140, nodeGenerationBytes / replicas / 5}).Draw(t, "size")
 			value := bytes.Repeat([]byte{byte(shard.index)}, max(size, 0))
 			if shard.write(key, value, size >= 0); size >= 0 {
 				batch.Set(key, value)

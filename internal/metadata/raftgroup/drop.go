@@ -2,6 +2,9 @@ package raftgroup
 
 import "slices"
 
+// Has reports whether this node has a replica of a group.
+func (h *Host) Has(group uint32) bool { return h.group(group) != nil }
+
 // Drop stops this node's replica of a group that it has been removed from, and
 // deletes it in the background; after a crash before that, it is back.
 func (h *Host) Drop(group uint32) {
