@@ -24,11 +24,14 @@ type namesBudget struct {
 
 // namesCost returns what a file's names count for, in extents, or zero if they are few.
 func (t *entryTable) namesCost(e *entry.Entry) int {
+	if len(e.GetLinks()) < 2 {
+		return 0
+	}
 	bytes := 0
 	for _, link := range e.GetLinks() {
 		bytes += linkBytes + len(link.Name)
 	}
-	if len(e.GetLinks()) < 2 || bytes <= t.Limits.FreeExtents*nameBytesPerExtent {
+	if bytes <= t.Limits.FreeExtents*nameBytesPerExtent {
 		return 0
 	}
 	return bytes / nameBytesPerExtent

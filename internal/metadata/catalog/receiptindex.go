@@ -30,6 +30,8 @@ const (
 
 	fewestSlots = 1 << 12
 	mostSlots   = 1 << 21
+	// fewReceipts are so few that a layer for many times as many wastes little.
+	fewReceipts = 1 << 15
 
 	// usualProbe is how many slots most lookups stay within.
 	usualProbe = 8
@@ -66,7 +68,7 @@ func (x *receiptIndex) add(key []byte, page receiptPage) {
 }
 
 // addLayer makes room for a little more than came lately. A steady load then fills
-// one layer a period, and a lookup, which probes them all, has few cache misses.
+// one layer a period, and a lookup, which probes them all, has few cache misses. A load that is only beginning gets far more room.
 func (x *receiptIndex) addLayer(first receiptPage) {
 	lately := 0
 	for _, l := range x.layers {
@@ -74,7 +76,11 @@ func (x *receiptIndex) addLayer(first receiptPage) {
 			lately += l.receipts
 		}
 	}
-	x.layers = append(x.layers, &indexLayer{first: first, slots: make([]uint32, min(max(lately*3/2, fewestSlots), mostSlots))})
+	slots := lately * 3 / 2
+	if lately > 0 && lately < fewReceipts && x.layers[len(x.layers)-1].first.period == first.period {
+		slots = lately * 8
+	}
+	x.layers = append(x.layers, &indexLayer{first: first, slots: make([]uint32, min(max(slots, fewestSlots), mostSlots))})
 }
 
 // pages yields every page that has the key, and now and then one that has not.
