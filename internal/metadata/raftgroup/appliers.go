@@ -17,10 +17,10 @@ const (
 	// spare. So after each longestStretch of work, a part of the next delay is taken early.
 	longestStretch, pauseFactor = time.Millisecond, 4
 	// A follower that has gathered busyDelayBytes during one delay waits for another, up to mostDelays in a row.
-	busyDelayBytes = 16 << 10
+	busyDelayBytes = 8 << 10
 	mostDelays     = 5
 	// longRunBytes of commands take longer to apply than it takes to wake another worker.
-	longRunBytes = 2 << 10
+	longRunBytes = 1 << 10
 )
 
 // appliers runs the appliers of all groups. Waking a thread costs more than applying a few
