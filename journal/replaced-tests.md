@@ -1098,3 +1098,14 @@ With [tails](two-rounds.md), whole machines that lack only the last write take i
 | `TestTwoOldFoldersCatchUpUnlessTheThirdLags` | It loses two writes, and has the same checks |
 | `TestAForkIsRecognizedThoughItsLogIsGoneBeforeItMeetsAStore` | It forges the first update that has no tail, as only that names the change's own position |
 | the simulation's `copyWitnessRecords` | It puts the ring back with the other records |
+
+## Tests that stopped a group by a restart
+
+These made a group wait by having one replica of three down and another restarted. [Such a group now goes on](vouching.md). Their checks and limits are the same. Nobody else has checked these changes yet.
+
+| test | makes the group wait by |
+|---|---|
+| `TestRevivedMetaNodeEndsTheWait`, `TestMetaNodesRevivedAtOtherAddressesEndTheWait`, `TestTheLastFounderThatIsRevivedElsewhereFindsItsCluster`, `TestARevivalElsewhereEndsTheWaitAndLosesNothing` | restarting that node without its marks. The first also demands service after a plain restart |
+| `TestAfterAPowerCutStoresLeaveTheShardsAloneUntilTheRootIsBack` | starting one meta node, and not two |
+
+`TestStoresWithVerySlowDisksOnlySlowTheClusterDown` became stricter: it no longer allows a 429.

@@ -172,3 +172,24 @@ saturation, as it always could; so can one of three that a few heavy queries sat
 
 That includes the table's own case. At 2 ms a command a leader is saturated by 500 a second, which counts as light: with 16 shards and 96 clients one of the three
 still rests within 30 s. The test's commands take 0.5 ms. So the rule helps only nodes that can do over 1,000 a second.
+
+## A slow disk must show that it is quick
+
+With 200 ms added to each fsync of one meta node of three, its clients' complaints took its shards away for two minutes. Then it got them back, and stalled them for 3.5 s, again and again.
+No write waited for the second that makes a host call itself slow, and the status said healthy.
+
+| option | why not |
+|---|---|
+| A longer rest after each relapse | It still relapses, and a mended disk waits for the longest rest |
+| A fixed bound on the fsync | Where all disks are slow, nobody may lead |
+| Time the follower's acknowledgements at the leader | That counts the network and the cadence too, and cannot name the disk |
+
+So each host times its group commits, and takes the median of its last five busy seconds. Its answers carry that, and a leader compares it with the group's median voter.
+In five minutes at 200 appends a second on real processes, the slow node never led, the slowest append took 125 ms, and the status named the disk after 10 s.
+A store is judged by its probe, as its other fsyncs differ with what it writes.
+
+## Fsyncs of 1.2 s were taken for an overload
+
+With such disks on all stores, 31 requests of 589 got 429, and 29 of them were reads. A read waits until the panel has the changes that it sees, which took two fsyncs.
+One that queued behind the batches under way thus waited for 3 s, which a gateway took for a standing backlog, although six clients were reading. A queue of up to 16 that fits one batch now sheds nothing, and none of 558 requests fails.
+With the meta nodes' disks as slow, 19 of 593 failed before, and none now.

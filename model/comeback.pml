@@ -18,6 +18,14 @@
  * mark that never goes back: its term, and the end of its log. A mark is written
  * before anyone hears of the write, so here the two are one step.
  *
+ * With VOUCHING, a bare majority that is not empty may elect too, if no voter is
+ * behind its mark. The winner counts those incarnations in full for its term.
+ *
+ * With PANEL, that happens where marks go back with their disks. The panel is one
+ * register here (witnesses.pml has its quorums): a sealed term, and the entries
+ * that clients have been told of. An entry that was committed and not witnessed may
+ * now be lost, so replicas can fork. Only the first leader after a leap of the term seals, as in the root group.
+ *
  * Each WITHOUT_ flag takes one rule out, and must give a counterexample.
  */
 
@@ -42,6 +50,14 @@
 #ifndef WIPES
 #define WIPES 0		/* On an empty disk, even while another is old. */
 #endif
+
+#ifdef PANEL
+#define VOUCHING
+#endif
+#ifndef ELECTIONS
+#define ELECTIONS 2	/* With VOUCHING, which bounds these and not the terms. */
+#endif
+#define LEAP 4		/* More than the ordinary elections that a backup can lack. */
 
 #define MAJORITY (N / 2 + 1)
 #define BIT(n) (1 << (n))
@@ -74,13 +90,15 @@ typedef Memory {
 	byte commit;
 	byte answered[N];	/* The recovery state in each vote, or in each acknowledgement. */
 	byte match[N];
+	byte vouched;		/* Voters that have not restarted since. */
 	byte rebooted		/* Followers whose answer is from an earlier incarnation. */
 };
 Memory memory[N];
 
 byte restarts, rollbacks, wipes, stale;
-byte elected = BIT(1);			/* Terms that have had a leader. */
-byte history[ENTRIES], committed;	/* The terms of the entries that anyone has applied. */
+byte elections, sealed;
+short elected = BIT(1);			/* Terms that have had a leader. */
+byte history[ENTRIES], committed;	/* The terms of the entries that anyone has applied. With PANEL: that are witnessed. */
 #ifdef WITHOUT_ONE_VOTE_A_TERM
 byte votedFor[N];
 #endif
@@ -95,7 +113,7 @@ byte forgetful[N];	/* A candidate's voters that once had more than it has. */
 hidden byte markedTerm, satisfied;
 #endif
 
-hidden byte k, m, counted[4], agrees;
+hidden byte k, m, counted[4], agrees, voters;
 
 inline countFromZero() { EACH(k, 4) { counted[k] = 0 } }
 #define PLAIN_MAJORITY (N - counted[ABSENT] >= MAJORITY)
@@ -105,6 +123,16 @@ inline countFromZero() { EACH(k, 4) { counted[k] = 0 } }
 #define WITH_DATA (counted[CONFIRMED] + counted[UNCONFIRMED])
 #endif
 #define QUORUM (counted[CONFIRMED] >= MAJORITY || WITH_DATA > MAJORITY || counted[ABSENT] == 0)
+
+#define STANDING(i, j) (HAS(memory[i].vouched, j) -> CONFIRMED : memory[j].recoveryState)
+
+/* Sets agrees if a log has all that the panel has witnessed. */
+inline askPanel(i) {
+	agrees = true;
+#ifdef PANEL
+	EACH(k, committed) { agrees = agrees && history[k] == TERM(disk[i].log[k]) }
+#endif
+}
 
 #ifdef MARKS
 inline catchUp(i) { if :: END(i) >= forgotten[i] -> forgotten[i] = 0 :: else fi }
@@ -122,7 +150,7 @@ inline afterRollback(i) {
 #endif
 
 inline follow(i) {
-	memory[i].role = FOLLOWER; memory[i].rebooted = 0;
+	memory[i].role = FOLLOWER; memory[i].rebooted = 0; memory[i].vouched = 0;
 #ifdef MARKS
 	forgetful[i] = 0;
 #endif
@@ -131,18 +159,23 @@ inline follow(i) {
 
 inline apply(i, index) {
 	assert(index <= disk[i].length);
+#ifndef PANEL
 	EACH(k, index) {
 		if
 		:: k == committed -> history[k] = TERM(disk[i].log[k]); committed++
 		:: else -> assert(history[k] == TERM(disk[i].log[k]))	/* All apply the same entries. */
 		fi
 	};
+#endif
 	if :: index > memory[i].commit -> memory[i].commit = index :: else fi
 }
 
-inline campaign(i) {
+inline campaign(i, newTerm) {
 	follow(i);
-	disk[i].term++; memory[i].role = CANDIDATE;
+	disk[i].term = newTerm; memory[i].role = CANDIDATE;
+#ifdef VOUCHING
+	elections++; memory[i].vouched = BIT(i);
+#endif
 #ifdef WITHOUT_VOTES_FOR_ONE_INCARNATION
 	if
 	:: underWayTo == i && underWayTerm == disk[i].term -> EACH(k, N) { memory[i].answered[k] = underWay[k] }
@@ -183,10 +216,84 @@ inline askForVote(i, j) {
 #ifdef MARKS
 		forgetful[i] = forgetful[i] | (forgotten[j] > END(i)) << j;
 #endif
+#ifdef VOUCHING
+		memory[i].vouched = memory[i].vouched | BIT(j);
+#endif
 		memory[i].answered[j] = memory[j].recoveryState
 	:: else
 	fi
 }
+
+/* A term can spread from a candidate that leapt and never led. Whoever first leads after a leap must leap and seal too. */
+#if defined(WITHOUT_SEAL_AFTER_LEAP) || defined(WITHOUT_SEAL) || defined(WITHOUT_LEAP)
+#define HAS_LEAPT(i) false
+#else
+#define HAS_LEAPT(i) (disk[i].term / LEAP > LAST_TERM(i) / LEAP)
+#endif
+
+inline lead(i) {
+	assert(!HAS(elected, disk[i].term));	/* One leader a term. */
+	elected = elected | BIT(disk[i].term);
+	follow(i); memory[i].role = LEADER
+}
+
+#ifdef VOUCHING
+inline countVouchedVotes(i) {
+	voters = 0; m = 0;
+	EACH(k, N) {
+		agrees = memory[i].answered[k] > EMPTY;
+#if defined(MARKS) && !defined(WITHOUT_MARKS_FOR_VOUCHING)
+		agrees = agrees && !HAS(forgetful[i], k);
+#endif
+		voters = voters | agrees << k; m = m + agrees
+	};
+	askPanel(i);
+#ifdef WITHOUT_PANEL_FOR_VOUCHING
+	agrees = true;
+#endif
+#if defined(PANEL) && !defined(WITHOUT_LEAP)
+	agrees = agrees && disk[i].term % LEAP == 0;
+#endif
+#if defined(PANEL) && !defined(WITHOUT_SEAL)
+	agrees = agrees && disk[i].term > sealed;
+#endif
+	if
+	:: agrees && m >= MAJORITY ->
+#ifdef PANEL
+		sealed = disk[i].term;
+#endif
+		voters = voters & memory[i].vouched; lead(i); memory[i].vouched = voters
+	:: else
+	fi
+}
+#endif
+
+#ifdef PANEL
+/* A client hears of entries once the panel has them. */
+inline witness(i) {
+	askPanel(i);
+#ifndef WITHOUT_REFUSING_EARLIER_TERMS
+	agrees = agrees && TERM(disk[i].log[memory[i].commit - 1]) >= sealed;
+#endif
+	if
+	:: agrees -> committed = memory[i].commit; EACH(k, committed) { history[k] = TERM(disk[i].log[k]) }
+	:: else
+	fi
+}
+
+/* The follower has applied what the leader lacks. It counts for nothing, and starts anew once the panel has the leader's term. */
+inline meetFork(i, j) {
+#ifdef WITHOUT_FORK_CHECK
+	/* The library acknowledges the follower's commit index unseen. */
+	memory[i].match[j] = memory[j].commit; memory[i].answered[j] = STANDING(i, j)
+#else
+	if
+	:: committed > 0 && history[committed - 1] == disk[i].term -> m = disk[j].term; erase(j, m); restart(j, EMPTY)
+	:: else
+	fi
+#endif
+}
+#endif
 
 inline countVotes(i) {
 	countFromZero();
@@ -195,17 +302,21 @@ inline countVotes(i) {
 	satisfied = 0;
 	EACH(k, N) { satisfied = satisfied + (memory[i].answered[k] != ABSENT && !HAS(forgetful[i], k)) };
 #endif
+#ifdef PANEL
+	askPanel(i);
+#endif
 	if
 #ifdef WITHOUT_RULE_FOR_VOTES
 	:: PLAIN_MAJORITY ->
 #elif defined(MARKS) && !defined(WITHOUT_MARKED_ENDS)
 	:: QUORUM && (counted[CONFIRMED] >= MAJORITY || satisfied >= MAJORITY) ->
+#elif defined(PANEL)
+	:: QUORUM && (counted[CONFIRMED] >= MAJORITY || agrees) && (!HAS_LEAPT(i) || agrees && disk[i].term > sealed && disk[i].term % LEAP == 0) ->
+		if :: HAS_LEAPT(i) -> sealed = disk[i].term :: else fi;
 #else
 	:: QUORUM ->
 #endif
-		assert(!HAS(elected, disk[i].term));	/* One leader a term. */
-		elected = elected | BIT(disk[i].term);
-		follow(i); memory[i].role = LEADER
+		lead(i)
 	:: else
 	fi
 }
@@ -216,6 +327,18 @@ inline propose(i) {
 	EACH(k, N) { m = m | (memory[k].recoveryState != CONFIRMED) << k };
 	disk[i].log[disk[i].length] = m; disk[i].length++;
 	catchUp(i)
+}
+
+inline append(i, j) {
+	agrees = true;
+	EACH(k, disk[i].length) { agrees = agrees && TERM(disk[j].log[k]) == TERM(disk[i].log[k]) };
+	if
+	:: agrees
+	:: else -> EACH(k, ENTRIES) { disk[j].log[k] = disk[i].log[k] }; disk[j].length = disk[i].length
+	fi;
+	catchUp(j);
+	apply(j, memory[i].commit);
+	memory[i].match[j] = disk[i].length; memory[i].answered[j] = STANDING(i, j)
 }
 
 inline replicate(i, j) {
@@ -234,15 +357,16 @@ inline replicate(i, j) {
 		if :: disk[j].term < disk[i].term -> votedFor[j] = NOBODY :: else fi;
 #endif
 		disk[j].term = disk[i].term;
+#ifdef PANEL
 		agrees = true;
-		EACH(k, disk[i].length) { agrees = agrees && TERM(disk[j].log[k]) == TERM(disk[i].log[k]) };
+		EACH(k, memory[j].commit) { agrees = agrees && TERM(disk[j].log[k]) == TERM(disk[i].log[k]) };
 		if
-		:: agrees
-		:: else -> EACH(k, ENTRIES) { disk[j].log[k] = disk[i].log[k] }; disk[j].length = disk[i].length
-		fi;
-		catchUp(j);
-		apply(j, memory[i].commit);
-		memory[i].match[j] = disk[i].length; memory[i].answered[j] = memory[j].recoveryState
+		:: agrees -> append(i, j)
+		:: else -> meetFork(i, j)
+		fi
+#else
+		append(i, j)
+#endif
 	fi
 }
 
@@ -250,13 +374,20 @@ inline advanceCommit(i) {
 	EACH(m, disk[i].length) {
 		countFromZero();
 		EACH(k, N) {
-			counted[(k == i -> memory[i].recoveryState : (memory[i].match[k] > m -> memory[i].answered[k] : ABSENT))]++
+			counted[(k == i -> STANDING(i, i) : (memory[i].match[k] > m -> memory[i].answered[k] : ABSENT))]++
 		};
 		if
 #ifdef WITHOUT_RULE_FOR_APPENDS
 		:: PLAIN_MAJORITY && TERM(disk[i].log[m]) == disk[i].term -> apply(i, m + 1)
 #else
-		:: QUORUM && TERM(disk[i].log[m]) == disk[i].term -> apply(i, m + 1)
+		:: QUORUM && TERM(disk[i].log[m]) == disk[i].term ->
+#ifdef PANEL
+			/* Those who were counted have the entry, unless they have restarted or followed another leader since. */
+			EACH(k, N) {
+				assert(memory[i].match[k] <= m || HAS(memory[i].rebooted, k) || disk[k].term != disk[i].term || TERM(disk[k].log[m]) == disk[i].term)
+			};
+#endif
+			apply(i, m + 1)
 #endif
 		:: else
 		fi
@@ -266,7 +397,7 @@ inline advanceCommit(i) {
 /* Whoever knows no later term would acknowledge a read. It must miss nothing. */
 inline read(i) {
 	countFromZero();
-	EACH(k, N) { counted[(disk[k].term <= disk[i].term -> memory[k].recoveryState : ABSENT)]++ };
+	EACH(k, N) { counted[(disk[k].term <= disk[i].term -> STANDING(i, k) : ABSENT)]++ };
 #ifdef WITHOUT_RULE_FOR_READS
 	assert(!PLAIN_MAJORITY || memory[i].commit == committed)
 #else
@@ -303,6 +434,9 @@ inline restart(i, newRecoveryState) {
 	memory[i].commit = 0; memory[i].recoveryState = newRecoveryState;
 	EACH(m, N + 1) { EACH(k, ENTRIES) { disk[m].log[k] = disk[m].log[k] & ~BIT(i) } };
 	EACH(m, N) {
+#ifndef WITHOUT_VOUCHING_FOR_ONE_INCARNATION
+		memory[m].vouched = memory[m].vouched & ~BIT(i);
+#endif
 		if
 		:: memory[m].role == LEADER && memory[m].answered[i] != ABSENT -> memory[m].rebooted = memory[m].rebooted | BIT(i)
 		:: else
@@ -338,7 +472,17 @@ proctype Replica(byte i) {
 #define REMEMBER skip
 #endif
 end:	do
-	:: d_step { i < CANDIDATES && disk[i].term < TERMS -> campaign(i); REMEMBER }
+#ifdef VOUCHING
+	:: d_step { i < CANDIDATES && elections < ELECTIONS && (disk[i].term + 1) % LEAP != 0 -> campaign(i, disk[i].term + 1) }
+#if defined(PANEL) && !defined(WITHOUT_LEAP)
+	/* A candidate that was refused has learned the sealed term. */
+	:: d_step { i < CANDIDATES && elections < ELECTIONS -> campaign(i, (disk[i].term / LEAP + 1) * LEAP) }
+	:: d_step { i < CANDIDATES && elections < ELECTIONS && sealed > disk[i].term -> campaign(i, sealed + LEAP) }
+#endif
+	:: d_step { memory[i].role == CANDIDATE -> countVouchedVotes(i); skip }
+#else
+	:: d_step { i < CANDIDATES && disk[i].term < TERMS -> campaign(i, disk[i].term + 1); REMEMBER }
+#endif
 	TALK(0) TALK(1) TALK(2)
 #if N == 5
 	TALK(3) TALK(4)
@@ -346,8 +490,14 @@ end:	do
 	:: d_step { memory[i].role == CANDIDATE -> countVotes(i); skip }
 	:: d_step { memory[i].role == LEADER && disk[i].length < ENTRIES -> propose(i) }
 	:: d_step { memory[i].role == LEADER -> advanceCommit(i); skip }
+#ifdef PANEL
+	:: d_step { memory[i].role == LEADER && memory[i].commit > committed -> witness(i); skip }
+	/* No leader from the term of a witnessed entry on lacks it. Reads ask the panel, which witnesses.pml checks. */
+	:: d_step { memory[i].role == LEADER && committed > 0 && disk[i].term >= history[committed - 1] -> askPanel(i); assert(agrees) }
+#else
 	:: d_step { memory[i].role == LEADER && memory[i].commit > 0 &&
 	            TERM(disk[i].log[memory[i].commit - 1]) == disk[i].term -> read(i) }
+#endif
 	:: d_step { memory[i].recoveryState != CONFIRMED && memory[i].commit > 0 -> confirm(i); skip }
 	/* An empty replica stays empty when it restarts. */
 	:: d_step { restarts < RESTARTS && memory[i].recoveryState != EMPTY -> restarts++; restart(i, UNCONFIRMED); skip }

@@ -1,6 +1,6 @@
 # A recovery with one meta node away leaves shards that never start
 
-**Found by** a tester, on real processes. It is open.
+**Found by** a tester, on real processes. It was open until [a bare majority could elect](../vouching.md#two-known-issues-end-with-it), and what follows dates from before that.
 
 **How it showed.** Five meta nodes had three replicas of each group, and groups had moved since the backup. Four nodes were restored, and `quarry recover` started the groups that
 did not need the fifth. That node then started on its newest folder. The other shards stayed at "electing a leader", through a second recovery and a restart of all. Nothing acknowledged after the recovery was lost.

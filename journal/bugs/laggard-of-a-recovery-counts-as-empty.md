@@ -26,4 +26,4 @@ These rules were rejected:
 **Cost.** No message or format changes. The successor's standing is only in memory, so a second restart between the drop and the snapshot makes it a new disk, and the group needs its fifth node.
 A folder from before a recovery now uses up the allowance of one old disk, as it did before given-up histories were kept apart. With two such folders the marks and the stores must stop the group.
 
-**What remains.** That second restart breaks the promise that four of five are enough. `TestFourOfFiveRestartTwiceThoughOneLagsBehindARecovery` is marked.
+**What remains.** That second restart breaks the promise that four of five are enough. `TestFourOfFiveRestartTwiceThoughOneLagsBehindARecovery` was marked until [a bare majority could elect](../vouching.md#two-known-issues-end-with-it).

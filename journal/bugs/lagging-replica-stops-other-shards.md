@@ -36,3 +36,6 @@ So the cluster then waits. The status says why and advises starting the meta nod
 `TestAWholeShardRestartsBesideABusyOneWhoseLastReplicaLags` shows it, and is expected to fail.
 
 **Review.** Forty power cuts of six meta nodes under load all ended in a healthy cluster. By reading, mixed restores err towards waiting: one folder that has not heard of the change, or an empty one, keeps the rule from applying.
+
+**Looked at again** when a bare majority came to elect. That changes nothing here: the marked test is the first history, and `TestABackupThatWasTakenWhileAReplicaLaggedStartsNoShard`
+with whole machines is the second. The nodes that are up hold the same in both, so no rule passes both tests. Five replicas make it rarer, as three of them must then stay down.

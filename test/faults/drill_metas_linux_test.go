@@ -11,7 +11,7 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-// After a restart of all meta nodes, an election needs the vote of each.
+// After a restart of all meta nodes, the slow one is the last to vote.
 func TestElectionsEndBesideASlowMetaDisk(t *testing.T) {
 	d := newDrill(t, testcluster.Options{})
 	metas := d.cluster.Role("meta")
@@ -70,7 +70,7 @@ func TestShardsLeaveALeaderThatNoGatewayReaches(t *testing.T) {
 	}, "goes on")
 }
 
-// One replica is gone for good and another has restarted, where no meta node holds every group.
+// One replica is gone for good and another has restarted without its marks, where no meta node holds every group.
 func TestARevivalElsewhereEndsTheWaitAndLosesNothing(t *testing.T) {
 	d := newDrill(t, testcluster.Options{Meta: 4})
 	d.run(func() {
@@ -78,7 +78,7 @@ func TestARevivalElsewhereEndsTheWaitAndLosesNothing(t *testing.T) {
 		d.probe("a meta node revived elsewhere", testcluster.Timeout, func() {
 			lost.Kill(t)
 			d.letWritesCommit()
-			d.cluster.Node("meta-1").Restart(t)
+			d.cluster.Node("meta-1").RestartWithoutMarks(t)
 			must(t, os.RemoveAll(lost.Dir))
 			time.Sleep(outage)
 			d.cluster.ChangeNodes(t, "revive", lost.Name, "--accept-loss", "--host", "127.0.0.2")

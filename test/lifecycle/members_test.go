@@ -101,7 +101,7 @@ func TestLosingARackLosesNothingAndStopsNothing(t *testing.T) {
 	files.want(t, cluster)
 }
 
-// One of three is lost with its identity, and another restarts: the groups wait, until
+// One of three is lost with its identity, and the groups outlive a restart of another. If that one has lost its marks they wait, until
 // the operator gives up on the first. It comes back at an address that no roster has.
 func TestRevivedMetaNodeEndsTheWait(t *testing.T) {
 	cluster := start(t, testcluster.Options{})
@@ -110,6 +110,8 @@ func TestRevivedMetaNodeEndsTheWait(t *testing.T) {
 	lost.Kill(t)
 	maps.Copy(files, writeSample(t, cluster, "after"))
 	cluster.Node("meta-1").Restart(t)
+	maps.Copy(files, writeSample(t, cluster, "restarted"))
+	cluster.Node("meta-1").RestartWithoutMarks(t)
 	if answer, err := cluster.Gateway(0).Try(t.Context(), "GET", testcluster.FilePath("after/1"), nil); err == nil && answer.Status < 500 {
 		t.Fatalf("a group without a quorum answered %d", answer.Status)
 	}

@@ -20,7 +20,7 @@ func TestMetaNodesRevivedAtOtherAddressesEndTheWait(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			cluster.Node("meta-1").Restart(t)
+			cluster.Node("meta-1").RestartWithoutMarks(t)
 			for _, name := range lost {
 				cluster.ChangeNodes(t, "revive", name, "--accept-loss", "--host", "127.0.0.2")
 			}

@@ -20,7 +20,7 @@ func TestTheLastFounderThatIsRevivedElsewhereFindsItsCluster(t *testing.T) {
 		for _, role := range []string{"meta", "store", "gateway"} {
 			cluster.Node(name(role)).Kill(t)
 		}
-		cluster.Node(fmt.Sprint("meta-", machine%3+1)).Restart(t)
+		cluster.Node(fmt.Sprint("meta-", machine%3+1)).RestartWithoutMarks(t)
 		cluster.Invoke(t, "node", "revive", name("meta"), "--accept-loss", "--host", host).Must(t)
 		cluster.StartNew(t)
 		testcluster.Eventually(t, 90*time.Second, func() error {

@@ -243,7 +243,7 @@ func (o *operator) replace(old *machine) {
 
 // replaceDead keeps a node down until it has been removed, and then lets it come
 // back with all that it knew. It comes back sooner if the cluster cannot do without
-// it, as when another of three replicas has restarted.
+// it, as when another of three replicas is back on an empty disk.
 func (o *operator) replaceDead(old *machine) {
 	over := o.disturb(o.with(config.Gateway)...)
 	old.cutPower()

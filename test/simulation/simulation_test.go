@@ -120,6 +120,14 @@ func TestGivenUpHistory(t *testing.T) {
 	runSeeds(t, count, RunRecovered)
 }
 
+func TestForgetfulMachine(t *testing.T) {
+	count := seedsToRun()
+	if *seedCount == 0 {
+		count = (count + 9) / 10
+	}
+	runSeeds(t, count, RunForgetfulMachine)
+}
+
 func TestOutages(t *testing.T) {
 	count := seedsToRun()
 	if *seedCount == 0 && *firstSeed == 0 {

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -79,6 +81,16 @@ func (n *Node) Restart(t testing.TB) {
 	p, err := startProcess(n.Argv, n.logPath)
 	n.check(t, err)
 	n.process.Store(p)
+}
+
+// RestartWithoutMarks is Restart for a meta node whose identity has lost its marks, so that nothing vouches for its folder.
+func (n *Node) RestartWithoutMarks(t testing.TB) {
+	t.Helper()
+	n.Kill(t)
+	for _, name := range []string{"marks.0", "marks.1"} {
+		n.check(t, os.Remove(filepath.Join(n.Argv[slices.Index(n.Argv, "--identity")+1], name)))
+	}
+	n.Restart(t)
 }
 
 // Install stops the node, and starts it with another program.

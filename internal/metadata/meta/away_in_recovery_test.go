@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -39,7 +38,6 @@ func TestFourOfFiveRestartThoughOneLagsBehindARecovery(t *testing.T) {
 
 // The laggard drops its replicas while too few are up to send it a snapshot, and then the power fails again.
 func TestFourOfFiveRestartTwiceThoughOneLagsBehindARecovery(t *testing.T) {
-	knownbug.Open(t, "laggard-of-a-recovery-counts-as-empty")
 	t.Parallel()
 	rig.Play(t, fiveReplicas, func(c *rig.Cluster) {
 		restartWithALaggard(c)
@@ -134,7 +132,6 @@ func tryToRecover(c *rig.Cluster) {
 var spreadShards = rig.Shape{Metas: 5, Replicas: 3, Shards: 8}
 
 func TestARecoveryIsFinishedWithTheNodeThatWasAway(t *testing.T) {
-	knownbug.Open(t, "half-done-recovery-never-finishes")
 	t.Parallel()
 	rig.Play(t, spreadShards, func(c *rig.Cluster) {
 		recoverWithoutMeta4(c)

@@ -1,6 +1,7 @@
 package raftgroup
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,7 +18,7 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 		g.step(toRaftMessage(from, g.self, m))
 		return
 	}
-	if g.lead == nil || m.Term < g.known.term || m.Index > g.known.lastIndex || m.Reads > g.lead.own().read {
+	if g.lead == nil || m.Term < g.known.term || m.Index > g.known.lastIndex && !g.showsFork(m) || m.Reads > g.lead.own().read {
 		return
 	}
 	f := g.lead.followers[from]
@@ -34,6 +35,9 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 		}
 		*f = follower{heard: true, incarnation: m.Incarnation}
 	}
+	if f.forked = f.forked || g.showsFork(m); f.forked {
+		return
+	}
 	g.lead.takeAnswer(from, m, g.election.isUnknownIncarnation(from, m))
 	if first {
 		g.proposeConfirmations()
@@ -46,6 +50,7 @@ func (l *leadership) takeAnswer(from uint64, m *Message, unknownIncarnation bool
 	f.voteless, f.slow = m.Voteless && f.recoveryState != Confirmed, m.Slow
 	f.logTime = time.Duration(m.LogMicros) * time.Microsecond
 	f.unknownIncarnation = unknownIncarnation && f.recoveryState != Confirmed
+	f.vouched = !unknownIncarnation && slices.Contains(l.vouched, from)
 
 	switch {
 	case m.kind() == raftpb.MsgHeartbeatResp:
@@ -97,12 +102,12 @@ func (l *leadership) readLimit(f *follower) uint64 {
 
 // limit returns how much of what a follower has reached the library may be shown.
 func (l *leadership) limit(f *follower, reached func(*follower) uint64) uint64 {
-	if l.own().recoveryState == Confirmed && f.recoveryState == Confirmed {
+	if l.own().standing() == Confirmed && f.standing() == Confirmed {
 		return reached(f)
 	}
 	return quorumValue(l.known.members.voters, func(node uint64) (uint64, RecoveryState) {
 		if voter := l.followers[node]; !voter.voteless && !voter.unknownIncarnation {
-			return reached(voter), voter.recoveryState
+			return reached(voter), voter.standing()
 		}
 		return 0, Empty
 	})

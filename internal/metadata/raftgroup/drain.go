@@ -51,7 +51,7 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 		k.role, k.leader = soft.RaftState, soft.Lead
 	}
 	if k.leader != raft.None {
-		g.election.objection, g.election.unsealed = Objection{}, Objection{}
+		g.election.objection, g.election.unsealed, g.election.bareSinceTick = Objection{}, Objection{}, 0
 	}
 	if k.term != term {
 		k.acknowledged = 0
@@ -78,6 +78,9 @@ func (g *group) send(m *raftpb.Message) {
 	if g.leadsIn(message.Term) {
 		own := g.lead.own()
 		own.read = max(own.read, message.Reads)
+		if f := g.lead.followers[m.GetTo()]; f != nil && f.forked {
+			message.ForkedIncarnation = f.incarnation
+		}
 		if !g.lead.worthSending(m.GetTo(), message) {
 			return
 		}
@@ -91,6 +94,10 @@ func (g *group) toWire(m *raftpb.Message) *Message {
 	message := fromRaftMessage(m)
 	message.Group, message.Incarnation, message.RecoveryState = g.id, g.incarnation, uint32(g.stateTowards(g.recovery()))
 	message.Voteless, message.Slow, message.Recovery = g.voteless(), g.host.isSlow(), g.recovery()
+	message.Marked = g.marked && g.recoveryState != Confirmed
+	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() && message.Index == g.applied.Index {
+		message.LogTerm = g.applied.Term
+	}
 	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
 		message.CandidateIncarnation, message.Forgotten = g.election.candidateIncarnation, g.forgotten
 	}

@@ -28,7 +28,7 @@ func (a *applier) drop() {
 	writeState(batch, g.id, &State{Dropped: true})
 	batch.Commit()
 	a.store.Flush()
-	if g.host.forget(g); g.droppedFor != nil {
+	if g.host.forget(g); g.startsAgain {
 		g.host.startEmpty(g)
 	}
 }

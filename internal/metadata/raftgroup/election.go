@@ -26,6 +26,11 @@ type election struct {
 	sealing   *sealing
 	// unsealed is why the last round of seals has found no quorum, if there has been no leader since.
 	unsealed Objection
+	// bareSinceTick is when the replica first had a majority that was no quorum, since it last knew a leader.
+	bareSinceTick int
+	// leaptTo is the term of its last leap, and vouched are the voters of the last such majority that was counted (see vouching.go).
+	leaptTo uint64
+	vouched []uint64
 	// firstPanel is the one that the witnesses who last allowed this replica to lead would make.
 	firstPanel *timeline.Panel
 }
@@ -144,7 +149,7 @@ func (g *group) gateVote(vote *raftpb.Message, recoveryState RecoveryState, forg
 	g.countVotes()
 }
 
-// countVotes holds granted votes back until they are a quorum, and this replica's own,
+// countVotes holds granted votes back until they are a quorum or vouched for, and this replica's own,
 // which says that its term is durable, is among them. The panel must agree too. If the quorum rests
 // on disks that may be old, so must the voters' marks, and every other store that answers.
 func (g *group) countVotes() {
@@ -153,7 +158,8 @@ func (g *group) countVotes() {
 	if own && g.voteless() {
 		g.objectWithoutVote()
 	}
-	if !own || g.voteless() || !isQuorum(voters, e.granted) {
+	bare := !isQuorum(voters, e.granted)
+	if !own || g.voteless() || bare && !g.isVouchedFor() {
 		return
 	}
 	if e.witnessed = g.disputed || !isConfirmedMajority(voters, e.granted); e.witnessed && !g.witnessesAllow() {
@@ -162,8 +168,14 @@ func (g *group) countVotes() {
 	if !e.witnessed && !g.panelConsents() {
 		return
 	}
+	if g.leapsFirst(bare) {
+		return
+	}
 	if !g.sealed() {
 		return
+	}
+	if e.vouched = nil; bare {
+		e.vouched = g.vouchedVoters()
 	}
 	for _, held := range e.grants {
 		g.step(held.vote)

@@ -54,7 +54,7 @@ func (g *group) gateRecovery(from uint64, theirs *Recovery) bool {
 		// While it writes, the entry may be on its way into the log. While it applies, it may come to a later recovery.
 		if later && g.writes.idle() && g.applied.Index >= g.known.commit && g.storesFollow(theirs) {
 			g.logger.Warn("this replica has missed a recovery, so it gives up what it holds, and starts again from the others", "ended", g.known.lastIndex)
-			g.droppedFor = theirs
+			g.droppedFor, g.startsAgain = theirs, true
 			g.drop()
 		}
 		return false

@@ -40,12 +40,16 @@ type group struct {
 	flushed       uint64 // the store would survive a crash with this index applied
 	recoveryState RecoveryState
 	forgotten     *Position // where the log ended before its folder went back, until it has come that far again
-	ticks         int
+	// marked is set if the replica found its mark when it started, and no peer has known a later state of its node.
+	marked bool
+	ticks  int
 	// heardRecovery is one that a peer knows to be committed, and that this replica may not have applied yet.
 	heardRecovery *Recovery
 	estranged     estrangement
 	// droppedFor is the recovery that the replica has missed, while it is being dropped for that.
 	droppedFor *Recovery
+	// startsAgain is set if an empty replica is to follow the drop.
+	startsAgain bool
 	// unconfirmedIn is the recovery for which a replica that was not empty has made way for this one.
 	unconfirmedIn *Recovery
 	// applyingTicks is for how long committed entries have waited without any being applied.
@@ -79,12 +83,14 @@ type known struct {
 }
 
 func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
+	marked := h.marks.has(id)
 	forgotten := h.marks.reconcile(id, log)
 	g := &group{
 		host: h, id: id, self: h.config.ID, incarnation: h.rt.Random(),
 		logger:    h.config.Logger.With("group", id),
 		log:       log,
 		forgotten: forgotten,
+		marked:    marked,
 		applied:   state,
 		known:     known{term: log.term, vote: log.vote, commit: log.commit, lastIndex: log.lastIndex(), members: membersOf(state)},
 		contacts:  map[uint64]contact{},

@@ -23,8 +23,10 @@ type leadership struct {
 	sinceTick, now int // in the replica's ticks
 	// followers has an entry for each member, the leader included.
 	followers map[uint64]*follower
-	reads     reads
-	tail      tail
+	// vouched are those whose incarnations at its election count in full (see vouching.go).
+	vouched []uint64
+	reads   reads
+	tail    tail
 	// changeIndex is where the latest change of members stands in the log.
 	changeIndex uint64
 	// timeUnknown is set if it could not tell the time at the last tick.
@@ -41,6 +43,10 @@ type follower struct {
 	recoveryState RecoveryState
 	// Neither a voteless member nor an unknown incarnation is part of any quorum.
 	voteless, unknownIncarnation bool
+	// vouched is set if it is one of the leader's.
+	vouched bool
+	// forked is set once it has acknowledged an entry that the leader lacks. It is not heard after that.
+	forked bool
 	// slow is set if its disk has lately kept it waiting.
 	slow bool
 	// logTime is how long a write to its log usually takes.
@@ -96,8 +102,8 @@ func (l *leadership) willing(node uint64) (RecoveryState, bool) {
 }
 
 func (l *leadership) supporting(node uint64) (RecoveryState, bool) {
-	recoveryState, willing := l.willing(node)
-	return recoveryState, willing && !l.followers[node].unknownIncarnation
+	_, willing := l.willing(node)
+	return l.followers[node].standing(), willing && !l.followers[node].unknownIncarnation
 }
 
 // furthestVoter returns the confirmed follower with a vote that has the longest log, or zero.

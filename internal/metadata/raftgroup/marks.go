@@ -134,6 +134,13 @@ func (m *marks) of(group uint32) *Mark {
 	return m.all[at]
 }
 
+// has reports whether the identity knows of a group's replica.
+func (m *marks) has(group uint32) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.files[0] != nil && slices.ContainsFunc(m.all, func(mark *Mark) bool { return mark.Group == group && mark.Term > 0 })
+}
+
 // reconcile gives a replica that starts the term and vote that it may have forgotten. It returns
 // where its log once ended, if that is further than it goes now.
 func (m *marks) reconcile(group uint32, log *replicaLog) (forgotten *Position) {

@@ -210,6 +210,10 @@ type Message struct {
 	Voteless bool `protobuf:"varint,15,opt,name=voteless,proto3" json:"voteless,omitempty"`
 	// In a vote: where the voter's log once ended, if it has gone back from there.
 	Forgotten *Position `protobuf:"bytes,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The sender has restarted, and has found its mark.
+	Marked bool `protobuf:"varint,41,opt,name=marked,proto3" json:"marked,omitempty"`
+	// In a heartbeat: the receiver's incarnation, if that has applied an entry which the leader lacks.
+	ForkedIncarnation uint64 `protobuf:"fixed64,42,opt,name=forked_incarnation,json=forkedIncarnation,proto3" json:"forked_incarnation,omitempty"`
 	// The sender's disk has lately kept it waiting, so it is not to be handed the lead.
 	Slow bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
 	// In an answer to a heartbeat or an append: how long a write to the sender's log usually takes.
@@ -364,6 +368,20 @@ func (x *Message) GetForgotten() *Position {
 		return x.Forgotten
 	}
 	return nil
+}
+
+func (x *Message) GetMarked() bool {
+	if x != nil {
+		return x.Marked
+	}
+	return false
+}
+
+func (x *Message) GetForkedIncarnation() uint64 {
+	if x != nil {
+		return x.ForkedIncarnation
+	}
+	return 0
 }
 
 func (x *Message) GetSlow() bool {
@@ -1277,7 +1295,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"leaptNanos\x12\x1d\n" +
 	"\n" +
 	"time_check\x18\v \x01(\x04R\ttimeCheck\x12.\n" +
-	"\x13answered_time_check\x18\f \x01(\x04R\x11answeredTimeCheckJ\x04\b\x04\x10\x05\"\xcb\x05\n" +
+	"\x13answered_time_check\x18\f \x01(\x04R\x11answeredTimeCheckJ\x04\b\x04\x10\x05\"\x92\x06\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -1296,7 +1314,9 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x06forced\x18\r \x01(\bR\x06forced\x123\n" +
 	"\x15candidate_incarnation\x18\x0e \x01(\x06R\x14candidateIncarnation\x12\x1a\n" +
 	"\bvoteless\x18\x0f \x01(\bR\bvoteless\x128\n" +
-	"\tforgotten\x18\x1e \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\x12\x12\n" +
+	"\tforgotten\x18\x1e \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\x12\x16\n" +
+	"\x06marked\x18) \x01(\bR\x06marked\x12-\n" +
+	"\x12forked_incarnation\x18* \x01(\x06R\x11forkedIncarnation\x12\x12\n" +
 	"\x04slow\x18\x14 \x01(\bR\x04slow\x12\x1d\n" +
 	"\n" +
 	"log_micros\x18( \x01(\x04R\tlogMicros\x12*\n" +

@@ -60,7 +60,7 @@ func (g *group) receive(from uint64, m *Message) {
 		return
 	}
 	if g.known.members.has(from) {
-		g.contacts[from] = contact{incarnation: m.Incarnation, recoveryState: RecoveryState(m.RecoveryState), tick: g.ticks}
+		g.contacts[from] = contact{incarnation: m.Incarnation, recoveryState: RecoveryState(m.RecoveryState), marked: m.Marked, tick: g.ticks}
 	}
 	switch m.kind() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
@@ -84,7 +84,10 @@ func (g *group) gateLeader(from uint64, m *Message) {
 	if m.Term >= g.known.term {
 		g.timer.postpone(g.ticks)
 	}
-	if g.writes.full() {
+	if m.ForkedIncarnation == g.incarnation && m.Term == g.known.term {
+		g.leaveFork(m.Term)
+	}
+	if g.stopped.Load() || g.writes.full() || m.kind() == raftpb.MsgApp && g.answersUnseen(m.Index, m.Term) {
 		return
 	}
 	if m.kind() == raftpb.MsgHeartbeat {

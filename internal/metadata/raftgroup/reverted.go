@@ -84,7 +84,7 @@ func (h *Host) checkReverted(e *Envelope) {
 
 func (g *group) reincarnate() {
 	g.incarnation, g.recoveryState = g.host.rt.Random(), min(g.recoveryState, Unconfirmed)
-	g.known.acknowledged, g.election.grants = 0, nil
+	g.known.acknowledged, g.election.grants, g.marked = 0, nil, false
 	if g.known.role == raft.StateLeader || g.known.role == raft.StateCandidate {
 		g.stepDown("this node has gone back", raftpb.MsgHeartbeatResp)
 	}

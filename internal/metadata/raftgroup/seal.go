@@ -37,7 +37,7 @@ type sealing struct {
 // sealed reports whether a candidate may lead. If that is not known yet, it has the panel asked.
 func (g *group) sealed() bool {
 	quorum, e := g.quorum(), &g.election
-	if g.known.role != raft.StateCandidate || !g.host.config.ElectsWithPanel(g.id) || len(quorum) == 0 || g.acceptedRecoveries() > 0 {
+	if g.known.role != raft.StateCandidate || !g.host.config.ElectsWithPanel(g.id) && !g.followsLeap() || len(quorum) == 0 || g.acceptedRecoveries() > 0 {
 		return true
 	}
 	if !g.isSealing(e.sealing) {

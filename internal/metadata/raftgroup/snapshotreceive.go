@@ -49,7 +49,7 @@ func (h *Host) receivePage(_ context.Context, page *Page) (*PageReceipt, error) 
 
 // expectPage returns the slot that the page belongs in, or zero.
 func (g *group) expectPage(page *Page) uint32 {
-	if page.Term < g.known.term || g.writes.installing() || !g.gateRecovery(page.From, page.Recovery) {
+	if page.Term < g.known.term || g.writes.installing() || page.State != nil && g.answersUnseen(page.State.Index-1, page.Term) || !g.gateRecovery(page.From, page.Recovery) {
 		return 0
 	}
 	return g.incoming.expect(page)

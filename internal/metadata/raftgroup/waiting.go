@@ -13,6 +13,7 @@ import (
 type contact struct {
 	incarnation   uint64
 	recoveryState RecoveryState
+	marked        bool
 	tick          int
 }
 
