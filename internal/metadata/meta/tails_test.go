@@ -91,3 +91,35 @@ func TestAWrongTailOnOneStoreStopsNoLeaderAndEntersNoLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadWaitsForTheWritesToItsOwnFileAlone(t *testing.T) {
+	t.Parallel()
+	for _, slow := range [][]string{allMetas, allStores} {
+		rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+			const fsync = 200 * time.Millisecond
+			for _, name := range []string{"default/written", "default/other", "default/linked"} {
+				c.Must(c.Append(name, []byte("old")))
+			}
+			c.Must(giveName(c, catalog.Verb_VERB_LINK, "default/linked", "default/link"))
+			c.Sleep(witnessWindow)
+			for _, name := range slow {
+				c.Disks[name].ShortestSync, c.Disks[name].LongestSync = fsync, fsync
+			}
+			for _, names := range [][2]string{{"default/written", "default/written"}, {"default/link", "default/linked"}} {
+				written, read := names[0], names[1]
+				onTail(c, func(string) {})
+				c.Runtime.Go(func() { c.Must(c.Append(written, []byte("new"))) })
+				for c.Carry != nil {
+					c.Sleep(time.Millisecond)
+				}
+				c.Sleep(fsync / 8)
+				began := c.Runtime.Elapsed()
+				c.Stat("default/other")
+				c.Check(c.Runtime.Elapsed()-began < fsync/8, "another file took %v", c.Runtime.Elapsed()-began)
+				size := c.Stat(read).Size
+				c.Check(size == 6 && c.Runtime.Elapsed()-began > fsync/2, "%s had %d bytes after %v", read, size, c.Runtime.Elapsed()-began)
+				c.Sleep(witnessWindow)
+			}
+		})
+	}
+}

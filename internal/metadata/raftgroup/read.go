@@ -17,6 +17,9 @@ const narrowTimeout = 2 * time.Millisecond
 type View struct {
 	kv.Snapshot
 	Index, Term uint64
+	// Logged is where the log ended when Read was called. If this machine has resumed from a snapshot,
+	// its lost self may have acknowledged entries up to there that are not committed here yet.
+	Logged uint64
 	// Now is a time that has been reached, and Latest one that has not been passed.
 	// They differ only while the leader cannot tell the time, or is in doubt about it.
 	Now, Latest time.Time
@@ -24,13 +27,7 @@ type View struct {
 
 // Read returns a view that holds every command committed before the call.
 func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
-	return h.ReadAfter(ctx, group, func() (uint64, error) { return 0, nil })
-}
-
-// ReadAfter is Read for a caller that has asked the witnesses meanwhile, and then returns how far they have seen the log come. The view
-// holds that too. If this machine has resumed from a snapshot, its lost self may have acknowledged an entry that is not committed here yet.
-func (h *Host) ReadAfter(ctx context.Context, group uint32, witnessed func() (index uint64, _ error)) (*View, error) {
-	var logged uint64 // Later entries are newer than the call, in any history.
+	var logged uint64
 	var round *readRound
 	var err error = &NotLeaderError{}
 	g := h.group(group)
@@ -45,24 +42,34 @@ func (h *Host) ReadAfter(ctx context.Context, group uint32, witnessed func() (in
 	if round.err != nil {
 		return nil, round.err
 	}
-	seen, err := witnessed()
-	if err == nil {
-		err = g.awaitApplied(ctx, min(seen, logged))
-	}
-	if err != nil {
+	return h.confirmedView(g, logged)
+}
+
+// Advance replaces a view from Read with one that also holds the entries up to an index. It closes the first.
+func (h *Host) Advance(ctx context.Context, group uint32, view *View, index uint64) (*View, error) {
+	view.Close()
+	g := h.group(group)
+	if err := g.awaitApplied(ctx, index); err != nil {
 		return nil, err
 	}
+	return h.confirmedView(g, view.Logged)
+}
+
+func (h *Host) confirmedView(g *group, logged uint64) (*View, error) {
 	view, err := h.view(g, task.Forever)
 	if err == nil && view.Latest.UnixNano() == untilWitnessed { // It was paused meanwhile. Callers ask again after this.
 		view.Close()
 		return nil, &NotLeaderError{}
+	}
+	if err == nil {
+		view.Logged = logged
 	}
 	return view, err
 }
 
 // awaitApplied fails if the replica stops leading first.
 func (g *group) awaitApplied(ctx context.Context, index uint64) error {
-	for index > 0 {
+	for {
 		var moved <-chan struct{}
 		var err error = &NotLeaderError{}
 		g.look(func() {
@@ -79,7 +86,6 @@ func (g *group) awaitApplied(ctx context.Context, index uint64) error {
 			return fmt.Errorf("wait for entry %d of group %d: %w", index, g.id, ctx.Err())
 		}
 	}
-	return nil
 }
 
 func (g *group) joinRead() (*readRound, error) {

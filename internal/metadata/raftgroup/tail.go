@@ -159,3 +159,29 @@ func (g *group) covers(p *timeline.Point, t *timeline.Tail) bool {
 	return t == nil || p.GetTerm() < g.log.end().Term || p.GetRecoveries() < g.history.GetRecoveries() || g.hasTail(p, t) ||
 		t.LastIndex <= witnessed
 }
+
+// Commands returns a leader's entries after one index and up to another. It reports false unless all
+// are still at hand, and are commands of the view's term whose stamps the view's time has reached.
+func (h *Host) Commands(group uint32, view *View, after, upTo uint64) (commands [][]byte, ok bool) {
+	g := h.group(group)
+	g.look(func() {
+		if !g.leadsIn(view.Term) {
+			return
+		}
+		for index, l, t := after+1, g.log, &g.lead.tail; index <= upTo; index++ {
+			var data []byte
+			if index >= t.first && index-t.first < uint64(len(t.entries)) {
+				data = t.entries[index-t.first].data
+			} else if term, _ := l.termAt(index); term == view.Term && index > l.baseIndex && !l.entries[index-l.baseIndex-1].changesMembers {
+				data = l.entries[index-l.baseIndex-1].data
+			}
+			kind, stamp, command := decodePayload(data)
+			if kind != commandKind || int64(stamp) > view.Now.UnixNano() {
+				return
+			}
+			commands = append(commands, command)
+		}
+		ok = true
+	})
+	return commands, ok
+}
