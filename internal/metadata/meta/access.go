@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/commit"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -92,7 +93,7 @@ func (s *Server) keepOutCommand(ctx context.Context, named []string) []byte {
 	if !slices.ContainsFunc(s.host.Status(), func(g raftgroup.GroupStatus) bool { return g.Group == roster.RootGroup }) {
 		return nil
 	}
-	ctx, cancel := s.rt.WithTimeout(ctx, 2*witnessTimeout)
+	ctx, cancel := s.rt.WithTimeout(ctx, 2*commit.CallTimeout)
 	defer cancel()
 	known := s.client.Roster()
 	targets := s.whoMayKnow(known, named)

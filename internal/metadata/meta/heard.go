@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/commit"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -36,7 +37,7 @@ func openHeardPoints(dir disk.Dir) *heardPoints {
 
 // covers reports whether a point, which may be nil, is no earlier than another. A later timeline has a higher floor.
 func covers(heard, p *timeline.Point) bool {
-	return precedes(p, heard) || heard.GetFounding() == p.Founding && heard.Floor > p.Floor
+	return commit.Precedes(p, heard) || heard.GetFounding() == p.Founding && heard.Floor > p.Floor
 }
 
 // lacks returns the groups of those points that are later than what has been heard.
@@ -59,9 +60,7 @@ func (s *Server) hearOfOtherGroups(ctx context.Context) {
 	if !slices.ContainsFunc(s.host.Status(), func(g raftgroup.GroupStatus) bool { return g.RecoveryState == raftgroup.Confirmed }) {
 		return // The folder may be from a backup, which must not come to look later than it is.
 	}
-	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
-	defer cancel()
-	seen, _ := s.witnesses.Seen(ctx, stores[s.rt.Random()%uint64(len(stores))].Target()) // The next one will do as well.
+	seen, _ := s.panels.SeenBy(ctx, stores[s.rt.Random()%uint64(len(stores))].Name) // The next one will do as well.
 	points, changed := &timeline.Points{Points: slices.Clone(s.heard.points.Load().GetPoints())}, false
 	for _, p := range seen.GetPoints() {
 		if heard := points.Of(p.Group); int(p.Group) < len(known.Groups) && !known.Groups[p.Group].Involves(s.id) && (heard == nil || !covers(heard, p)) {

@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/commit"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/metadata/witness"
@@ -85,7 +86,7 @@ func (s *Server) planPanels(ctx context.Context, stores map[string]*informed, no
 
 // proposeUnwitnessed is for what the root group's leader does in rounds. If it fails, the next round tries again.
 func (s *Server) proposeUnwitnessed(ctx context.Context, command *roster.Command) {
-	ctx, cancel := s.rt.WithTimeout(ctx, witnessTimeout)
+	ctx, cancel := s.rt.WithTimeout(ctx, commit.CallTimeout)
 	defer cancel()
 	_, _ = s.host.Propose(ctx, roster.RootGroup, rpc.Marshal(command))
 }
@@ -105,9 +106,9 @@ func (s *Server) movePanel(ctx context.Context, group uint32, known *roster.Rost
 	ctx, cancel := s.rt.WithTimeout(ctx, longestCall)
 	defer cancel()
 	if panel, cell := s.host.Panel(group), known.CellOf(group); panel != nil && !witness.IsJoint(panel) && known.PlannedPanel(cell) != nil {
-		joint, answers := witness.Enter(panel, cell, known.PlannedPanel(cell)), newOutcome()
-		s.trialPolls.add(witness.QuorumOf(joint), &timeline.Point{Group: group}, answers.set)
-		if !answers.await(ctx, s.rt, witnessTimeout) || s.host.ChangePanel(ctx, group, joint) != nil {
+		joint, answers := witness.Enter(panel, cell, known.PlannedPanel(cell)), commit.NewOutcome()
+		s.trialPolls.Add(witness.QuorumOf(joint), &timeline.Point{Group: group}, answers.Set)
+		if !answers.Await(ctx, s.rt, commit.CallTimeout) || s.host.ChangePanel(ctx, group, joint) != nil {
 			return
 		}
 	}
@@ -117,12 +118,12 @@ func (s *Server) movePanel(ctx context.Context, group uint32, known *roster.Rost
 }
 
 // lackPanel follows a request that has found no quorum.
-func (s *Server) lackPanel(kind *polls, group uint32, quorum witness.Quorum) {
+func (s *Server) lackPanel(kind *commit.Polls, group uint32, quorum witness.Quorum) {
 	if !quorum.Equal(s.host.Quorum(group)) {
 		return // A recovery has named another panel meanwhile.
 	}
-	kind.setLacking(group, true)
-	s.readPolls.setLacking(group, true) // Only questions can show when the panel is back, once this node no longer leads.
+	kind.SetLacking(group, true)
+	s.panels.Reads.SetLacking(group, true) // Only questions can show when the panel is back, once this node no longer leads.
 	s.host.SetCutOff(true)
 	s.host.LackPanel(group)
 }
@@ -131,19 +132,19 @@ func (s *Server) lackPanel(kind *polls, group uint32, quorum witness.Quorum) {
 func (s *Server) probePanels(led []*timeline.Point) {
 	known, latest, cutOff, ignore := s.client.Roster(), &timeline.Points{Points: led}, false, func(witness.Verdict) {}
 	for group := range uint32(len(known.Groups)) {
-		p, silent := latest.Of(group), s.readPolls.lacksQuorum(group)
+		p, silent := latest.Of(group), s.panels.Reads.LacksQuorum(group)
 		if p == nil && !silent {
 			continue
 		}
 		quorum := s.host.Quorum(group)
 		if len(quorum) == 0 { // The replica is gone.
-			s.readPolls.setLacking(group, false)
+			s.panels.Reads.SetLacking(group, false)
 		}
-		if p != nil && s.changePolls.lacksQuorum(group) {
-			s.changePolls.add(quorum, p, ignore)
+		if p != nil && s.panels.Changes.LacksQuorum(group) {
+			s.panels.Changes.Add(quorum, p, ignore)
 		}
 		if cutOff = cutOff || silent; silent || !quorum.MetBy(func(store string) bool { return known.Node(store).Serving() }) {
-			s.askPanel(group, quorum, ignore)
+			s.panels.AskPanel(group, quorum, ignore)
 		}
 	}
 	s.host.SetCutOff(cutOff)
@@ -153,7 +154,7 @@ func (s *Server) probePanels(led []*timeline.Point) {
 func (s *Server) Groups() []raftgroup.GroupStatus {
 	groups := s.host.Status()
 	for i, g := range groups {
-		if g.Leader == s.id && (s.readPolls.lacksQuorum(g.Group) || s.changePolls.lacksQuorum(g.Group)) {
+		if g.Leader == s.id && (s.panels.Reads.LacksQuorum(g.Group) || s.panels.Changes.LacksQuorum(g.Group)) {
 			groups[i].Objection.Kind = timeline.Objection_OBJECTION_TOO_FEW_STORES
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/commit"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/metadata/witness"
@@ -109,7 +110,7 @@ func (s *Server) publish(ctx context.Context, applied *roster.Roster, wait time.
 		return
 	}
 	polled := make(chan struct{})
-	s.pollUpTo(roster.RootGroup, view, view.Index, func(v witness.Verdict) {
+	s.panels.PollUpTo(roster.RootGroup, view, view.Index, func(v witness.Verdict) {
 		if v == witness.Agrees {
 			s.published.advance(applied)
 		}
@@ -147,31 +148,31 @@ func (s *Server) awaitLoan(ctx context.Context, r *roster.Roster) bool {
 	if point.Index < changedAt || point.Floor < s.rosterFloor.Load() {
 		return false // It is being applied at this moment.
 	}
-	saved := newOutcome()
+	saved := commit.NewOutcome()
 	done := func(v witness.Verdict) {
-		if saved.set(v); v == witness.Agrees {
+		if saved.Set(v); v == witness.Agrees {
 			s.published.lentEdit.Store(r.EditedAt)
 		}
 	}
-	if !s.loanPolls.join(roster.RootGroup, point.Term, point.Index, done) {
-		s.loanPolls.add(s.host.Quorum(roster.RootGroup), point, done)
+	if !s.loanPolls.Join(roster.RootGroup, point.Term, point.Index, done) {
+		s.loanPolls.Add(s.host.Quorum(roster.RootGroup), point, done)
 	}
-	return saved.await(ctx, s.rt, loanPatience)
+	return saved.Await(ctx, s.rt, loanPatience)
 }
 
 // tellBeforeLoan is tellChanges for a replica that may lag, or be on a wrong folder.
 // So it only moves a store along the timeline that the store is in, and never objects.
-func (s *Server) tellBeforeLoan(ctx context.Context, w *contact, points []*timeline.Point) []witness.Verdict {
-	seen, err := s.seenBy(ctx, w.name)
+func (s *Server) tellBeforeLoan(ctx context.Context, w *commit.Contact, points []*timeline.Point) []witness.Verdict {
+	seen, err := s.panels.SeenBy(ctx, w.Name)
 	update := &timeline.Update{Latest: slices.MaxFunc(points, func(a, b *timeline.Point) int { return cmp.Compare(a.Index, b.Index) })}
 	if own := seen.Of(roster.RootGroup); err == nil && own.GetTimeline() == update.Latest.Timeline {
 		if s.host.Holds(own) {
 			update.Checked = own
 		}
 		// A store that is ahead is told too, since only this answer waits for its fsync.
-		seen, err = s.tell(ctx, w, []*timeline.Update{update})
+		seen, err = s.panels.Tell(ctx, w, []*timeline.Update{update})
 	}
-	if own := seen.Of(roster.RootGroup); err == nil && own != nil && precedes(update.Latest, own) && !seen.Unsaved {
+	if own := seen.Of(roster.RootGroup); err == nil && own != nil && commit.Precedes(update.Latest, own) && !seen.Unsaved {
 		return slices.Repeat([]witness.Verdict{witness.Agrees}, len(points))
 	}
 	return make([]witness.Verdict, len(points))

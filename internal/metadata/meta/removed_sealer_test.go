@@ -12,7 +12,7 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/commit"
 	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
@@ -23,6 +23,14 @@ func takesAWrite(c *rig.Cluster) bool {
 	return c.Write(catalog.Verb_VERB_PUT, "default/empty", 0, nil) == nil
 }
 
+// sealAgain makes a point that was changed pass for one that a meta node has told a store.
+func sealAgain(p *timeline.Point, key string) {
+	mac, length := hmac.New(sha256.New, []byte(key)), len(p.Seal)
+	p.Seal = nil
+	mac.Write(rpc.Marshal(p))
+	p.Seal = mac.Sum(nil)[:length]
+}
+
 // forgeWithRemovedKey removes meta-4, and has the thief of store-4 claim another timeline under a seal of that node's.
 func forgeWithRemovedKey(c *rig.Cluster) {
 	key := c.Assembled("meta-4").Config.WitnessKey
@@ -30,11 +38,9 @@ func forgeWithRemovedKey(c *rig.Cluster) {
 	liar, claimed := rpc.Mux{}, &timeline.Points{}
 	rpc.Handle(liar, rpc.Route{Name: "store.Witness"}, func(_ context.Context, told *timeline.Updates) (*timeline.Points, error) {
 		for _, update := range told.CloneVT().Updates {
-			p, mac := update.Latest, hmac.New(sha256.New, []byte(key))
-			length := len(p.Seal)
-			p.Timeline, p.Seal = p.Timeline+1, nil
-			mac.Write(rpc.Marshal(p))
-			p.Seal = mac.Sum(nil)[:length]
+			p := update.Latest
+			p.Timeline++
+			sealAgain(p, key)
 			claimed.Set(p)
 		}
 		return claimed, nil
@@ -61,7 +67,7 @@ func TestExcludingAStoreEndsWhatARemovedMetaNodesKeyCanDo(t *testing.T) {
 		c.Must(c.Append("default/file", []byte("bytes")))
 		forgeWithRemovedKey(c)
 		for _, name := range allMetas {
-			c.Must(disk.Replace(c.IdentityDisk(name).Mount(c.Processes["gateway-1"]), meta.ExcludedStoresFile, []byte("store-4\n")))
+			c.Must(disk.Replace(c.IdentityDisk(name).Mount(c.Processes["gateway-1"]), commit.ExcludedStoresFile, []byte("store-4\n")))
 		}
 		c.Until("a write", 30*time.Second, func() bool { return takesAWrite(c) })
 		drainAndRemove(c, "store-4")

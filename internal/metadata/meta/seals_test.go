@@ -9,7 +9,7 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/commit"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -67,7 +67,7 @@ func TestAStoreCanBeExcludedWithoutTheRootGroup(t *testing.T) {
 		c.Until("the groups to stop", 10*time.Second, func() bool { return status(c).OutdatedGroups == 2 })
 
 		for _, name := range allMetas {
-			c.Must(disk.Replace(c.IdentityDisk(name).Mount(c.Processes["gateway-1"]), meta.ExcludedStoresFile, []byte("store-4\n")))
+			c.Must(disk.Replace(c.IdentityDisk(name).Mount(c.Processes["gateway-1"]), commit.ExcludedStoresFile, []byte("store-4\n")))
 		}
 		c.Until("a write", 20*time.Second, writes)
 		c.Must(c.Operator().Drain(context.Background(), "store-4"))

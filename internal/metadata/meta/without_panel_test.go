@@ -115,7 +115,7 @@ func TestAForkIsRecognizedThoughItsLogIsGoneBeforeItMeetsAStore(t *testing.T) {
 		cutMetasFromStores(c)
 		c.Carry = nil
 		lost.Stamp--
-		meta.Seal(lost, c.Assembled("meta-1").Config.WitnessKey)
+		sealAgain(lost, c.Assembled("meta-1").Config.WitnessKey)
 		for _, name := range allStores {
 			seen, err := c.Inspector.Stores.Seen(context.Background(), name)
 			c.Must(err)

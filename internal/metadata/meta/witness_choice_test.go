@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/commit"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -20,7 +21,7 @@ func TestAStoreWhoseUpdateFailedIsAskedAgainIfItObjectsOrIsFull(t *testing.T) {
 		"its disk has failed":    {&roster.Node{Disk: roster.Disk_DISK_FAILED}, ahead, false},
 		"its points are unsaved": {&roster.Node{Disk: roster.Disk_DISK_FULL}, &timeline.Points{Points: latest, Unsaved: true}, true},
 	} {
-		chosen := (&Server{}).chooseWitnesses([]*informed{{store: of.store, contact: contact{seen: of.seen}, failed: true}}, latest)
+		chosen := (&Server{}).chooseWitnesses([]*informed{{store: of.store, Contact: commit.Contact{Seen: of.seen}, failed: true}}, latest)
 		if asked := len(chosen) == 1; asked != of.asked {
 			t.Errorf("%s: asked again is %v", name, asked)
 		}

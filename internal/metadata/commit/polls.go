@@ -1,4 +1,4 @@
-package meta
+package commit
 
 import (
 	"context"
@@ -26,13 +26,13 @@ const (
 	mostSlowRetries = 60
 )
 
-// polls hold requests of one kind until a quorum of their group's panel has agreed. None ever passes without that.
-type polls struct {
-	server *Server
+// Polls hold requests of one kind until a quorum of their group's panel has agreed. None ever passes without that.
+type Polls struct {
+	panels *Panels
 	// ask returns a verdict for each point.
-	ask func(context.Context, *contact, []*timeline.Point) []witness.Verdict
+	ask func(context.Context, *Contact, []*timeline.Point) []witness.Verdict
 	// lack is told of a group whose request has found no quorum.
-	lack func(kind *polls, group uint32, quorum witness.Quorum)
+	lack func(kind *Polls, group uint32, quorum witness.Quorum)
 	// callsAtOnce bounds those to one store.
 	callsAtOnce int
 	// unflushed is set if there are early requests that no store has been called for.
@@ -48,7 +48,7 @@ type polls struct {
 
 // bench serves the groups that have the same quorum. A call to a store serves all who came since its last.
 type bench struct {
-	*polls
+	*Polls
 	quorum witness.Quorum
 	// line has the stores to be asked first at its front.
 	line    []*polledStore
@@ -75,19 +75,20 @@ type heldRequest struct {
 func (w *heldRequest) isEarly() bool { return len(w.done) == 0 }
 
 type polledStore struct {
-	// contact is as the last call has left it.
-	contact
+	// Contact is as the last call has left it.
+	Contact
 	calls int
 	// asked is the last ticket that a call was made for, since the last retry.
 	asked uint64
 }
 
-func (s *Server) newPolls(ask func(context.Context, *contact, []*timeline.Point) []witness.Verdict, lack func(kind *polls, group uint32, quorum witness.Quorum)) *polls {
-	return &polls{server: s, ask: ask, lack: lack, callsAtOnce: 1, lacking: map[uint32]bool{}}
+// NewPolls returns polls of another kind. ask returns a verdict for each point.
+func (s *Panels) NewPolls(ask func(context.Context, *Contact, []*timeline.Point) []witness.Verdict) *Polls {
+	return &Polls{panels: s, ask: ask, lack: func(*Polls, uint32, witness.Quorum) {}, callsAtOnce: 1, lacking: map[uint32]bool{}}
 }
 
-// add neither blocks nor calls the host, and neither may done.
-func (p *polls) add(quorum witness.Quorum, point *timeline.Point, done func(witness.Verdict)) {
+// Add neither blocks nor calls the host, and neither may done.
+func (p *Polls) Add(quorum witness.Quorum, point *timeline.Point, done func(witness.Verdict)) {
 	if len(quorum) == 0 || point == nil { // The group has yet to apply its first timeline.
 		done(witness.Abstains)
 		return
@@ -97,22 +98,22 @@ func (p *polls) add(quorum witness.Quorum, point *timeline.Point, done func(witn
 }
 
 // hold needs the mutex.
-func (p *polls) hold(quorum witness.Quorum, point *timeline.Point, done ...func(witness.Verdict)) *bench {
+func (p *Polls) hold(quorum witness.Quorum, point *timeline.Point, done ...func(witness.Verdict)) *bench {
 	b := p.benchFor(quorum)
 	b.tickets++
-	b.waiting = append(b.waiting, &heldRequest{ticket: b.tickets, point: point, began: p.server.rt.Elapsed(), done: done})
+	b.waiting = append(b.waiting, &heldRequest{ticket: b.tickets, point: point, began: p.panels.rt.Elapsed(), done: done})
 	return b
 }
 
 // addEarly polls for an entry that is not committed yet, from the next flush on. Whoever applies it joins the poll.
-func (p *polls) addEarly(quorum witness.Quorum, point *timeline.Point) {
+func (p *Polls) addEarly(quorum witness.Quorum, point *timeline.Point) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.hold(quorum, point)
 	p.unflushed.Store(true)
 }
 
-func (p *polls) flush() {
+func (p *Polls) flush() {
 	if !p.unflushed.Load() || !p.unflushed.Swap(false) {
 		return
 	}
@@ -125,9 +126,9 @@ func (p *polls) flush() {
 	}
 }
 
-// join has done called when a poll has ended that covers a group's log up to an index, which
+// Join has done called when a poll has ended that covers a group's log up to an index, which
 // may be at once. It reports false if there is none of that term.
-func (p *polls) join(group uint32, term, index uint64, done func(witness.Verdict)) bool {
+func (p *Polls) Join(group uint32, term, index uint64, done func(witness.Verdict)) bool {
 	if p.mu.Lock(); reaches(p.passed.Of(group), term, index) {
 		p.mu.Unlock()
 		done(witness.Agrees)
@@ -164,33 +165,35 @@ func reaches(p *timeline.Point, term, index uint64) bool {
 }
 
 // latestPassed may return nil.
-func (p *polls) latestPassed(group uint32) *timeline.Point {
+func (p *Polls) latestPassed(group uint32) *timeline.Point {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.passed.Of(group)
 }
 
-func (p *polls) lacksQuorum(group uint32) bool {
+// LacksQuorum reports whether a group's last request to end has found none.
+func (p *Polls) LacksQuorum(group uint32) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.lacking[group]
 }
 
-func (p *polls) setLacking(group uint32, lacking bool) {
+// SetLacking sets what LacksQuorum reports.
+func (p *Polls) SetLacking(group uint32, lacking bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.lacking[group] = lacking
 }
 
 // benchFor needs the mutex. Each meta node begins at another place of the panel.
-func (p *polls) benchFor(quorum witness.Quorum) *bench {
+func (p *Polls) benchFor(quorum witness.Quorum) *bench {
 	if i := slices.IndexFunc(p.benches, func(b *bench) bool { return b.quorum.Equal(quorum) }); i >= 0 {
 		return p.benches[i]
 	}
-	b, names := &bench{polls: p, quorum: quorum}, quorum.Stores()
-	first := int(p.server.id%uint64(len(names))) * (len(names)/2 + 1) % len(names)
+	b, names := &bench{Polls: p, quorum: quorum}, quorum.Stores()
+	first := int(p.panels.config.Node%uint64(len(names))) * (len(names)/2 + 1) % len(names)
 	for _, name := range slices.Concat(names[first:], names[:first]) {
-		b.line = append(b.line, &polledStore{contact: contact{name: name, urgent: true}})
+		b.line = append(b.line, &polledStore{Contact: Contact{Name: name, urgent: true}})
 	}
 	p.benches = append(slices.DeleteFunc(p.benches, func(b *bench) bool { return len(b.waiting) == 0 }), b)
 	return b
@@ -215,7 +218,7 @@ func (b *bench) advanceAndUnlock() {
 }
 
 func (b *bench) takeDecided() (ended []*heldRequest) {
-	stopping := b.server.lifetime.Err() != nil
+	stopping := b.panels.lifetime.Err() != nil
 	b.waiting = slices.DeleteFunc(b.waiting, func(w *heldRequest) bool {
 		switch group := w.point.Group; {
 		case w.Outcome() == witness.Agrees:
@@ -228,7 +231,7 @@ func (b *bench) takeDecided() (ended []*heldRequest) {
 		case w.retries < mostRetries:
 			return false
 		default:
-			b.server.rt.Go(func() { b.lack(b.polls, group, b.quorum) })
+			b.panels.rt.Go(func() { b.lack(b.Polls, group, b.quorum) })
 		}
 		ended, w.ended = append(ended, w), true
 		return true
@@ -241,7 +244,7 @@ func (b *bench) takeDecided() (ended []*heldRequest) {
 		b.stopTimer = nil
 	}
 	if b.waited(ended[0]) >= hedgeAfter {
-		b.sendBack(func(store *polledStore) bool { return !ended[0].Has(store.name) })
+		b.sendBack(func(store *polledStore) bool { return !ended[0].Has(store.Name) })
 	}
 	return ended
 }
@@ -252,13 +255,13 @@ func (b *bench) sendBack(late func(*polledStore) bool) {
 	b.line = slices.Concat(slices.DeleteFunc(slices.Clone(b.line), late), slices.DeleteFunc(slices.Clone(b.line), early))
 }
 
-func (b *bench) waited(w *heldRequest) time.Duration { return b.server.rt.Elapsed() - w.began }
+func (b *bench) waited(w *heldRequest) time.Duration { return b.panels.rt.Elapsed() - w.began }
 
 // chooseForOldest returns the front of the line: a bare quorum at first, and more the longer the oldest request has waited.
 func (b *bench) chooseForOldest() []*polledStore {
 	count := len(b.line)/2 + 1
 	for len(b.quorum) > 1 && !b.quorum.MetBy(func(name string) bool {
-		return slices.ContainsFunc(b.line[:count], func(store *polledStore) bool { return store.name == name })
+		return slices.ContainsFunc(b.line[:count], func(store *polledStore) bool { return store.Name == name })
 	}) {
 		count++
 	}
@@ -282,7 +285,7 @@ func (b *bench) wakeAfter(pause time.Duration, then func()) {
 	}
 	b.timers++
 	timer := b.timers
-	b.stopTimer = b.server.rt.AfterFunc(pause, func() {
+	b.stopTimer = b.panels.rt.AfterFunc(pause, func() {
 		if b.mu.Lock(); timer == b.timers { // Or it was stopped too late.
 			b.stopTimer = nil
 			then()
@@ -294,7 +297,7 @@ func (b *bench) wakeAfter(pause time.Duration, then func()) {
 func (b *bench) retry() {
 	for _, w := range b.waiting {
 		saving := b.quorum.MetBy(func(name string) bool {
-			return w.Has(name) || slices.ContainsFunc(b.line, func(store *polledStore) bool { return store.name == name && store.savesSlowly })
+			return w.Has(name) || slices.ContainsFunc(b.line, func(store *polledStore) bool { return store.Name == name && store.savesSlowly })
 		})
 		if saving && w.slowRetries < mostSlowRetries {
 			w.slowRetries++
@@ -317,7 +320,7 @@ func (b *bench) call(store *polledStore) {
 	var asked []question
 	var points []*timeline.Point
 	for _, w := range b.waiting {
-		if w.ticket <= store.asked || w.Has(store.name) {
+		if w.ticket <= store.asked || w.Has(store.Name) {
 			continue
 		}
 		at := slices.IndexFunc(points, func(p *timeline.Point) bool {
@@ -332,16 +335,16 @@ func (b *bench) call(store *polledStore) {
 		return
 	}
 	store.calls++
-	contact := store.contact
-	b.server.rt.Go(func() {
-		verdicts := b.ask(b.server.lifetime, &contact, points)
+	contact := store.Contact
+	b.panels.rt.Go(func() {
+		verdicts := b.ask(b.panels.lifetime, &contact, points)
 		b.mu.Lock()
-		store.contact, store.calls = contact, store.calls-1
+		store.Contact, store.calls = contact, store.calls-1
 		for _, q := range asked {
 			switch verdict := verdicts[q.at]; {
 			case q.ended:
 			case verdict != witness.Abstains || !q.early:
-				q.Count(b.quorum, store.name, verdict)
+				q.Count(b.quorum, store.Name, verdict)
 			case q.isEarly():
 				q.declined = true
 			default:

@@ -1,4 +1,4 @@
-package meta
+package commit
 
 import (
 	"context"
@@ -33,7 +33,7 @@ var errForgedPoint = errors.New("the store claims to have seen what no meta node
 
 // sealingWitnesses takes an answer with a forged point for no answer.
 type sealingWitnesses struct {
-	stores Witnesses
+	stores Stores
 	// key is known to the meta nodes alone.
 	key []byte
 }
@@ -97,16 +97,16 @@ func proofOf(mac hash.Hash, seal *timeline.Seal) []byte {
 
 // withoutExcluded leaves out the stores that the operator has excluded. They count as absent, so the others
 // must still be a quorum. The file is read each time, as it is needed when no group runs.
-func (s *Server) withoutExcluded(stores ...string) []string {
-	if s.identity == nil {
+func (s *Panels) withoutExcluded(stores ...string) []string {
+	if s.config.Identity == nil {
 		return stores
 	}
-	content, err := disk.ReadFile(s.identity, ExcludedStoresFile)
+	content, err := disk.ReadFile(s.config.Identity, ExcludedStoresFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.logger.Warn("the list of excluded stores cannot be read, so all are heard", "cause", err)
+		s.config.Logger.Warn("the list of excluded stores cannot be read, so all are heard", "cause", err)
 	}
 	excluded := strings.Fields(string(content))
 	return slices.DeleteFunc(stores, func(store string) bool { return slices.Contains(excluded, store) })
 }
 
-func (s *Server) isHeard(store string) bool { return len(s.withoutExcluded(store)) > 0 }
+func (s *Panels) isHeard(store string) bool { return len(s.withoutExcluded(store)) > 0 }

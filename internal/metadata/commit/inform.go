@@ -1,0 +1,149 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/witness"
+)
+
+const (
+	// informTries allows for learning a store's point, and for its moving on once meanwhile.
+	informTries = 3
+	// refillPause follows a refill that was refused, or each try at each empty member would ask the whole panel.
+	refillPause = time.Second
+)
+
+// Contact is what a store has last answered.
+type Contact struct {
+	Name string
+	Seen *timeline.Points
+	// urgent is set if clients wait for what it is told.
+	urgent      bool
+	savesSlowly bool
+}
+
+// Precedes reports whether a store's point, which may be nil, lies at or before another in the same timeline.
+func Precedes(seen, latest *timeline.Point) bool {
+	return seen.GetTimeline() == latest.Timeline && seen.Index <= latest.Index
+}
+
+// UpdatesOf returns updates without tails.
+func UpdatesOf(points []*timeline.Point) (updates []*timeline.Update) {
+	for _, p := range points {
+		updates = append(updates, &timeline.Update{Latest: p})
+	}
+	return updates
+}
+
+// Inform tells a store the latest points and tails. It moves on only from what has been found in its
+// group's log or history, so that nobody overwrites the proof of a loss unseen.
+func (s *Panels) Inform(ctx context.Context, w *Contact, latest []*timeline.Update) error {
+	updates := slices.Clone(latest)
+	for i, u := range latest {
+		if seen := w.Seen.Of(u.Latest.Group); Precedes(seen, u.Latest) && s.host.Holds(seen) {
+			updates[i] = s.checked(u, w.Seen)
+		}
+	}
+	var unchecked error
+	for try := 1; len(updates) > 0; try++ {
+		seen, err := s.Tell(ctx, w, updates)
+		if err != nil {
+			return err
+		}
+		if w.Seen = seen; try == informTries || updates[0].LacksChecked || unchecked != nil {
+			break
+		}
+		if updates, unchecked = s.checkPoints(ctx, w, updates); len(updates) > 0 && updates[0].LacksChecked {
+			continue
+		}
+		for _, group := range s.refillable(ctx, seen, (&timeline.Updates{Updates: latest}).Groups()) {
+			u := latest[slices.IndexFunc(latest, func(u *timeline.Update) bool { return u.Latest.Group == group })]
+			updates = append(updates, &timeline.Update{Latest: u.Latest, Entries: u.Entries, Refill: true})
+		}
+	}
+	return unchecked
+}
+
+// checked returns an update that may replace a store's point, and also its tail if that has nothing which this node lacks.
+func (s *Panels) checked(u *timeline.Update, seen *timeline.Points) *timeline.Update {
+	group := u.Latest.Group
+	u = &timeline.Update{Latest: u.Latest, Entries: u.Entries, Checked: seen.Of(group)}
+	if tail := seen.TailOf(group); s.host.Covers(u.Checked, tail) {
+		u.CheckedTail = tail
+	}
+	return u
+}
+
+// refillable returns those of some groups that a store may be given though it has no point of them. It cannot tell old metadata from current, so
+// all members of the panel are asked first. A quorum must answer, in which the empty ones count, and none may have seen what this node lacks.
+func (s *Panels) refillable(ctx context.Context, seen *timeline.Points, groups []uint32) (missing []uint32) {
+	var all witness.Quorum
+	for _, group := range groups {
+		if seen.Of(group) == nil && s.rt.Elapsed() >= time.Duration(s.noRefillUntil[group].Load()) {
+			missing, all = append(missing, group), append(all, s.host.Quorum(group)...)
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	answers := s.Survey(ctx, all.Stores())
+	return slices.DeleteFunc(missing, func(group uint32) bool {
+		_, leading := s.host.Leading(group) // A candidate has yet to adopt the tails.
+		refused := !s.host.Quorum(group).IsAmong(namesOf(answers)) || slices.ContainsFunc(answers, func(w raftgroup.Witness) bool {
+			p := w.Seen.Of(group)
+			return p != nil && (!s.host.Holds(p) || leading && !s.host.Covers(p, w.Seen.TailOf(group)))
+		})
+		if refused {
+			s.noRefillUntil[group].Store(int64(s.rt.Elapsed() + refillPause))
+		}
+		return refused
+	})
+}
+
+// hasReached reports whether a store has this node's log up to an index of a point's term, by its own point or by its tail.
+func (s *Panels) hasReached(seen *timeline.Points, p *timeline.Point, index uint64) bool {
+	own, tail := seen.Of(p.Group), seen.TailOf(p.Group)
+	if own == nil || own.Recoveries < p.Recoveries || !s.host.Holds(own) {
+		return false
+	}
+	return own.Index >= index || tail.GetLastIndex() >= index && own.SharesTerm(p) && s.host.HasTail(own, tail)
+}
+
+// checkPoints returns the updates that a store has not taken, with what has been found out about its own points.
+func (s *Panels) checkPoints(ctx context.Context, w *Contact, sent []*timeline.Update) (updates []*timeline.Update, _ error) {
+	for _, u := range sent {
+		group := u.Latest.Group
+		if seal := w.Seen.SealOf(group); seal.GetTerm() > u.Latest.Term && s.isHeard(w.Name) {
+			defer s.host.HearSeal(seal) // Only a leader can find out below that it is outdated.
+		}
+		if w.Seen.Of(group) != nil && !s.hasReached(w.Seen, u.Latest, u.Stretch().LastIndex()) {
+			updates = append(updates, s.checked(u, w.Seen))
+		}
+	}
+	errs := make([]error, len(updates))
+	task.Each(s.rt, len(updates), len(updates), func(i int) {
+		u := updates[i]
+		if Precedes(u.Checked, u.Latest) && s.host.Holds(u.Checked) {
+			return
+		}
+		var contained bool
+		if contained, errs[i] = s.host.Contains(ctx, u.Checked); errs[i] != nil {
+			u.Checked = nil
+		} else {
+			u.LacksChecked = !contained
+		}
+	})
+	if lacking := slices.DeleteFunc(slices.Clone(updates), func(u *timeline.Update) bool { return !u.LacksChecked }); len(lacking) > 0 {
+		if s.isHeard(w.Name) {
+			s.host.Dispute()
+		}
+		updates = lacking // The store is not to follow the other groups either.
+	}
+	return updates, errors.Join(errs...)
+}

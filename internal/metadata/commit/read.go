@@ -1,0 +1,131 @@
+package commit
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
+	"fernhill.example/quarry/internal/metadata/witness"
+)
+
+// Each read asks a quorum too, as replicas that resume from memory cannot know that they have gone back.
+
+// Unaffected reports whether a reader gets the same from a view with and without some commands, which are still in flight.
+type Unaffected func(view *raftgroup.View, commands [][]byte) bool
+
+// AskPanel has done called once a quorum has no point that this node's replica lacks, or that has failed.
+func (s *Panels) AskPanel(group uint32, quorum witness.Quorum, done func(witness.Verdict)) {
+	s.Reads.Add(quorum, &timeline.Point{Group: group}, done)
+}
+
+// Read is the host's Read, which asks the panel while it asks the followers.
+func (s *Panels) Read(ctx context.Context, group uint32, unaffected Unaffected) (*raftgroup.View, error) {
+	for {
+		quorum, current := s.host.Quorum(group), NewOutcome()
+		term, leading := s.host.Leading(group)
+		if leading {
+			s.Reads.Add(quorum, &timeline.Point{Group: group, Term: term}, current.Set)
+		}
+		view, err := s.host.Read(ctx, group)
+		if err != nil {
+			return nil, err
+		}
+		if !leading || view.Term != term {
+			view.Close()
+			continue
+		}
+		witnessed := current.Await(ctx, s.rt, task.Forever)
+		if reported := min(s.reported[group].Load(), view.Logged); witnessed && !s.isUnaffected(group, view, reported, unaffected) {
+			if reported > view.Index {
+				if view, err = s.host.Advance(ctx, group, view, reported); err != nil {
+					return nil, err
+				}
+			}
+			witnessed = s.AwaitChanges(ctx, group, view)
+		}
+		if witnessed && quorum.Equal(s.host.Quorum(group)) {
+			return view, nil
+		}
+		if view.Close(); !witnessed {
+			return nil, s.unwitnessed(group)
+		}
+	}
+}
+
+// isUnaffected reports whether there are writes in flight, up to a reported index or in the view, and the reader does not depend on them.
+func (s *Panels) isUnaffected(group uint32, view *raftgroup.View, reported uint64, unaffected Unaffected) bool {
+	const mostEntries = 64
+	passed, after, upTo := s.Changes.latestPassed(group), view.Index, max(view.Index, reported)
+	if passed.GetTerm() != view.Term {
+		return false
+	}
+	if min(view.Index, s.config.ChangedAt[group].Load()) > passed.Index {
+		after = passed.Index
+	}
+	if after == upTo || upTo-after > mostEntries {
+		return false
+	}
+	commands, ok := s.host.Commands(group, view, after, upTo)
+	return ok && unaffected(view, commands)
+}
+
+func (s *Panels) unwitnessed(group uint32) error {
+	return &raftgroup.NotLeaderError{LacksPanel: s.Reads.LacksQuorum(group)}
+}
+
+// AwaitChanges holds a reader back for as long as the writers of what it sees, or that could vanish unnoticed after it was read.
+// It polls only for what no writer waits for here, such as the changes of an earlier leader. It reports false if the view must not be used.
+func (s *Panels) AwaitChanges(ctx context.Context, group uint32, view *raftgroup.View) bool {
+	saved := NewOutcome()
+	s.PollUpTo(group, view, s.config.ChangedAt[group].Load(), saved.Set)
+	return saved.Await(ctx, s.rt, task.Forever)
+}
+
+// PollUpTo has done called once the panel has been told of a view's changes up to an index.
+func (s *Panels) PollUpTo(group uint32, view *raftgroup.View, index uint64, done func(witness.Verdict)) {
+	if !s.Changes.Join(group, view.Term, min(view.Index, index), done) {
+		s.Changes.Add(s.host.Quorum(group), s.host.PointOf(group, view), done)
+	}
+}
+
+// Compare counts a store without a point only where it could be refilled. A question with a term is a
+// leader's, which must also have the store's tail. A candidate adopts that later.
+func (s *Panels) Compare(ctx context.Context, w *Contact, questions []*timeline.Point) []witness.Verdict {
+	verdicts, groups := make([]witness.Verdict, len(questions)), groupsOf(questions)
+	seen, err := s.SeenBy(ctx, w.Name, groups...)
+	if err != nil {
+		return verdicts
+	}
+	refillable := s.refillable(ctx, seen, groups)
+	for i, q := range questions {
+		switch own, tail := seen.Of(q.Group), seen.TailOf(q.Group); {
+		case slices.Contains(refillable, q.Group):
+			verdicts[i] = witness.Agrees
+		case own == nil:
+		case !s.host.Holds(own):
+			if s.isHeard(w.Name) {
+				verdicts[i] = witness.Objects
+			}
+		case q.Term == 0:
+			verdicts[i] = witness.Agrees
+		case s.host.Covers(own, tail):
+			verdicts[i] = witness.Agrees
+			if own.Term >= q.Term {
+				raise(&s.reported[q.Group], max(own.Index, tail.GetLastIndex()))
+			}
+		}
+	}
+	if slices.Contains(verdicts, witness.Objects) {
+		_ = s.Inform(ctx, w, UpdatesOf(s.host.LatestPoints())) // It stops the groups, unless this node has merely been replaced.
+	}
+	return verdicts
+}
+
+func raise(number *atomic.Uint64, to uint64) {
+	for old := number.Load(); old < to && !number.CompareAndSwap(old, to); {
+		old = number.Load()
+	}
+}

@@ -1,0 +1,57 @@
+package commit
+
+import (
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/witness"
+)
+
+// Await has done called once a quorum of a panel has saved an entry that was just applied. Usually
+// the stores were sent it beside the logs, and may have answered already. It neither blocks nor calls the host.
+func (s *Panels) Await(p *timeline.Point, panel *timeline.Panel, done func(witness.Verdict)) {
+	if p == nil || !s.Changes.Join(p.Group, p.Term, p.Index, done) {
+		s.Changes.Add(witness.QuorumOf(panel), p, done)
+	}
+}
+
+// changeCallsAtOnce lets a round leave for a store that is still saving the one before.
+const changeCallsAtOnce = 3
+
+func (s *Panels) tellChanges(ctx context.Context, w *Contact, points []*timeline.Point) []witness.Verdict {
+	var tails []*timeline.Update
+	for _, group := range groupsOf(points) {
+		if tail := s.host.Tail(group); tail != nil {
+			tails = append(tails, tail)
+		}
+	}
+	verdicts := make([]witness.Verdict, len(points))
+	before := w.Seen
+	if _ = s.Inform(ctx, w, tails); w.Seen == before { // Its last answer shows how far it has come, but one to another call may not be saved yet.
+		return verdicts
+	}
+	for i, p := range points {
+		switch own := w.Seen.Of(p.Group); {
+		case s.hasReached(w.Seen, p, p.Index):
+			if !w.Seen.Unsaved && (own.Index >= p.Index || !w.Seen.TailsUnsaved) {
+				verdicts[i] = witness.Agrees
+			}
+		case own != nil && !s.host.Holds(own) && s.isHeard(w.Name):
+			verdicts[i] = witness.Objects
+		}
+	}
+	if slices.Contains(verdicts, witness.Objects) || w.Seen.Unsaved || w.Seen.TailsUnsaved {
+		w.Seen = nil // If it has the wrong folder and is stopped, it objects no longer. Nor must a later answer pass for saving all this.
+	}
+	return verdicts
+}
+
+func groupsOf(points []*timeline.Point) (groups []uint32) {
+	for _, p := range points {
+		if !slices.Contains(groups, p.Group) {
+			groups = append(groups, p.Group)
+		}
+	}
+	return groups
+}
