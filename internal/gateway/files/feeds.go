@@ -22,8 +22,10 @@ const (
 	fetchPatience = 500 * time.Millisecond
 
 	// Each piece costs a write to each follower. So a feed pauses between rounds by busyFollowerPause for each follower
-	// of any busy file, which bounds a gateway's writes. But few followers cost little, and none waits for long.
-	busyFollowerPause, ownFollowerPause, longestFeedPause = 40 * time.Microsecond, 5 * time.Millisecond, 400 * time.Millisecond
+	// of any busy file, which bounds a gateway's writes. Beyond promptFollowers the pause grows with their square, to leave
+	// the cores to others. But a file's few followers cost little, and none waits for long.
+	busyFollowerPause, ownFollowerPause, longestFeedPause = 8 * time.Microsecond, 5 * time.Millisecond, 400 * time.Millisecond
+	promptFollowers                                       = 1000
 )
 
 // watcher lets all followers of a file share one call that waits at its shard, and one read of the new bytes.
@@ -211,7 +213,8 @@ func (wr *watcher) end(fd *feed, r *round, reached *catalog.Info, p *piece) bool
 		fd.busy = fd.followers
 	}
 	wr.busyFollowers += fd.busy
-	pause := min(time.Duration(wr.busyFollowers)*busyFollowerPause, time.Duration(fd.busy)*ownFollowerPause, longestFeedPause)
+	weight := wr.busyFollowers * max(wr.busyFollowers, promptFollowers) / promptFollowers
+	pause := min(time.Duration(weight)*busyFollowerPause, time.Duration(fd.busy)*ownFollowerPause, longestFeedPause)
 	if fd.seen, fd.nextRoundAt = reached, wr.rt.Elapsed()+pause; p != nil {
 		fd.pieces = append(fd.pieces, p)
 		wr.rt.AfterFunc(pieceLife, func() { wr.dropOldest(fd) })

@@ -65,8 +65,8 @@ func TestFollowersShareOneReadAndEachGetsItsOwnBytes(t *testing.T) {
 		defer cancel()
 		slow, leaving := listen(ctx, c, 0, 3*time.Second), listen(brief, c, 0, 0)
 		var quick []*listener
-		for i := range 500 {
-			if quick = append(quick, listen(ctx, c, 7*i, 0)); i%10 == 0 {
+		for i := range 2000 {
+			if quick = append(quick, listen(ctx, c, 2*i, 0)); i%40 == 0 {
 				add(1)
 			}
 		}
@@ -85,7 +85,7 @@ func TestFollowersShareOneReadAndEachGetsItsOwnBytes(t *testing.T) {
 			c.Check(l.has(content), "a second after the last append, follower %d has %d bytes of %d", i, len(l.heard), len(content)-l.from)
 		}
 		c.Check(reads <= appends, "%d appends took %d reads", appends, reads)
-		c.Check(float64(writes) <= 25000*took.Seconds(), "in %v the followers took %d writes", took, writes)
+		c.Check(float64(writes) <= 62500*took.Seconds(), "in %v the followers took %d writes", took, writes)
 		c.Check(bytes.HasPrefix(content, leaving.heard), "the follower that left has had other bytes")
 
 		c.Sleep(10 * time.Second)
