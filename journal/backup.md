@@ -19,7 +19,7 @@ so a backup that knows its length asks for the rest. It pins nothing between req
 
 The scan costs 15 to 20 µs a file, so it bounds the lag from a few million files on. `changes` in `internal/backup` is where a feed goes.
 The census has a hash of each description and not the version, because rules move expiries and tiers without raising that. The hash leaves out the time of modification, so a
-round's line for a log that only grew has no description. Under load, both copies of the indexes took about 50 bytes a line together.
+round's line for a log that only grew has no description. Under load, both copies of the indexes took about 65 bytes a line together, first descriptions included.
 
 File ids repeat between clusters, so a backup that went on with a restored cluster would take other bytes for ones that it has. Each index names its cluster, by the first shard's founding.
 
@@ -67,7 +67,7 @@ The same check found that `--overwrite` freed a linked name for a file that then
 | a restore at 70 % of a large put | not shown: 42, 57 and 100 %. Reading the backup is not the limit, at over 2,400 MB/s. The guess is the one disk, which had just taken the put and the backup; the script now syncs between steps, and has not run again on that machine |
 | a lag of at most 60 s at 50,000 appends a second | 42 and 57 s, in runs of only 55 s. Rounds read 40 to 60 MB/s of the 50 that were written, so a longer run may fall behind |
 | that load stays settled | missed. It is not settled without a backup either, and the backup's reads, one for each unpacked append, raise the p99 from 102 ms to 334 and 864 ms |
-| at most 1.2 times the appended bytes are sent | 0.20 for text. For bytes that do not compress it is 1 plus the indexes, which is over 1.2 if a file gets less than about 250 bytes a round |
+| at most 1.2 times the appended bytes are sent | 0.20 for text. For bytes that do not compress it is 1 plus the indexes, which is over 1.2 if a file gets less than about 300 bytes a round |
 | 2 % lost without a backup | not measured. An append gained a few checks of a nil field |
 
 Next: read a file's new bytes once the repacker has joined them, or have a feed carry them from the staging slabs in bulk.

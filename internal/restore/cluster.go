@@ -57,7 +57,7 @@ func (c *cluster) put(ctx context.Context, files []File, report func(Outcome)) e
 	c.namesAreFree.Store(!slices.ContainsFunc(first, func(p placement) bool { return p.Result == Present || p.Result == Taken }))
 	var unfinished []int
 	for i, file := range files {
-		if first[i].Result == Present && file.Holes != nil { // A restore may have been killed just before it did this.
+		if first[i].Result == Present && file.needsDraft() { // A restore may have been killed just before it did this.
 			if err := c.free(ctx, draftName(file.AllNames()[0])); err != nil {
 				return err
 			}
@@ -152,7 +152,7 @@ func (c *cluster) putBatch(ctx context.Context, files []File, first []placement)
 func (c *cluster) putAlone(ctx context.Context, file *File, index int) (placement, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if file.Holes != nil {
+	if file.needsDraft() {
 		return c.putSparse(ctx, file, index)
 	}
 	put, open := c.importOf(file, index), func() io.Reader { return file.content(ctx) }

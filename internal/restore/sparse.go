@@ -19,6 +19,12 @@ const (
 	draftLife = 24 * time.Hour
 )
 
+// needsDraft is true of a file that no single request can put.
+func (f *File) needsDraft() bool {
+	const longestPut = 1 << 40
+	return f.Holes != nil || f.Size > longestPut
+}
+
 // putSparse writes a file around its holes under a name of its own, and links that once it is whole.
 func (c *cluster) putSparse(ctx context.Context, file *File, index int) (_ placement, err error) {
 	put := c.importOf(file, index)

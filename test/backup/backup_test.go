@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -156,7 +157,7 @@ func TestABackupInAnotherClusterBringsEverythingBack(t *testing.T) {
 	must(t, connect(t, other).CreateBucket(t.Context(), "backups"))
 	t.Setenv("AWS_ACCESS_KEY_ID", other.S3.AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", other.S3.SecretKey)
-	place := []string{"s3://backups/site", "--s3-endpoint", other.S3.Endpoint, "--key-file", newKeyFile(t)}
+	place := []string{"s3://backups/" + rand.Text(), "--s3-endpoint", other.S3.Endpoint, "--key-file", newKeyFile(t)}
 	run := func(t *testing.T, cluster *testcluster.Cluster, code int, command string, more ...string) string {
 		t.Helper()
 		return wantExit(t, cluster, code, append(append(strings.Fields(command), place...), more...)...)
