@@ -103,7 +103,7 @@ func (c *Client) Export(ctx context.Context, wanted []Wanted, take func(*Exporte
 		return err
 	}
 	r := c.adminRequest(http.MethodPost, "/v1/exports")
-	r.body = bytesPayload(body)
+	r.body, r.streamedAnswer = bytesPayload(body), true
 	response, err := c.do(ctx, r)
 	if err != nil {
 		return err

@@ -37,7 +37,10 @@ type request struct {
 	slowAnswer, quietBody bool
 	// wholeAnswer has an attempt last until all of its answer is in memory.
 	wholeAnswer bool
-	doubt       doubt
+	// streamedAnswer says that the body is the request's own, and is not taken back. The transport
+	// may still be looking for its end, and would close the connection under the answer.
+	streamedAnswer bool
+	doubt          doubt
 	// stalls counts the attempts that the watchdog has ended.
 	stalls int
 	// patience is what its last stall has left for the next attempt: see [sentBody].

@@ -16,7 +16,9 @@ func (c *Client) do(ctx context.Context, r *request) (*http.Response, error) {
 	defer backoff.end()
 	own := r.body
 	lent, takeBack := own.lend()
-	r.body = lent
+	if !r.streamedAnswer {
+		r.body = lent
+	}
 	defer func() {
 		takeBack()
 		r.body = own
