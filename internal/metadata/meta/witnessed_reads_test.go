@@ -41,13 +41,16 @@ func TestWhatWasReadDoesNotVanishWhenWholeMachinesGoBack(t *testing.T) {
 				if leaderFails {
 					c.CutPower(leader)
 				}
-				c.Stat("default/seen")
+				read := c.Stat("default/seen")
 				for _, name := range allMetas {
 					c.CutPower(name)
 				}
 				c.Carry = nil
 				restartMachines(c, allMetas, backup)
-				wantKeptOrStopped(c, "default/seen")
+				if !wantKeptOrStopped(c, "default/seen") { // The gateway still repeats the put, which would make a file anew.
+					kept := c.Stat("default/seen")
+					c.Check(kept.File == read.File && kept.ModifiedAt == read.ModifiedAt, "%v was read, and now there is %v", read, kept)
+				}
 			})
 		})
 	}
