@@ -1128,3 +1128,31 @@ four seconds before the first fault. It was never acknowledged. The cause was no
 | aec9d121 | Passed every stage before the race detector, and was stopped there. That stage, the attacks and the memory test last passed on 8b4d9619 |
 
 **The outside check with seed 113083140 held in all eleven parts** on 8b4d9619, run by a model that wrote none of the code. Only 7cf3d7e0 has changed the product since.
+
+## Backups, folders, media and two rounds
+
+A model that wrote none of the code ran these, on ten cores that other work kept saturated. No run was repeated or left out.
+
+| the outside check | new in it | result |
+|---|---|---|
+| seed 73519 on 3e5861e6 | backups, versions, media, appends as rows | held in all eleven parts |
+| seed 2904417 on 5b74f102 | the marks hold the frame, and the witnesses the tail | held in all eleven parts |
+
+The fourteen outside cases of earlier faults were all right on 3e5861e6. Tries by hand, on real processes, found three bugs. Each is mended with a test, and was tried again:
+
+| found | mended by |
+|---|---|
+| `quarry sync` wrote through a hard link in the cluster. It overwrote the file's other names, also outside the prefix, exited with 0, and undid its own work in the next run | a98d0ce8 |
+| A restore gave a bucket whose files had all expired its removed rule and public prefix back, without a word | d9fcf920 |
+| `restore --overwrite` removed a linked name, and only then found that the backup's file had expired | d9fcf920 |
+
+| tried, and right | how |
+|---|---|
+| public prefixes and shared URLs | escapes, links from other buckets, listing, search, layout, writes, S3, ingest templates, a bucket that is made anew, CORS. Follows beside an admin's, through five ways of leaving the prefix |
+| export, import and `upgrade finish` | refused to every key but the cluster's admin |
+| streams | six, with 396 followers, through ten kills and pauses and 15 s without any meta node. Every file was whole. That outage broke off 24 follows, each after a right beginning |
+| backups | twice 45 s of rotations, links, puts and repacks, with one or two backups and a prune killed at random, and the place taken away. The last 14 points had only whole versions, and the newest came back with every attribute. Also a damaged pack, and a second Quarry as the place while nodes of both failed |
+| `sync`, `put -r`, `get -r`, `rm -r` | 36 odd names, rotated and truncated logs, and 6,020 files while nodes were killed or paused. `sync --from` copied every attribute |
+
+Left as they are: of the keys `a` and `a/b`, a race decides which `restore --to` leaves out, and `sync` wraps a file's time after the year 2262.
+Not tried by hand: encrypted backups, a real change of version, browsers and proxies.

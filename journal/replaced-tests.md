@@ -1075,22 +1075,23 @@ It also noted that the cap of a minute on a fault's length leaves no slack befor
 
 `TestNodesOfDifferentVersionsRefuseEachOtherAndSaySo` started three nodes with a program of another version, and wanted them to run and be refused.
 Such a program now asks the meta nodes first, and ends without touching its folder; `test/upgrade/gate_test.go` holds that. So the old test now pauses the meta nodes
-until the three have started. All its checks are the same. Nobody else has checked this change yet.
+until the three have started. All its checks are the same.
 
 `TestPromisesHoldThroughAnUpgrade` failed in its first run, though it broke no promise in 52,138 operations: orderly restarts left no shipment in doubt, so "lines once" was never
-put to the test. It now also kills the leader, a gateway and then all nodes while the programs are mixed. Its load, seed, checkers and other steps are the same. This is unchecked too.
+put to the test. It now also kills the leader, a gateway and then all nodes while the programs are mixed. Its load, seed, checkers and other steps are the same.
 
 `TestUpgrading` failed in 2 of its first 300 seeds (15 and 235, on e46679c9). In both, one store of six was lost for good while repacking was paused, so stripes had to wait for the repacker.
 Every run resumes repacking in that case and then demands health, but this test's own check demanded health one step earlier. That check now looks only at the versions,
-and the later one is unchanged, with the same deadline. This is unchecked too.
+and the later one is unchanged, with the same deadline.
+
 ## Two tests whose lost write the marks bring back
 
 `TestRecoverOverridesTheMarks` and `TestAGatewayShutsOutNoMetaNodeInARecovery` put back folders that lacked one write, so that a recovery was needed. The marks now hold that write, and the cluster
-goes on without a loss. Each test now loses two writes. Their checks are the same, and `TestTheMarksFinishOneFrameAndNoMore` has the case of one. Nobody else has checked this change yet.
+goes on without a loss. Each test now loses two writes. Their checks are the same, and `TestTheMarksFinishOneFrameAndNoMore` has the case of one.
 
 ## Tests whose lost write the tails bring back
 
-With [tails](two-rounds.md), whole machines that lack only the last write take it from the stores and go on. Five tests demanded that they stop. Nobody else has checked these changes yet.
+With [tails](two-rounds.md), whole machines that lack only the last write take it from the stores and go on. Five tests demanded that they stop.
 
 | test | change |
 |---|---|
@@ -1101,7 +1102,7 @@ With [tails](two-rounds.md), whole machines that lack only the last write take i
 
 ## Tests that stopped a group by a restart
 
-These made a group wait by having one replica of three down and another restarted. [Such a group now goes on](vouching.md). Their checks and limits are the same. Nobody else has checked these changes yet.
+These made a group wait by having one replica of three down and another restarted. [Such a group now goes on](vouching.md). Their checks and limits are the same.
 
 | test | makes the group wait by |
 |---|---|
@@ -1109,3 +1110,27 @@ These made a group wait by having one replica of three down and another restarte
 | `TestAfterAPowerCutStoresLeaveTheShardsAloneUntilTheRootIsBack` | starting one meta node, and not two |
 
 `TestStoresWithVerySlowDisksOnlySlowTheClusterDown` became stricter: it no longer allows a 429.
+
+## The check of the last four sections
+
+A model that wrote none of these changes read them, and planted bugs under the tests of the tails. **One test had become looser, and is mended. The others are as strict as before.**
+
+`TestWhatWasReadDoesNotVanishWhenWholeMachinesGoBack` passed with reads that do not wait for the panel, which it had caught before. The file that was read did vanish. But the gateway
+was still repeating the put, so a file of that name was found. It must now have the id and the time that were read, and the planted bug fails again.
+
+| planted bug | fails, of the changed tests |
+|---|---|
+| a change is acknowledged before the stores know | `TestAnyMajority…`, `TestOneFailedCall…`, `TestAFork…` |
+| a tail is not saved | `TestAnyMajority…`, `TestOneFailedCall…` |
+| a failed write to the ring counts as saved | `TestOneFailedCall…` |
+| a new leader ignores the tails | `TestAnyMajority…`, `TestWholeMachines…`, `TestWhatWasRead…` |
+
+The rest was only read:
+
+- The tests that lose two writes, restart a node without its marks, start one meta node, or pause the meta nodes reach the same states as before, and keep their checks and limits.
+- `TestPromisesHoldThroughAnUpgrade` only gained faults. `TestUpgrading` still demands health, under the same deadline, and passes its seeds 15 and 235.
+- `copyWitnessRecords` does not put the old ring back: it fills the ring with bytes that are no lap. The stores forget at least as much that way.
+
+Two changes had not been listed. `TestRestoreAfterEveryNodeIsDestroyed` now waits for each new backup's first point, and gives it a minute for retries, so no fault meets a backup that is starting.
+That is a little looser; [a run by hand](fault-runs.md#backups-folders-media-and-two-rounds) killed backups at any moment. `TestFollowersShareOneReadAndEachGetsItsOwnBytes`, which has no faults,
+allows 62,500 writes a second to 2,000 followers, where it allowed 25,000 to 500.
