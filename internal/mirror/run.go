@@ -24,7 +24,7 @@ const (
 	largeWeight   = budget / 8
 	smallBytes    = 256 << 10
 	largeBytes    = 4 << 20
-	// mostOpenFiles also bounds the reads of small files. The more of those come together, the more share a round to the shards.
+	// mostOpenFiles also bounds deletions, and the reads of small files. The more of those come together, the more share a round to the shards.
 	mostOpenFiles = 256
 	// attempts is how often a file is tried that keeps being rewritten.
 	attempts = 3
@@ -128,6 +128,7 @@ func (r *run) each(parent context.Context, steps []step) error {
 func (r *run) weight(s step) int64 {
 	switch {
 	case s.action != copyFile:
+		return budget / mostOpenFiles
 	case r.way == up && s.there == nil && fitsBatch(s.here.Size):
 		return 1 + s.here.Size>>15
 	case r.way == down && s.here == nil && s.there.Size <= smallBytes:
