@@ -15,7 +15,7 @@ from pathlib import Path
 _, _, cluster, _, tool, *sizes = sys.argv
 small_files, large_mib = [int(size) for size in sizes] + [100_000, 512][len(sizes):]
 s3 = json.loads(Path(cluster).read_text())["s3"]
-# The fastest settings that still see a change of content. With its defaults, rclone is several times slower.
+# Its default is four transfers, and several requests for each file.
 RCLONE = "rclone sync --transfers 64 --checkers 64 --fast-list --checksum --s3-no-check-bucket --s3-no-head --s3-chunk-size 16M --config /dev/null"
 
 
