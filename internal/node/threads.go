@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/metrics"
@@ -11,43 +12,53 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 )
 
-// Work comes in batches, and Go spreads each over all the threads that it may use. Under a light load,
-// waking them costs as much as the work, so a node then uses only two. Under a heavy
-// one it uses all: fewer would save little, and lengthen the slowest requests.
+// Work comes in batches, and Go spreads each over all the threads that it may use. Waking them, and moving each
+// request's memory from one core's cache to another's, costs as much as the work. So a gateway uses only as
+// many threads as its load keeps fairly busy (journal/the-gateways-hot-path.md).
 const (
 	// With one thread, any long job would hold up all requests.
-	lightThreads = 2
-	// A load is light while it takes between these numbers of cores. Below that there is nothing
-	// to save, and all threads stay ready for a load that starts at its full rate.
-	idleCores, lightCores = 0.05, 1.1
+	fewestBusyThreads = 2
+	// Threads are meant to be busy for the first share of the time. At the second, half as many are added at once.
+	busyShare, fullShare = 0.6, 0.9
+	// Below this many cores there is nothing to save, and all threads stay ready for a load that starts at its full rate.
+	idleCores = 0.05
 	// Goroutines are crowded if over a tenth of them wait longer than this for a thread.
 	crowdedWait = 5 * time.Millisecond
 	// samplePause is about how long a flood waits for threads. Were it much longer, the queue would be taken for an overload.
 	samplePause = task.Grain / 4
-	// calmSamples is for how many samples in a row a load must have been light. Each change stops the world.
+	// calmSamples is over how many samples a load is measured that has not filled the threads. Each change stops the world.
 	calmSamples = 40
 )
 
 // threadCount decides how many threads run Go code.
 type threadCount struct {
-	most int
+	threads, most int
 	// cores is how many were used over about the last four samples.
 	cores float64
-	// calm counts the latest samples that found a light load.
-	calm int
+	// calm counts the samples since the threads were last set, and calmCores sums their cores.
+	calm      int
+	calmCores float64
 }
 
 // sample takes in how many cores were used since the last sample, and returns the number of threads. Few
 // cores are no light load if the machine had no more to give, which shows in goroutines being crowded.
 func (c *threadCount) sample(cores float64, crowded bool) int {
 	c.cores += (cores - c.cores) / 4
-	if c.calm++; crowded || c.idle() || c.cores > lightCores {
-		c.calm = 0
+	c.calm, c.calmCores = c.calm+1, c.calmCores+cores
+	switch {
+	case c.idle():
+		c.threads = c.most
+	case crowded:
+		c.threads *= 2
+	case cores > fullShare*float64(c.threads):
+		c.threads += (c.threads + 1) / 2
+	case c.calm < calmSamples:
+		return c.threads
+	default:
+		c.threads = max(int(math.Ceil(c.calmCores/calmSamples/busyShare)), fewestBusyThreads)
 	}
-	if c.calm < calmSamples {
-		return c.most
-	}
-	return min(lightThreads, c.most)
+	c.threads, c.calm, c.calmCores = min(c.threads, c.most), 0, 0
+	return c.threads
 }
 
 func (c *threadCount) idle() bool { return c.cores < idleCores }
@@ -60,13 +71,13 @@ func (c *threadCount) pause(rt task.Runtime) time.Duration {
 	return samplePause
 }
 
-// paceThreads lowers GOMAXPROCS while the load is light.
+// paceThreads has GOMAXPROCS follow the load.
 func paceThreads(ctx context.Context, rt task.Runtime) {
 	// Unset by default: tuneRuntime says why, and when to set it (journal/idle-cost.md).
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	count := threadCount{most: runtime.GOMAXPROCS(0)}
+	count := threadCount{threads: runtime.GOMAXPROCS(0), most: runtime.GOMAXPROCS(0)}
 	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	for last := readEffort(rt, waits); task.Sleep(ctx, rt, count.pause(rt)); {
 		next := readEffort(rt, waits)

@@ -3,7 +3,7 @@ package node
 import "testing"
 
 func TestThreadsRiseAtOnceAndFallOnlyAfterACalmTime(t *testing.T) {
-	count := threadCount{most: 10}
+	count := threadCount{threads: 10, most: 10}
 	for _, step := range []struct {
 		what    string
 		samples int
@@ -13,12 +13,15 @@ func TestThreadsRiseAtOnceAndFallOnlyAfterACalmTime(t *testing.T) {
 	}{
 		{"at rest", 2 * calmSamples, 0.01, false, 10},
 		{"nearly calm for long enough", calmSamples - 1, 0.5, false, 10},
-		{"a light load", 1, 0.5, false, lightThreads},
-		{"starved of cores", 1, 0.5, true, 10},
-		{"a light load again", calmSamples, 0.5, false, lightThreads},
-		{"both threads busy", 2, 2, false, 10},
-		{"a heavy load", 2 * calmSamples, 2, false, 10},
-		{"light once more", 2 * calmSamples, 0.5, false, lightThreads},
+		{"a light load", 1, 0.5, false, fewestBusyThreads},
+		{"starved of cores", 1, 0.5, true, 4},
+		{"still starved", 2, 0.5, true, 10},
+		{"a light load again", calmSamples, 0.5, false, fewestBusyThreads},
+		{"both threads busy", 1, 2, false, 3},
+		{"a flood that fills whatever it gets", 3, 10, false, 10},
+		{"a moderate load", calmSamples, 2.9, false, 5},
+		{"the same goes on", 3 * calmSamples, 2.9, false, 5},
+		{"light once more", calmSamples, 0.5, false, fewestBusyThreads},
 		{"at rest again", calmSamples / 2, 0, false, 10},
 	} {
 		threads := 0
