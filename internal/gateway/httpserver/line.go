@@ -164,11 +164,14 @@ func (s *session) endBody() {
 	// A client that has waited for each answer so far is not worth a system call, unless the gateway has stood still.
 	came := s.conn.age.came
 	followed := s.in.Buffered() > 0 || (s.turn.first || s.pipelined || came.From.Before(came.To)) && s.hasInput()
-	s.line.update(s.turn, func(t *turn) {
-		if t.whole = true; followed {
-			s.pipelined, t.unawaited, s.line.pipelines[s] = true, true, t.key
-		}
-	})
+	// An append on a kept connection never counts as started, so whether it is whole changes no other write's wait.
+	if followed || s.turn.first || !s.turn.Partial {
+		s.line.update(s.turn, func(t *turn) {
+			if t.whole = true; followed {
+				s.pipelined, t.unawaited, s.line.pipelines[s] = true, true, t.key
+			}
+		})
+	}
 	if !followed {
 		s.conn.age.inbox.UsedAll()
 	}
