@@ -24,7 +24,7 @@ The rest is flat. At 60,000 a second, before this work:
 | parsing | 7 |
 | reads of files, the collector, all else | 12 |
 
-No function of ours had 1 % to itself. But with six threads instead of 16, the same requests cost 84 µs instead of 127, in a profile whose scheduler had only 13 % to give.
+No function of ours had 1 % to itself. But with six threads instead of 16, the same requests cost 84 µs instead of 127, though the scheduler had only 13 % to give. (Both runs fell behind at times.)
 So the likely cost is cache misses: a request's memory moves to the batch's core and on to a third, and every shared lock moves too. The machine has no counters that could prove it.
 
 ## What each change gains
