@@ -181,7 +181,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/raftgroup/election.go", "if !g.sealed() {", "if false {"},
 		}},
 		{"a tail is not saved", wrongAnswer + `|` + lastMoment, []edit{
-			{"storage/store/witness_save.go", "if w.inRing >= changes {", "if true {"},
+			{"storage/store/witness_save.go", "case answer.TailsUnsaved && w.saveInRing(ctx, changes) == nil:", "case answer.TailsUnsaved:"},
 		}},
 		{"a ring is read only up to its first record", wrongAnswer + `|` + lastMoment, []edit{
 			{"storage/store/witness_ring.go", "lap != 0 && number != lap", "lap != 0"},

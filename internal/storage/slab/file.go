@@ -39,25 +39,34 @@ func (e *Engine) OverwriteFile(name string, content []byte) error {
 	if err != nil {
 		return e.WriteFile(name, content)
 	}
-	return e.patch(file, content, 0)
-}
-
-// PatchFile is OverwriteFile for any part of a file that exists.
-func (e *Engine) PatchFile(name string, content []byte, offset int64) error {
-	file, err := e.dir.Open(name)
+	sync, err := e.patch(file, content, 0)
 	if err != nil {
 		return err
+	}
+	return sync()
+}
+
+// PatchFile writes any part of such a file, which must exist. The function that it returns
+// must be called, and makes that durable, along with all that was written before.
+func (e *Engine) PatchFile(name string, content []byte, offset int64) (sync func() error, _ error) {
+	file, err := e.dir.Open(name)
+	if err != nil {
+		return nil, err
 	}
 	return e.patch(file, content, offset)
 }
 
 // patch also works while the engine is suspended, as these files are how that ends.
-func (e *Engine) patch(file disk.File, content []byte, offset int64) error {
-	_, err := file.WriteAt(content, offset)
-	if err == nil && e.sync(file) != nil && e.failed.Load() {
-		err = ErrFailed
+func (e *Engine) patch(file disk.File, content []byte, offset int64) (sync func() error, _ error) {
+	if _, err := file.WriteAt(content, offset); err != nil {
+		return nil, writeError(errors.Join(err, file.Close()))
 	}
-	return writeError(errors.Join(err, file.Close()))
+	return func() error {
+		if e.sync(file) != nil && e.failed.Load() {
+			return errors.Join(ErrFailed, file.Close())
+		}
+		return file.Close()
+	}, nil
 }
 
 // RemoveFile removes such a file durably, if it exists.

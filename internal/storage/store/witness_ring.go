@@ -47,7 +47,7 @@ func openRing(engine *slab.Engine) (r *ring, records []*timeline.Updates, _ erro
 		name := ringName(uint64(i))
 		content, err := engine.ReadFile(name)
 		if err == nil { // A process that was killed may have left it unsynced, and the next lap overwrites the other.
-			err = engine.PatchFile(name, nil, 0)
+			err = engine.OverwriteFile(name, nil)
 		}
 		if disk.IsShortage(err) {
 			return nil, nil, fmt.Errorf("read %s: %w", name, err)
@@ -84,21 +84,26 @@ func encodeRingRecord(lap uint64, record *timeline.Updates) []byte {
 
 func (r *ring) exists() bool { return r.sizes != [2]int{} }
 
-// write makes the changed groups durable with one fsync. If it must begin a lap, it asks for all.
-func (r *ring) write(now time.Duration, changed *timeline.Updates, all func() *timeline.Updates) error {
-	if record, at := encodeRingRecord(r.lap, changed), r.used; at > 0 && at+len(record) <= r.sizes[r.lap%2] {
-		r.used = 0
-		err := r.engine.PatchFile(ringName(r.lap), record, int64(at))
-		if err == nil {
-			r.used = at + len(record)
-		}
-		return err
+// write adds a record of the changed groups, or else begins a lap with one of all. The function that it returns makes that
+// durable, and may run beside later writes. If it fails, the disk is out of service.
+func (r *ring) write(now time.Duration, changed *timeline.Updates, all func() *timeline.Updates) (sync func() error, err error) {
+	record, at := encodeRingRecord(r.lap, changed), r.used
+	if at == 0 || at+len(record) > r.sizes[r.lap%2] {
+		return func() error { return nil }, r.beginLap(now, all())
 	}
+	r.used = 0
+	if sync, err = r.engine.PatchFile(ringName(r.lap), record, int64(at)); err == nil {
+		r.used = at + len(record)
+	}
+	return sync, err
+}
+
+func (r *ring) beginLap(now time.Duration, all *timeline.Updates) error {
 	lap, wanted := r.lap+1, max(r.sizes[r.lap%2], smallestRingBytes)
 	if r.used > 0 && now-r.began < shortLap {
 		wanted = min(2*wanted, largestRingBytes)
 	}
-	record, size := encodeRingRecord(lap, all()), &r.sizes[lap%2]
+	record, size := encodeRingRecord(lap, all), &r.sizes[lap%2]
 	padded := record
 	if wanted = max(wanted, 2*len(record)); wanted > *size {
 		padded = append(record, make([]byte, wanted-len(record))...)

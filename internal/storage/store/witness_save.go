@@ -14,15 +14,18 @@ import (
 	"fernhill.example/quarry/internal/storage/slab"
 )
 
-// ringLife is how long a ring is kept without a change.
-const ringLife = 10 * time.Second
+const (
+	// ringLife is how long a ring is kept without a change.
+	ringLife     = 10 * time.Second
+	slowRingSync = 4 * time.Millisecond
+)
 
 var errDisputed = errors.New("a folder that belongs to other metadata is left untouched")
 
 func openWitness(rt task.Runtime, engine *slab.Engine, logger *slog.Logger) (*witness, error) {
 	w := &witness{
 		rt: rt, engine: engine, logger: logger, saving: flow.NewSemaphore(rt, 1), ringing: flow.NewSemaphore(rt, 1),
-		groups: map[uint32]witnessed{}, changes: 1, disputed: map[uint32]dispute{},
+		groups: map[uint32]witnessed{}, inRing: &ringSave{}, changes: 1, disputed: map[uint32]dispute{},
 	}
 	files, seen, err := openWitnessFiles(engine)
 	if err != nil {
@@ -141,32 +144,66 @@ func (w *witness) saveSeals(ctx context.Context) error {
 	})
 }
 
+// ringSave is one record on its way into the ring. It holds so many changes.
+type ringSave struct {
+	changes uint64
+	done    chan struct{}
+	err     error
+}
+
+// saveInRing has those who come during a quick fsync share the next. A slow one is not waited for, as that would almost double their wait.
 func (w *witness) saveInRing(ctx context.Context, changes uint64) error {
-	return within(ctx, w.ringing, func() error {
-		if w.inRing >= changes {
-			return nil
+	turn, err := w.ringing.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return err
+	}
+	save, sync := w.inRing, func() {}
+	if save.changes < changes {
+		if sync, err = w.writeRing(); err == nil {
+			save = w.inRing
 		}
-		w.mu.Lock()
-		if len(w.disputed) > 0 {
-			w.mu.Unlock()
-			return errDisputed
-		}
-		changed, changes, existed := w.ringRecord(w.changed), w.changes, w.ring.exists()
-		w.changed = w.changed[:0]
+	}
+	if w.ringIsSlow.Load() {
+		turn.Release()
+	} else {
+		defer turn.Release()
+	}
+	if err != nil {
+		return err
+	}
+	if sync(); !w.rt.Wait(ctx, save.done, task.Forever) {
+		return ctx.Err()
+	}
+	return save.err
+}
+
+// writeRing needs the turn. It sets inRing, which the function that it returns completes.
+func (w *witness) writeRing() (finish func(), _ error) {
+	w.mu.Lock()
+	if len(w.disputed) > 0 {
 		w.mu.Unlock()
-		err := w.ring.write(w.rt.Elapsed(), changed, func() *timeline.Updates {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			return w.ringRecord(slices.Sorted(maps.Keys(w.groups)))
-		})
-		if err != nil {
-			return err
-		}
-		if w.inRing = changes; !existed {
-			w.rt.Go(w.removeIdleRing)
-		}
-		return nil
+		return nil, errDisputed
+	}
+	changed, save, existed := w.ringRecord(w.changed), &ringSave{changes: w.changes, done: make(chan struct{})}, w.ring.exists()
+	w.changed = w.changed[:0]
+	w.mu.Unlock()
+	began := w.rt.Elapsed()
+	sync, err := w.ring.write(began, changed, func() *timeline.Updates {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.ringRecord(slices.Sorted(maps.Keys(w.groups)))
 	})
+	if err != nil {
+		return nil, err
+	}
+	if w.inRing = save; !existed {
+		w.rt.Go(w.removeIdleRing)
+	}
+	return func() {
+		save.err = sync()
+		w.ringIsSlow.Store(w.rt.Elapsed()-began > slowRingSync)
+		close(save.done)
+	}, nil
 }
 
 // ringRecord needs the mutex.
@@ -191,8 +228,8 @@ func (w *witness) removeIdleRing() {
 			w.mu.Lock()
 			tails, changes := w.describe(nil).Tails, w.changes
 			w.mu.Unlock()
-			if busy := last != w.inRing; busy || len(tails) > 0 {
-				last = w.inRing
+			if busy := last != w.inRing.changes; busy || len(tails) > 0 {
+				last = w.inRing.changes
 				return nil
 			}
 			err := w.save(ctx, changes, len(w.saved))
