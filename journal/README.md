@@ -9,6 +9,8 @@ day, so the files, seeds and figures that it names may have changed since, and s
 | **Keeping bytes** | [slabs and holds](slabs-and-holds.md) · [reader leases](reader-leases.md) · [a store's restart](restart-closes-growing-copies.md) · [compression](compression.md) · [stripes](stripes.md) · [anti-entropy](tallies.md) · [a full cluster](a-full-cluster.md) · [who vouches for a folder](who-vouches-for-a-folder.md) · [calling bytes lost](calling-bytes-lost.md) |
 | **Metadata** | [the engine](metadata-engine.md) · [old and empty disks](coming-back.md) · [changing members](changing-members.md), and [their model](model-of-members.md) · [two stale disks in turn](strangers.md) · [all disks stale at once](witnesses.md) · [panels](panels.md) · [the model of panels](model-of-panels.md) · [vouching for a restarted replica](vouching.md) · [silent leaders](silent-leaders.md) · [faster failover](failover.md) · [telling the time](telling-the-time.md) · [heartbeats](heartbeats.md) · [fewer messages](fewer-messages.md) · [listings and long queries](listings.md) · [a slow shard](slow-shards.md) · [slabs during an outage](slabs-during-an-outage.md), and [their model](model-of-silent-shards.md) |
 | **The APIs** | [S3](s3.md) · [searching](search.md) · [syncing folders](sync.md) · [media, sharing and proxies](media.md) · [keys](keys.md) · [buckets' rules](bucket-rules.md), and [how files follow them](files-follow-rules.md) · [calls that take effect once](calls-that-take-effect-once.md) · [slow clients](slow-clients.md) · [admission](admission.md), and [surges](surges.md) · [clients that do not wait](clients-that-do-not-wait.md), and [the order of requests](order-of-requests.md) · [requests with two meanings](requests-with-two-meanings.md) · [encoded bodies](encoded-bodies.md) · [ranges of a growing file](ranges-of-growing-files.md) · [what clients and proxies send](what-clients-send.md) · [reading the APIs against the contract](reading-the-doors.md) · [clients and gateways](clients-and-gateways.md) · [log shippers](ingest.md), and [what their records cost](ingest-speed.md) |
+| **Metadata** | [the engine](metadata-engine.md) · [old and empty disks](coming-back.md) · [changing members](changing-members.md), and [their model](model-of-members.md) · [two stale disks in turn](strangers.md) · [all disks stale at once](witnesses.md) · [panels](panels.md) · [the model of panels](model-of-panels.md) · [two rounds of fsyncs](two-rounds.md) · [vouching for a restarted replica](vouching.md) · [silent leaders](silent-leaders.md) · [faster failover](failover.md) · [telling the time](telling-the-time.md) · [heartbeats](heartbeats.md) · [fewer messages](fewer-messages.md) · [listings and long queries](listings.md) · [a slow shard](slow-shards.md) · [slabs during an outage](slabs-during-an-outage.md), and [their model](model-of-silent-shards.md) |
+| **The APIs** | [S3](s3.md) · [searching](search.md) · [media, sharing and proxies](media.md) · [keys](keys.md) · [buckets' rules](bucket-rules.md), and [how files follow them](files-follow-rules.md) · [calls that take effect once](calls-that-take-effect-once.md) · [slow clients](slow-clients.md) · [admission](admission.md), and [surges](surges.md) · [clients that do not wait](clients-that-do-not-wait.md), and [the order of requests](order-of-requests.md) · [requests with two meanings](requests-with-two-meanings.md) · [encoded bodies](encoded-bodies.md) · [ranges of a growing file](ranges-of-growing-files.md) · [what clients and proxies send](what-clients-send.md) · [reading the APIs against the contract](reading-the-doors.md) · [clients and gateways](clients-and-gateways.md) · [log shippers](ingest.md), and [what their records cost](ingest-speed.md) |
 | **Speed** | [the baseline](baseline.md) · [the benchmark's driver](benchmark-driver.md) · [comparing with others](comparing-with-others.md) · [following the bottleneck](following-the-bottleneck.md) · [cheaper commits](cheaper-commits.md) · [cheaper applying](cheaper-applying.md) · [the parts of a shard](shard-parts.md) · [the stall at each checkpoint](the-stall-at-each-checkpoint.md) · [the stall at 210 seconds](the-stall-at-210-seconds.md) · [reused staging files](reused-staging-files.md) · [large records and the disk](large-records-and-the-disk.md) · [the stores' and the repacker's CPU](stores-and-repacker-cpu.md) · [zeros ahead of the log](raft-log-headroom.md) · [the marks hold the frame](marks-hold-the-frame.md) · [calls between nodes](transport-costs.md), and [without gRPC](plain-tls.md) · [giving way](giving-way.md) · [one mechanism for each job](one-mechanism.md) · [large data](large-data.md) · [many machines](many-machines.md) · [slow machines](slow-machines.md) · [scaling, before and after](scaling-history.md) · [what a hedged write costs](detours.md) · [one ordered writer](one-ordered-writer.md) · [what an idle cluster costs](idle-cost.md) · [commits in rounds](commit-rounds.md) · [the gateway's CPU](the-gateways-cpu.md) · [the runtime's polling](the-runtimes-polling.md) · [how many shards](how-many-shards.md) · [small machines](small-machines.md) · [earlier figures](earlier-figures.md) |
 | **The APIs** | [S3](s3.md) · [searching](search.md) · [media, sharing and proxies](media.md) · [keys](keys.md) · [buckets' rules](bucket-rules.md), and [how files follow them](files-follow-rules.md) · [calls that take effect once](calls-that-take-effect-once.md) · [slow clients](slow-clients.md) · [admission](admission.md), and [surges](surges.md) · [clients that do not wait](clients-that-do-not-wait.md), and [the order of requests](order-of-requests.md) · [requests with two meanings](requests-with-two-meanings.md) · [encoded bodies](encoded-bodies.md) · [ranges of a growing file](ranges-of-growing-files.md) · [what clients and proxies send](what-clients-send.md) · [reading the APIs against the contract](reading-the-doors.md) · [clients and gateways](clients-and-gateways.md) · [log shippers](ingest.md), and [what their records cost](ingest-speed.md) |
 | **Speed** | [the baseline](baseline.md) · [the benchmark's driver](benchmark-driver.md) · [comparing with others](comparing-with-others.md) · [following the bottleneck](following-the-bottleneck.md) · [cheaper commits](cheaper-commits.md) · [cheaper applying](cheaper-applying.md) · [the parts of a shard](shard-parts.md) · [the stall at each checkpoint](the-stall-at-each-checkpoint.md) · [the stall at 210 seconds](the-stall-at-210-seconds.md) · [reused staging files](reused-staging-files.md) · [large records and the disk](large-records-and-the-disk.md) · [the stores' and the repacker's CPU](stores-and-repacker-cpu.md) · [zeros ahead of the log](raft-log-headroom.md) · [the marks hold the frame](marks-hold-the-frame.md) · [calls between nodes](transport-costs.md), and [without gRPC](plain-tls.md) · [giving way](giving-way.md) · [one mechanism for each job](one-mechanism.md) · [large data](large-data.md) · [many machines](many-machines.md) · [slow machines](slow-machines.md) · [scaling, before and after](scaling-history.md) · [what a hedged write costs](detours.md) · [one ordered writer](one-ordered-writer.md) · [what an idle cluster costs](idle-cost.md) · [commits in rounds](commit-rounds.md) · [the gateway's CPU](the-gateways-cpu.md), and [its hot path](the-gateways-hot-path.md) · [the runtime's polling](the-runtimes-polling.md) · [how many shards](how-many-shards.md) · [small machines](small-machines.md) · [earlier figures](earlier-figures.md) |
