@@ -47,6 +47,8 @@ It also showed that a store must judge a point by its entry's term, and not by t
 | `-DN=5 -DCANDIDATES=2 -DELECTIONS=1 -DENTRIES=1` | 46 million |
 
 The simulation's `TestForgetfulMachine` ran before the seal was there. In 2 seeds of 60 the paused leader woke between the check and the first witnessed entry, and the group stopped for good.
+With the seal, 280 seeds passed. Without the leap, seed 5 ends with two replicas that differ, and without the drop a forked replica stays behind. It did not catch a root group that seals nothing
+in the 100 s that it was given, so `TestABareMajorityOutlivesRestarts` looks at a store's seal. The scripted tests also catch a missing check of the marks, of their presence, of the stores and of forks.
 
 ## Two known issues end with it
 

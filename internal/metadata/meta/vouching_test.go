@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -44,6 +46,8 @@ func TestABareMajorityOutlivesRestarts(t *testing.T) {
 					forEachNode(test.restarted, c.Start)
 				}
 				wantServiceWithin(c, 8*time.Second)
+				seen, err := store.Client{Network: c.Network}.Seen(context.Background(), "store-1")
+				c.Check(err == nil && seen.SealOf(roster.RootGroup).GetTerm() >= raftgroup.TermLeap, "the root group has sealed no leap: %v", err)
 				forEachNode(test.dead, c.Start)
 				checkEachLeads(c, metasOf(test.shape.Metas), []byte("xxxx"))
 			})
