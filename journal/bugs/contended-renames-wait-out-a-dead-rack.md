@@ -55,3 +55,16 @@ With 30 to 90 ms the whole test then passed, in one run, with faults of about 55
 **With 80 to 240 ms it still FAILED,** in its one run, on a crowded machine. One write of 1,528 outlasted a cut of 135 s: a contended link, whose first five attempts timed out, and whose sixth took 9 s.
 The record does not say whether those five went to the gateway that was cut off, or kept losing races. Two promises were never put to the test, and no other was broken.
 That an append takes about nine fsyncs' time under this load is the product's cost, and is unchanged.
+
+## With fewer fsyncs in a row
+
+The test ran twice more with 80 to 240 ms added to each `fdatasync`, on four busy cores.
+
+| | "keeps serving" | other promises |
+|---|---|---|
+| log, marks and witnesses one after another | **FAILED** for 4 writes of 513, all renames of contended names. The longest took 120 s, in 19 attempts | none broken; "long files" was never put to the test |
+| all three at once | held for all 665 writes | all held |
+
+In the first, the median delete took 1.1 s, the median rename 6 s and the median link 11 s. By reading, that outgrows three fixed times. A transaction first asks for 2 s, after which any rival may abort it.
+A barrier lasts 4 s at most, which is less than one attempt. And the test's client hangs up after 5 s, whereupon its next request has forgotten how long the last one needed.
+Those times are unchanged, so slower disks will bring this back, and the second row is one run. The next thing to try is that a gateway derives the first two from what its commits have lately taken.
