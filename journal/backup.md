@@ -17,6 +17,8 @@ so a backup that knows its length asks for the rest. It pins nothing between req
 | both, and a second look at what they disagree on (chosen) | only a name that changes files at each of six looks |
 | a feed of changes from the shards | nothing, and it needs no scan; not built, since the shards' state was being rewritten |
 
+With the second look taken out, the fault test found names missing in two points.
+
 The scan costs 15 to 20 µs a file, so it bounds the lag from a few million files on. `changes` in `internal/backup` is where a feed goes.
 The census has a hash of each description and not the version, because rules move expiries and tiers without raising that. The hash leaves out the time of modification, so a
 round's line for a log that only grew has no description. Under load, both copies of the indexes took about 65 bytes a line together, first descriptions included.

@@ -223,6 +223,9 @@ func backUpUnderFaults(t *testing.T, cluster *testcluster.Cluster, place string,
 }
 
 func TestRestoreAfterEveryNodeIsDestroyed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is a fault test")
+	}
 	t.Parallel()
 	place, families := filepath.Join(t.TempDir(), "backup"), make([]family, 16)
 	if !t.Run("under load", func(t *testing.T) { // Its end kills the backups, and removes all nodes' folders.

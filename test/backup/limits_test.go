@@ -83,6 +83,9 @@ func (d fullDisk) Put(ctx context.Context, name string, content []byte) error {
 }
 
 func interruptedFile(t *testing.T, cluster *testcluster.Cluster, file client.File, place string) {
+	if testing.Short() {
+		t.Skip("it moves 160 MiB four times")
+	}
 	const packs, packBytes = 20, 8 * mib
 	content := bytes.Repeat(testcluster.Content("any", 1001), packs*packBytes/1001)
 	wrote(t)(file.Put(t.Context(), bytes.NewReader(content)))
