@@ -8,7 +8,7 @@ import (
 var decoders = sync.Pool{New: func() any { return &Decoder{} }}
 
 // Unaffected reports whether some queries have the same answers with and without some log entries, which the view may or may
-// not hold. It knows only the usual case: each query finds a file that has one name, and the entries append to others or renew leases.
+// not hold. It knows only the usual case: each query finds a file that has one name, and the entries append to others or touch no file.
 func (v *View) Unaffected(queries []*Query, entries [][]byte) bool {
 	var names []string
 	var files []uint64
@@ -24,7 +24,7 @@ func (v *View) Unaffected(queries []*Query, entries [][]byte) bool {
 		names, files = append(names, q.Target.Name), append(files, e.Id)
 	}
 	isElsewhere := func(c *Change) bool {
-		return c.GetVerb() == Verb_VERB_APPEND && !slices.Contains(names, c.GetTarget().GetName()) && !slices.Contains(files, c.GetTarget().GetPointer().GetFile())
+		return c != nil && c.Verb == Verb_VERB_APPEND && !slices.Contains(names, c.GetTarget().GetName()) && !slices.Contains(files, c.GetTarget().GetPointer().GetFile())
 	}
 	decoder := decoders.Get().(*Decoder)
 	defer decoders.Put(decoder)
@@ -38,13 +38,19 @@ func (v *View) Unaffected(queries []*Query, entries [][]byte) bool {
 }
 
 func (c *Command) onlyAppends(allowed func(*Change) bool) bool {
-	if c.GetAppends() == nil {
-		return c.GetRenew() != nil || allowed(c.GetChange())
-	}
-	for change := range c.GetAppends().changes() {
-		if !allowed(change) {
-			return false
+	switch kind := c.GetKind().(type) {
+	case *Command_Change:
+		return allowed(kind.Change)
+	case *Command_Appends:
+		for change := range kind.Appends.changes() {
+			if !allowed(change) {
+				return false
+			}
 		}
+		return true
+	case *Command_Renew, *Command_ForgetTransaction, *Command_CreateSlab, *Command_LeaveSlab, *Command_CloseSlab, *Command_MarkSealed:
+		return true
+	default:
+		return false
 	}
-	return true
 }
