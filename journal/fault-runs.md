@@ -1137,6 +1137,7 @@ A model that wrote none of the code ran these, on ten cores that other work kept
 |---|---|---|
 | seed 73519 on 3e5861e6 | backups, versions, media, appends as rows | held in all eleven parts |
 | seed 2904417 on 5b74f102 | the marks hold the frame, and the witnesses the tail | held in all eleven parts |
+| seed 880231 on 19ab6ee6 | a bare majority elects, and reads wait only for their own file | held in all eleven parts |
 
 The fourteen outside cases of earlier faults were all right on 3e5861e6. Tries by hand, on real processes, found three bugs. Each is mended with a test, and was tried again:
 
@@ -1151,8 +1152,8 @@ The fourteen outside cases of earlier faults were all right on 3e5861e6. Tries b
 | public prefixes and shared URLs | escapes, links from other buckets, listing, search, layout, writes, S3, ingest templates, a bucket that is made anew, CORS. Follows beside an admin's, through five ways of leaving the prefix |
 | export, import and `upgrade finish` | refused to every key but the cluster's admin |
 | streams | six, with 396 followers, through ten kills and pauses and 15 s without any meta node. Every file was whole. That outage broke off 24 follows, each after a right beginning |
-| backups | twice 45 s of rotations, links, puts and repacks, with one or two backups and a prune killed at random, and the place taken away. The last 14 points had only whole versions, and the newest came back with every attribute. Also a damaged pack, and a second Quarry as the place while nodes of both failed |
+| backups | twice 45 s of rotations, links, puts and repacks, with one or two backups and a prune killed at random, and the place taken away. The last 14 points had only whole versions, and the newest came back with every attribute. Also a damaged pack, encryption, and a second Quarry as the place while nodes of both failed |
 | `sync`, `put -r`, `get -r`, `rm -r` | 36 odd names, rotated and truncated logs, and 6,020 files while nodes were killed or paused. `sync --from` copied every attribute |
 
 Left as they are: of the keys `a` and `a/b`, a race decides which `restore --to` leaves out, and `sync` wraps a file's time after the year 2262.
-Not tried by hand: encrypted backups, a real change of version, browsers and proxies.
+Not tried by hand: a real change of version, browsers and proxies.
