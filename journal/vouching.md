@@ -11,9 +11,9 @@ A majority of voters that are not empty may elect, though it is no quorum, if al
 |---|---|
 | It has waited a second for the others | needless work: a full quorum needs none of what follows |
 | Each restarted voter has found its mark, and never had more than the candidate | old folders, even if the stores' have gone back too. With current marks this is plain Raft |
-| A quorum of the panel answers, no store objects, and no other group is outdated | a whole machine that has forgotten an acknowledged write |
+| The whole panel answers, no store objects, and no other group is outdated | a whole machine that has forgotten an acknowledged write |
 | The term leaps to a multiple of 2²⁰, at least that far | a forgotten vote, which may have elected a leader that no store has heard of. The root group elects without its panel |
-| The candidate seals the panel with that term | two leaps to one term, or a later leap to a lower one; and a paused old leader that has its last entries witnessed after the check |
+| The candidate seals the whole panel with that term | two leaps to one term, or a later leap to a lower one; and a paused old leader that has its last entries witnessed after the check |
 
 The winner counts those incarnations in full for its term. Any other leader, such as a paused one, still counts them as unconfirmed.
 
@@ -26,6 +26,9 @@ and the follower starts again empty once a quorum of its panel has a point of th
 | option | why not |
 |---|---|
 | Trust the marks alone | They go back with the machine, which the fault model allows |
+| Ask a quorum of the panel | The first form did, and lost an acknowledged write. Two machines, each with a meta node and a store, save it while the third is down. One dies, and the other goes back. All that answers then agrees (`TestABareMajorityLosesNothingThoughAStoreHasForgottenToo`) |
+| Hear the whole panel, but go on with a quorum of seals | The same test loses the write, if the one store that has it has it only in its tail, and answers last |
+| Count a store in full if a leader has told it something since its start | It would spare the wait where no store has restarted. But a paused old leader tells it too, so this needs a proof that the leader was current. Not built |
 | Commit only once the panel has the entry, so that nothing forks | The root group must commit without a panel, as stores join through it |
 | Treat each such election as a recovery | A replica that had merely been down would delete all its shards, and two leaders of one term could mix their entries until the recovery commits |
 | A random leap, or one by the clock, and no seal | Terms would be unique, but not ordered. A paused leader of a higher term could overwrite an acknowledged entry on replicas that have restarted since |
@@ -58,7 +61,8 @@ in the 100 s that it was given, so `TestABareMajorityOutlivesRestarts` looks at 
 
 ## What remains
 
-- A bare majority waits, as before, if one of them is empty, has lost its marks, or lacks something. The status then names the missing node.
+- A bare majority waits, as before, if one of them is empty, has lost its marks, or lacks something, or if a store of its panel is down. The status then names the missing meta node.
+- A replica that has lost its marks writes new ones, and is believed after its next start. That is no worse than a whole machine that goes back.
 - A store that was not sealed may hold a point of the forked replica, of which no client has heard. It then stops the group until `quarry recover`, as after [resumed machines](bugs/resumed-meta-nodes-mislead-stores.md).
   That takes a whole machine that goes back, a second replica that lags, a third that is away, and that store.
-- The model has one register for the panel, one stale disk at a time, and no changes of members.
+- The model has one register for the panel, which never goes back, one stale disk at a time, and no changes of members.

@@ -139,3 +139,45 @@ func TestAPausedLeaderWhoseCommitsWereForgottenStartsAgain(t *testing.T) {
 		})
 	}
 }
+
+// Each machine has a meta node and a store. The first two save a write while the third is down. Then the first dies, and the second forgets it.
+// If the first one's store is there after all, it answers last, and may have the write only in its tail.
+func TestABareMajorityLosesNothingThoughAStoreHasForgottenToo(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ empty, slow bool }{
+		"an old store": {}, "an empty store": {empty: true}, "an old store and a slow one": {slow: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rig.Play(t, replicated, func(c *rig.Cluster) {
+				first, third := []string{"meta-1", "store-1"}, []string{"meta-3", "store-3"}
+				c.Must(c.Repacker.Pause(context.Background()))
+				forEachNode(third, c.CutPower)
+				c.Sleep(3 * time.Second)
+				meta2, store2 := backUpMachines(c, []string{"meta-2"}), backUp(c, []string{"store-2"})
+				c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
+				forEachNode(first, c.CutPower)
+				if c.CutPower("store-2"); test.empty {
+					c.Wipe("store-2")
+				} else {
+					c.Restore("store-2", store2["store-2"])
+				}
+				restartMachines(c, []string{"meta-2"}, meta2)
+				forEachNode(append(third, "store-2"), c.Start)
+				if test.slow {
+					c.Disks["store-1"].ShortestSync, c.Disks["store-1"].LongestSync = 50*time.Millisecond, 50*time.Millisecond
+					c.Start("store-1")
+					c.Sleep(15 * time.Second)
+					wantNotDenied(c, "default/saved")
+				} else {
+					c.Sleep(15 * time.Second)
+					wantRefusal(c, "default/saved")
+					c.Start("store-1")
+				}
+				c.Start("meta-1")
+				c.Until("health", time.Minute, c.Healthy)
+				c.Stat("default/saved")
+			})
+		})
+	}
+}

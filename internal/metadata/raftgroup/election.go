@@ -171,7 +171,7 @@ func (g *group) countVotes() {
 	if g.leapsFirst(bare) {
 		return
 	}
-	if !g.sealed() {
+	if !g.sealed(bare) {
 		return
 	}
 	if e.vouched = nil; bare {

@@ -35,13 +35,17 @@ type sealing struct {
 }
 
 // sealed reports whether a candidate may lead. If that is not known yet, it has the panel asked.
-func (g *group) sealed() bool {
+// One that is vouched for needs every store's seal, as a single tail may be all that is left of an acknowledged write.
+func (g *group) sealed(vouched bool) bool {
 	quorum, e := g.quorum(), &g.election
 	if g.known.role != raft.StateCandidate || !g.host.config.ElectsWithPanel(g.id) && !g.followsLeap() || len(quorum) == 0 || g.acceptedRecoveries() > 0 {
 		return true
 	}
 	if !g.isSealing(e.sealing) {
 		g.beginSealing(quorum.Stores())
+	}
+	if vouched && !g.isWholePanel(e.sealing.granted) {
+		return false
 	}
 	for _, tail := range g.longerTails() {
 		if !g.agreed(quorum, tail) {

@@ -13,7 +13,8 @@ import (
 //
 // While a voter's mark is current, it has forgotten nothing that Raft needs. If its whole machine has gone back:
 //
-//   - The panel has every entry that a client has heard of, and objects to a candidate that lacks one.
+//   - The panel has every entry that a client has heard of, and objects to a candidate that lacks one. All its stores must
+//     answer: a mere quorum may share only one with those who saw the entry, and that may have gone back with the same machine.
 //   - The candidate's term leaps over all in which a forgotten vote can have elected a leader.
 //   - It seals the panel with that term. So no other leap ends in the same term, and no earlier leader is witnessed any more.
 //
@@ -47,7 +48,22 @@ func (g *group) isVouchedFor() bool {
 		return g.recoveryState != Empty && isQuorum(voters, g.inContact) && g.accepted.until-g.host.rt.Elapsed() <= AcceptanceLife-recoveryPatience
 	}
 	vouched := g.vouchedVoters()
-	return 2*len(vouched) > len(voters) && slices.Contains(vouched, g.self)
+	return 2*len(vouched) > len(voters) && slices.Contains(vouched, g.self) && g.wholePanelAnswers()
+}
+
+// wholePanelAnswers spares a leap whose seals could not be enough. If a store is missing, it has the witnesses asked again.
+func (g *group) wholePanelAnswers() bool {
+	if t := g.host.freshWitnessReport(); t != nil && g.isWholePanel(t.Witnesses) {
+		return true
+	}
+	g.host.wantWitnessReport.Notify()
+	return false
+}
+
+func (g *group) isWholePanel(answers []Witness) bool {
+	return !slices.ContainsFunc(g.quorum().Stores(), func(store string) bool {
+		return !slices.ContainsFunc(answers, func(w Witness) bool { return w.Name == store })
+	})
 }
 
 // vouchedVoters returns the voters that are confirmed, or whose marks show that they never had more than this candidate has.
