@@ -67,7 +67,7 @@ func (b *backupRun) run(cmd *cobra.Command, c *client.Client, args []string) err
 	if err != nil {
 		return err
 	}
-	if _, err := c.ClusterID(ctx); err != nil { // A wrong token or address leaves nothing behind.
+	if _, err := c.ClusterID(ctx); err != nil && !b.outlasts(ctx, err, s, key) { // A wrong token or address leaves nothing behind.
 		return err
 	}
 	archive, err := backup.OpenOrCreate(ctx, s, key)
@@ -98,6 +98,15 @@ func (b *backupRun) run(cmd *cobra.Command, c *client.Client, args []string) err
 		case <-time.After(time.Until(next)):
 		}
 	}
+}
+
+// outlasts reports whether a failure at the start is only an outage to --follow. It is if the place already has a backup.
+func (b *backupRun) outlasts(ctx context.Context, failure error, s store.Store, key *backup.Key) bool {
+	if !b.follow || !errors.Is(failure, client.ErrUnavailable) && !errors.Is(failure, client.ErrOverloaded) {
+		return false
+	}
+	_, err := backup.Open(ctx, s, key)
+	return err == nil
 }
 
 func (b *backupRun) round(ctx context.Context, cmd *cobra.Command, job *backup.Job) error {

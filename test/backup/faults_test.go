@@ -169,17 +169,43 @@ func listPoints(t *testing.T, cluster *testcluster.Cluster, place string) []stri
 	return strings.Fields(string(stdout))
 }
 
+func awaitSaid(t *testing.T, backup *testcluster.Invocation, words string) {
+	t.Helper()
+	testcluster.Eventually(t, 2*testcluster.Timeout, func() error {
+		ended := backup.EndsWithin(0)
+		said := backup.Output()
+		if strings.Contains(said, words) {
+			return nil
+		} else if ended {
+			t.Fatalf("a backup has given up: %s", said)
+		}
+		return fmt.Errorf("a backup has not said %q: %s", words, said)
+	})
+}
+
+func TestAFollowingBackupThatStartsInAnOutageOutlastsIt(t *testing.T) {
+	t.Parallel()
+	cluster, place, unused := testcluster.Start(t, small), filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "unused")
+	backUp(t, cluster, place)
+	for _, gateway := range cluster.Role("gateway") {
+		gateway.Kill(t)
+	}
+	wantExit(t, cluster, 6, "backup", unused, "--follow", "--retry-for", "0") // Its address may be wrong.
+	if _, err := os.Stat(unused); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("a backup that never reached its cluster has made its place: %v", err)
+	}
+	backup := testcluster.Invoke(t, "--cluster", cluster.Dir, "backup", place, "--follow", "--interval", "200ms", "--retry-for", "0")
+	awaitSaid(t, backup, "is tried again")
+	for _, gateway := range cluster.Role("gateway") {
+		gateway.Restart(t)
+	}
+	awaitSaid(t, backup, "point ")
+}
+
 // backUpUnderFaults runs two backups into one place. It kills them, a prune, and nodes, and takes the place away for a while.
 func backUpUnderFaults(t *testing.T, cluster *testcluster.Cluster, place string, random *rand.Rand) {
 	follow := func() *testcluster.Invocation {
-		backup := testcluster.Invoke(t, "--cluster", cluster.Dir, "backup", place, "--follow", "--interval", "200ms", "--retry-for", "1m")
-		testcluster.Eventually(t, 2*testcluster.Timeout, func() error { // One that started while the place is away would make a new one.
-			if said := backup.Output(); !strings.Contains(said, "point ") {
-				return fmt.Errorf("a backup has made no point: %s", said)
-			}
-			return nil
-		})
-		return backup
+		return testcluster.Invoke(t, "--cluster", cluster.Dir, "backup", place, "--follow", "--interval", "200ms")
 	}
 	awaitPoints := func() {
 		since := time.Now().UTC().Format("2006-01-02T15:04:05.000Z")
@@ -198,6 +224,9 @@ func backUpUnderFaults(t *testing.T, cluster *testcluster.Cluster, place string,
 		case 1, 3, 4:
 			prune = testcluster.Invoke(t, "backup", "prune", place, "--keep-last", "1")
 		case 5:
+			for _, backup := range backups { // One that started while the place is away would make a new one.
+				awaitSaid(t, backup, "point ")
+			}
 			must(t, os.Rename(place, place+"-away"))
 			time.Sleep(time.Second)
 			must(t, os.Rename(place+"-away", place))
