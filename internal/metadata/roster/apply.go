@@ -11,7 +11,7 @@ import (
 func (r *Roster) Apply(command *Command) *Roster {
 	next := r.WithNodes(r.Nodes)
 	next.Version++
-	next.ClusterVersion = max(cmp.Or(r.ClusterVersion, command.FoundingVersion), command.LeastVersion)
+	next.ClusterVersion = max(cmp.Or(r.ClusterVersion, command.GetFoundingVersion()), command.GetLeastVersion())
 	if !next.change(command) {
 		return r
 	}
