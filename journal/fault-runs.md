@@ -1157,3 +1157,18 @@ The fourteen outside cases of earlier faults were all right on 3e5861e6. Tries b
 
 Left as they are: of the keys `a` and `a/b`, a race decides which `restore --to` leaves out, and `sync` wraps a file's time after the year 2262.
 Not tried by hand: a real change of version, browsers and proxies.
+
+## Vouching and the held frame
+
+A model that wrote neither change reviewed both. No run was repeated or left out.
+
+| run | result |
+|---|---|
+| `TestForgetfulMachine`, 120 seeds from 770001, on e34806e4 | none failed. Its stores never go back, so it could not find what follows |
+| a script in which one machine goes back with its meta node and its store, on e34806e4 | **an acknowledged write was lost.** 92defd72 mends that: a bare majority [needs its whole panel](vouching.md) |
+| that script with five replicas, two of whose machines go back, with the fix | **an acknowledged write was lost.** No vouching takes part. It is [open](../docs/known-issues.md#lost-writes) |
+| the same 120 seeds with the fix | none failed |
+| `TestSeeds`, `TestGivenUpHistory` and `TestOutages`, 40 seeds each from 880001, on 92defd72 | none failed |
+
+The held frame was only read, for crashes around both fsyncs, new segments, large frames, votes, replaced entries, full disks and older marks. That found no fault.
+Moves of members and recoveries with a bare majority were only read too.

@@ -1134,3 +1134,16 @@ The rest was only read:
 Two changes had not been listed. `TestRestoreAfterEveryNodeIsDestroyed` now waits for each new backup's first point, and gives it a minute for retries, so no fault meets a backup that is starting.
 That is a little looser; [a run by hand](fault-runs.md#backups-folders-media-and-two-rounds) killed backups at any moment. `TestFollowersShareOneReadAndEachGetsItsOwnBytes`, which has no faults,
 allows 62,500 writes a second to 2,000 followers, where it allowed 25,000 to 500.
+
+## A second check of the tests that vouching and the held frame changed
+
+Another model that wrote none of these changes read them. **Each is as strict as before.** No check, limit or seed was loosened.
+
+| test | verdict |
+|---|---|
+| `TestRecoverOverridesTheMarks`, `TestAGatewayShutsOutNoMetaNodeInARecovery` | The second lost write restores the need for a recovery. The first still demands exactly the old content |
+| `TestRevivedMetaNodeEndsTheWait` | Stricter: it adds service after a plain restart, and still demands a refusal before the revival |
+| the three other tests of revivals | A node without marks is not vouched for, so the groups wait as before. They never asserted the wait, and would also pass without it |
+| `TestAfterAPowerCutStoresLeaveTheShardsAloneUntilTheRootIsBack` | Same checks. One meta node, and not two, now answers the stores without a root group |
+| the two tests of `away_in_recovery_test.go` that lost their marks as known bugs | Stricter: they now run |
+| `TestStoresWithVerySlowDisksOnlySlowTheClusterDown` | It allows no error. Another commit made that change |

@@ -66,3 +66,5 @@ in the 100 s that it was given, so `TestABareMajorityOutlivesRestarts` looks at 
 - A store that was not sealed may hold a point of the forked replica, of which no client has heard. It then stops the group until `quarry recover`, as after [resumed machines](bugs/resumed-meta-nodes-mislead-stores.md).
   That takes a whole machine that goes back, a second replica that lags, a third that is away, and that store.
 - The model has one register for the panel, which never goes back, one stale disk at a time, and no changes of members.
+- Four restarted replicas of five are a quorum without any vouching, and ask only most of the panel. So two machines that go back with a witness can still [lose a write](../docs/known-issues.md#lost-writes).
+  Asking the whole panel whenever the confirmed voters are no majority and a voter is missing should end that. But five machines would then stay down after a power cut that one of them does not survive.

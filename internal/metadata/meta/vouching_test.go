@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/store"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -180,4 +181,24 @@ func TestABareMajorityLosesNothingThoughAStoreHasForgottenToo(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Four restarted replicas of five are a quorum, so they need no vouching, and most of the panel is enough for them.
+func TestFourOfFiveLoseNothingThoughTwoMachinesAndAStoreHaveForgotten(t *testing.T) {
+	knownbug.Open(t, "two-of-five-forget-with-a-witness")
+	t.Parallel()
+	rig.Play(t, fiveReplicas, func(c *rig.Cluster) {
+		forgetful, lagging := []string{"meta-2", "meta-3"}, []string{"meta-4", "meta-5", "store-3"}
+		c.Must(c.Repacker.Pause(context.Background()))
+		forEachNode(lagging, c.CutPower)
+		c.Sleep(3 * time.Second)
+		metas, store2 := backUpMachines(c, forgetful), backUp(c, []string{"store-2"})
+		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, nil))
+		forEachNode([]string{"meta-1", "store-1"}, c.CutPower)
+		restart(c, []string{"store-2"}, store2)
+		restartMachines(c, forgetful, metas)
+		forEachNode(lagging, c.Start)
+		c.Sleep(15 * time.Second)
+		wantNotDenied(c, "default/saved")
+	})
 }
