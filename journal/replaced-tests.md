@@ -1131,8 +1131,8 @@ The rest was only read:
 - `TestPromisesHoldThroughAnUpgrade` only gained faults. `TestUpgrading` still demands health, under the same deadline, and passes its seeds 15 and 235.
 - `copyWitnessRecords` does not put the old ring back: it fills the ring with bytes that are no lap. The stores forget at least as much that way.
 
-Two changes had not been listed. `TestRestoreAfterEveryNodeIsDestroyed` now waits for each new backup's first point, and gives it a minute for retries, so no fault meets a backup that is starting.
-That is a little looser; [a run by hand](fault-runs.md#backups-folders-media-and-two-rounds) killed backups at any moment. `TestFollowersShareOneReadAndEachGetsItsOwnBytes`, which has no faults,
+Two changes had not been listed. `TestRestoreAfterEveryNodeIsDestroyed` had become looser, and [is mended](#the-backups-fault-test-and-the-slow-link);
+[a run by hand](fault-runs.md#backups-folders-media-and-two-rounds) also killed backups at any moment. `TestFollowersShareOneReadAndEachGetsItsOwnBytes`, which has no faults,
 allows 62,500 writes a second to 2,000 followers, where it allowed 25,000 to 500.
 
 ## A second check of the tests that vouching and the held frame changed
@@ -1147,3 +1147,19 @@ Another model that wrote none of these changes read them. **Each is as strict as
 | `TestAfterAPowerCutStoresLeaveTheShardsAloneUntilTheRootIsBack` | Same checks. One meta node, and not two, now answers the stores without a root group |
 | the two tests of `away_in_recovery_test.go` that lost their marks as known bugs | Stricter: they now run |
 | `TestStoresWithVerySlowDisksOnlySlowTheClusterDown` | It allows no error. Another commit made that change |
+
+## The backup's fault test, and the slow link
+
+A model that wrote neither change checked both.
+
+**`TestRestoreAfterEveryNodeIsDestroyed` had become looser in two ways, and both are taken back.** Its checks of what is restored never changed.
+
+| added after it failed | what that hid | now |
+|---|---|---|
+| each new backup was awaited until its first point | No kill, prune or node's death met a backup that was starting | It waits only before the place is moved away. There the test was wrong: a backup that starts then rightly makes a new place, which is in the way of moving the old one back |
+| `--retry-for 1m` | `--follow` gave up for good if the cluster was away for its first 10 s, as after a power cut | The flag is gone, and `--follow` waits if its place already has a backup. `TestAFollowingBackupThatStartsInAnOutageOutlastsIt` failed before that |
+
+The one wait that stays was placed by this check's author, and has had no second reader.
+
+**`TestTheRepackerGetsItsWorkDoneOnASlowLink` is as strict as before.** It has the same 128 MiB from the same seed, the same 20 Mbit/s and the same ten minutes. That the
+largest count of extents is at most four says the same as that each is. It has lost its mark as a known bug, so it must now pass.
