@@ -26,7 +26,8 @@ type slowSnapshot struct {
 }
 
 func (s slowSnapshot) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
-	if s.store.cluster.BeforeListing != nil {
+	const slotPrefixBytes, nameSpace = 9, 'n'
+	if s.store.cluster.BeforeListing != nil && len(from) > slotPrefixBytes && from[slotPrefixBytes] == nameSpace {
 		s.store.cluster.BeforeListing(s.store.rt)
 	}
 	s.Snapshot.SkipScan(from, to, visit)

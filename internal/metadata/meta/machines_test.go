@@ -29,6 +29,9 @@ const (
 	slabRounds    = 200
 	loadWriter    = 1
 	appendedBytes = 1000
+
+	// These are as in raftgroup, whose log has a checkpoint every 64 MiB.
+	bufferBytes, checkpointRounds = 128 << 20 / loadShards, 2400
 )
 
 var loadBegins = time.Unix(1_800_000_000, 0)
@@ -38,7 +41,7 @@ func timeOfRound(round int) time.Time { return loadBegins.Add(time.Duration(roun
 // replica is a shard's machine without Raft. Each round is one entry of its log.
 type replica struct {
 	settings catalog.Settings
-	store    kv.Store
+	buffer   *kv.Buffer
 	prefix   []byte
 	machine  *shardMachine
 }
@@ -51,7 +54,7 @@ func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
 	for shard := uint32(1); shard <= loadShards; shard++ {
 		r := &replica{
 			settings: catalog.Settings{Shard: shard, Shards: loadShards, Granularity: time.Hour},
-			store:    store, prefix: binary.BigEndian.AppendUint64([]byte{'d'}, uint64(shard)<<32),
+			buffer:   kv.NewBuffer(store), prefix: binary.BigEndian.AppendUint64([]byte{'d'}, uint64(shard)<<32),
 		}
 		r.machine = &shardMachine{
 			shard: catalog.NewShard(r.settings, kv.ReaderWithin(store, r.prefix)), watchers: &watchers{}, changedAt: &atomic.Uint64{},
@@ -64,7 +67,7 @@ func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
 var checker Server
 
 func (r *replica) apply(firstRound int, entries [][]byte) {
-	batch := r.store.NewBatch()
+	batch := r.buffer.NewBatch()
 	r.machine.SetUnheard(len(entries) > 1)
 	keys := kv.WriterWithin(batch, r.prefix)
 	for i, command := range entries {
@@ -73,12 +76,17 @@ func (r *replica) apply(firstRound int, entries [][]byte) {
 	}
 	r.machine.Flush(keys)
 	batch.Commit()
-	r.machine.Applied()
+	if r.machine.Applied(); r.buffer.Bytes() >= bufferBytes || (firstRound+len(entries))%checkpointRounds == 0 {
+		r.buffer.Freeze()
+		r.buffer.Drain()
+	}
 }
 
 // repacks returns what a repacker would send about the files that are due.
 func (r *replica) repacks(round int) (commands []*catalog.Command) {
-	view := catalog.NewView(r.settings, kv.ReaderWithin(r.store, r.prefix), timeOfRound(round), timeOfRound(round))
+	snapshot := r.buffer.NewSnapshot()
+	defer snapshot.Close()
+	view := catalog.NewView(r.settings, kv.ReaderWithin(snapshot, r.prefix), timeOfRound(round), timeOfRound(round))
 	view.Due(func(file, _ uint64) bool {
 		target := &catalog.Target{Pointer: &catalog.Pointer{File: file}}
 		fileQuery := &catalog.FileQuery{Target: target, To: entry.MaxSize, Resume: true, Limit: catalog.MaxPage, Reader: loadWriter, Detail: true}

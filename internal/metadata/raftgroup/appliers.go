@@ -124,6 +124,7 @@ func (p *appliers) serveDelayed(ctx context.Context) {
 				p.run(a)
 				p.mu.Unlock()
 				p.serveAdded()
+				a.buffer.drainIfDue()
 				if worked := rt.Elapsed() - began; worked >= longestStretch && delay > 0 {
 					pause := min(pauseFactor*worked, delay)
 					task.Sleep(ctx, rt, pause)

@@ -131,7 +131,7 @@ func (h *Host) view(g *group, timeout time.Duration) (*View, error) {
 	if !h.awaitWriteBack(g, timeout) {
 		return nil, &NotLeaderError{}
 	}
-	snapshot := h.config.Store.NewSnapshot()
+	snapshot := g.applier.buffer.NewSnapshot()
 	state := readState(snapshot, g.id)
 	if state.Index == 0 { // Dropped a moment ago.
 		snapshot.Close()

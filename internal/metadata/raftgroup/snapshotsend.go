@@ -59,7 +59,7 @@ func (h *Host) sendSnapshot(ctx context.Context, g *group, to uint64, page *Page
 	if !h.awaitWriteBack(g, task.Forever) {
 		return errNotNeeded
 	}
-	snapshot := h.config.Store.NewSnapshot()
+	snapshot := g.applier.buffer.NewSnapshot()
 	defer snapshot.Close()
 	state := readState(snapshot, page.Group)
 	from, end := slotPrefix(page.Group, state.Slot), slotPrefix(page.Group, state.Slot+1)

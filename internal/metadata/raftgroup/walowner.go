@@ -93,11 +93,14 @@ func (h *Host) runCheckpoints(ctx context.Context) {
 	for h.rt.Wait(ctx, h.wal.Full(), task.Forever) && ctx.Err() == nil {
 		groups := h.allGroups()
 		for _, g := range groups {
-			h.appliers.hurry(ctx, g.applier) // What the store lacks must be copied into the next segment.
+			hurry := func() { h.appliers.hurry(ctx, g.applier) }
+			hurry() // What the store lacks must be copied into the next segment.
+			g.applier.buffer.drain(hurry)
 		}
 		stored := make([]uint64, len(groups))
 		for i, g := range groups {
-			g.do(func() { stored[i] = min(g.applied.Index, g.applier.storedIndex.Load()) })
+			drained := readState(h.config.Store, g.id).Index
+			g.do(func() { stored[i] = min(g.applied.Index, drained) })
 		}
 		h.config.Store.Flush()
 		for i, g := range groups {

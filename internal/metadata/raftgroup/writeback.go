@@ -22,7 +22,7 @@ const (
 	mostOpenWork  = 5 * time.Millisecond
 )
 
-// openBatch is what has been applied, and is not yet in the store.
+// openBatch is what has been applied, and is not yet in the store or its buffer (buffer.go).
 type openBatch struct {
 	batch kv.Batch
 	keys  kv.Writer
@@ -43,10 +43,11 @@ type writeBack struct {
 	// proposers down at once, or they would run up a debt that everybody else has to wait for.
 	costPerKiB time.Duration
 
-	// The store lacks something as long as storedIndex is below appliedIndex.
+	// A new view lacks something as long as storedIndex is below appliedIndex.
 	appliedIndex, storedIndex atomic.Uint64
 
 	// The rest is guarded by the mutex of the host's appliers.
+	// leftOpen is set if the applier was released with an open batch, or with something in its buffer.
 	leftOpen bool
 	// wanted is closed after the next write-back. It is nil if nobody waits for that.
 	wanted chan struct{}
@@ -62,7 +63,7 @@ func (a *applier) beginRun(bytes int) *openBatch {
 		a.streak = 0
 	}
 	if a.lastRun = now; a.open == nil {
-		batch := a.store.NewBatch()
+		batch := a.buffer.newBatch()
 		a.open = &openBatch{batch: batch, keys: kv.WriterWithin(batch, slotPrefix(a.group.id, a.state.Slot))}
 	}
 	a.open.bytes += bytes
@@ -91,6 +92,9 @@ func (a *applier) writeBackNow() {
 		open.batch.Commit()
 		a.open, a.costPerKiB = nil, (rt.Elapsed()-began)<<10/time.Duration(max(open.bytes, 1))
 		a.storedIndex.Store(a.state.Index)
+		if a.buffer.noteWriteBack(open.bytes, a.costPerKiB); a.buffer.overfull() {
+			a.buffer.drain(nil)
+		}
 	}
 	p := a.group.host.appliers
 	p.mu.Lock()
@@ -101,6 +105,12 @@ func (a *applier) writeBackNow() {
 	}
 }
 
+// storeAll goes before the applier writes to the store itself.
+func (a *applier) storeAll() {
+	a.writeBackNow()
+	a.buffer.drain(nil)
+}
+
 // wantWriteBack has the open batch written back before the applier is next released. The caller holds the mutex.
 func (a *applier) wantWriteBack() <-chan struct{} {
 	if a.wanted == nil {
@@ -109,7 +119,7 @@ func (a *applier) wantWriteBack() <-chan struct{} {
 	return a.wanted
 }
 
-// awaitWriteBack returns once the store has all that a group had applied before the call.
+// awaitWriteBack returns once a new view has all that a group had applied before the call.
 // It reports false if the host has no such group, or if it stops or the timeout passes first.
 func (h *Host) awaitWriteBack(g *group, timeout time.Duration) bool {
 	h.mu.RLock()
@@ -135,7 +145,7 @@ func (h *Host) awaitWriteBack(g *group, timeout time.Duration) bool {
 	return true
 }
 
-// hurry has an applier store all that it has been given. It waits for that, but not for an applier that is slow.
+// hurry has an applier write back all that it has been given. It waits for that, but not for an applier that is slow.
 func (p *appliers) hurry(ctx context.Context, a *applier) {
 	const timeout = 50 * time.Millisecond
 	p.mu.Lock()
@@ -159,6 +169,6 @@ func (p *appliers) release(a *applier) {
 		a.writeBackNow()
 		p.mu.Lock()
 	}
-	a.taken, a.leftOpen = false, a.open != nil
+	a.taken, a.leftOpen = false, a.open != nil || !a.buffer.Empty()
 	p.place(a)
 }
