@@ -22,8 +22,10 @@ type Buffer struct {
 	epoch uint64
 }
 
-// NewBuffer returns an empty buffer.
-func NewBuffer(store Store) *Buffer { return &Buffer{store: store, young: newLayer(0)} }
+// NewBuffer returns an empty buffer. It is quickest if the byte at kindAt tells the keys that are scanned from those that are not.
+func NewBuffer(store Store, kindAt int) *Buffer {
+	return &Buffer{store: store, young: newLayer(kindAt)}
+}
 
 // Bytes is about the memory of what has been written since the last Freeze.
 func (b *Buffer) Bytes() int {
@@ -63,7 +65,7 @@ func (b *Buffer) freezeIfWanted() {
 		return
 	}
 	if b.freezeWanted = false; b.frozen == nil && b.young.size() > 0 {
-		b.frozen, b.young = b.young, newLayer(len(b.young.byKey))
+		b.frozen, b.young = b.young, newLayer(b.young.kindAt)
 	}
 }
 

@@ -22,13 +22,14 @@ func everything(r kv.Reader) (pairs []string) {
 	return pairs
 }
 
-func drawShortKey(t *rapid.T) []byte {
-	return rapid.SliceOfN(rapid.ByteRange(0, 3), 1, 2).Draw(t, "key")
+func drawNearKey(t *rapid.T) []byte {
+	zeros := make([]byte, rapid.SampledFrom([]int{0, 0, 0, 39}).Draw(t, "zeros"))
+	return append(zeros, rapid.SliceOfN(rapid.ByteRange(0, 3), 1, 2).Draw(t, "key")...)
 }
 
 // compareReaders makes the same reads of both. Each may write in the middle of its scan.
 func compareReaders(t *rapid.T, readers [2]kv.Reader, meanwhile func(i int)) {
-	from, to, stops := drawShortKey(t), drawShortKey(t), rapid.SliceOfN(rapid.Custom(drawShortKey), 0, 6).Draw(t, "skips")
+	from, to, stops := drawNearKey(t), drawNearKey(t), rapid.SliceOfN(rapid.Custom(drawNearKey), 0, 6).Draw(t, "skips")
 	var seen [2][]string
 	for i, r := range readers {
 		r.Get(from, func(value []byte) { seen[i] = append(seen[i], fmt.Sprintf("got %x", value)) })
@@ -54,7 +55,7 @@ func compareReaders(t *rapid.T, readers [2]kv.Reader, meanwhile func(i int)) {
 func TestABufferIsAStoreThatLagsByWholeBatches(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		store, model := kv.NewMemory(), kv.NewMemory()
-		buffer, history := kv.NewBuffer(store), [][]string{nil}
+		buffer, history := kv.NewBuffer(store, rapid.IntRange(0, 2).Draw(t, "kind at")), [][]string{nil}
 		var batches [2]kv.Batch
 		var snapshots [][2]kv.Snapshot
 		write := func(change func(kv.Batch)) {
@@ -69,7 +70,7 @@ func TestABufferIsAStoreThatLagsByWholeBatches(t *testing.T) {
 		}
 		set := func(t *rapid.T) {
 			for range rapid.IntRange(1, 4).Draw(t, "keys") {
-				key, value := drawShortKey(t), drawValue(t)
+				key, value := drawNearKey(t), drawValue(t)
 				write(func(b kv.Batch) { b.Set(key, value) })
 			}
 		}
@@ -84,11 +85,11 @@ func TestABufferIsAStoreThatLagsByWholeBatches(t *testing.T) {
 				commit(t)
 			},
 			"delete": func(t *rapid.T) {
-				key := drawShortKey(t)
+				key := drawNearKey(t)
 				write(func(b kv.Batch) { b.Delete(key) })
 			},
 			"delete range": func(t *rapid.T) {
-				from, to := drawShortKey(t), drawShortKey(t)
+				from, to := drawNearKey(t), drawNearKey(t)
 				write(func(b kv.Batch) { b.DeleteRange(from, to) })
 			},
 			"freeze": func(*rapid.T) { buffer.Freeze() },
@@ -103,7 +104,7 @@ func TestABufferIsAStoreThatLagsByWholeBatches(t *testing.T) {
 				}
 			},
 			"read": func(t *rapid.T) {
-				key, value := drawShortKey(t), drawValue(t)
+				key, value := drawNearKey(t), drawValue(t)
 				write(func(kv.Batch) {})
 				compareReaders(t, [2]kv.Reader{batches[0], batches[1]}, func(i int) { batches[i].Set(key, value) })
 			},
@@ -129,7 +130,7 @@ func TestABufferIsAStoreThatLagsByWholeBatches(t *testing.T) {
 }
 
 func TestAHotKeyDoesNotFillABuffer(t *testing.T) {
-	buffer := kv.NewBuffer(kv.NewMemory())
+	buffer := kv.NewBuffer(kv.NewMemory(), 0)
 	for i := range 10_000 {
 		snapshot, batch := buffer.NewSnapshot(), buffer.NewBatch()
 		batch.Set([]byte("hot"), make([]byte, i%700))
@@ -145,7 +146,7 @@ func TestAHotKeyDoesNotFillABuffer(t *testing.T) {
 func TestSnapshotsOfABufferAreWholeAndCurrentWhileItDrains(t *testing.T) {
 	const counters, batches = 50, 20_000
 	store := kv.NewMemory()
-	buffer := kv.NewBuffer(store)
+	buffer := kv.NewBuffer(store, 0)
 	var committed atomic.Uint64
 	var others sync.WaitGroup
 	whileWriting := func(work func()) {

@@ -1,19 +1,22 @@
 package kv
 
 import (
+	"bytes"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/btree"
 )
 
 const (
 	// blockBytes of values are allocated at once, so that the collector has few objects to visit.
 	blockBytes = 32 << 10
-	// keyOverheadBytes is what a key takes in the map, the tree and the list of versions.
-	keyOverheadBytes = 160
+	// keyOverheadBytes is what a key takes in the map and the tree.
+	keyOverheadBytes = 64
 )
 
 // layer is the writes of some batches. Each write has a number, which rises with every commit and every scan
@@ -23,9 +26,13 @@ type layer struct {
 	bytes atomic.Int64
 
 	mu sync.Mutex
-	// byKey and ordered lead to each key's newest version, which keeps its place in versions.
-	byKey    map[string]int32
-	ordered  *btree.BTreeG[orderedKey]
+	// These lead to each key's newest version, which keeps its place in versions. A key whose hash is taken has the next free one.
+	// Most keys are never scanned, so each waits in unordered, under its kind, until a scan needs it in the tree.
+	byHash    map[uint64]int32
+	ordered   *btree.BTreeG[orderedKey]
+	unordered map[byte][]int32
+	kindAt    int
+
 	versions []version
 	ranges   []deletedRange
 
@@ -39,13 +46,14 @@ type layer struct {
 }
 
 type orderedKey struct {
-	key    string
+	key    []byte
 	newest int32
 }
 
 type version struct {
 	number uint64
-	value  []byte
+	// Only the newest has the key.
+	key, value []byte
 	// older is a place in versions, or -1. It is stale once every reader can see this version.
 	older  int32
 	exists bool
@@ -62,39 +70,82 @@ type deletedRange struct {
 	number   uint64
 }
 
-func newLayer(expectedKeys int) *layer {
+func newLayer(kindAt int) *layer {
 	const degree = 16
 	return &layer{
-		byKey: make(map[string]int32, expectedKeys), versions: make([]version, 0, expectedKeys), writing: 1,
-		ordered: btree.NewG(degree, func(a, b orderedKey) bool { return a.key < b.key }),
+		byHash: map[uint64]int32{}, unordered: map[byte][]int32{}, kindAt: kindAt, writing: 1,
+		ordered: btree.NewG(degree, func(a, b orderedKey) bool { return bytes.Compare(a.key, b.key) < 0 }),
 	}
 }
 
 func (l *layer) size() int { return int(l.bytes.Load()) }
 
+// find returns the place of a key's newest version, or else the hash under which to file it.
+func (l *layer) find(key []byte) (newest int32, freeHash uint64, known bool) {
+	for hash := xxhash.Sum64(key); ; hash++ {
+		if newest, known = l.byHash[hash]; !known || bytes.Equal(l.versions[newest].key, key) {
+			return newest, hash, known
+		}
+	}
+}
+
+// kindOf is zero for a key that is too short to have a kind.
+func (l *layer) kindOf(key []byte) byte {
+	if len(key) > l.kindAt {
+		return key[l.kindAt]
+	}
+	return 0
+}
+
+// ascend visits the places of the keys in [from, to). The caller holds the mutex.
+func (l *layer) ascend(from, to []byte, visit func(newest int32) bool) {
+	first, last := byte(0), byte(math.MaxUint8)
+	if min(len(from), len(to)) > l.kindAt && bytes.Equal(from[:l.kindAt], to[:l.kindAt]) {
+		first, last = l.kindOf(from), l.kindOf(to)
+	}
+	for kind := int(first); kind <= int(last) && len(l.unordered) > 0; kind++ {
+		for _, newest := range l.unordered[byte(kind)] {
+			l.ordered.ReplaceOrInsert(orderedKey{l.versions[newest].key, newest})
+		}
+		delete(l.unordered, byte(kind))
+	}
+	l.ordered.AscendRange(orderedKey{key: from}, orderedKey{key: to}, func(k orderedKey) bool { return visit(k.newest) })
+}
+
 func (l *layer) write(key, value []byte, exists bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if newest, known := l.byKey[string(key)]; known {
+	newest, freeHash, known := l.find(key)
+	if known {
 		l.replace(newest, value, exists)
 		return
 	}
-	added := orderedKey{string(key), int32(len(l.versions))}
-	l.versions = append(l.versions, version{l.writing, append(l.allocate(len(value)), value...), -1, exists})
-	l.byKey[added.key] = added.newest
-	l.ordered.ReplaceOrInsert(added)
-	l.bytes.Add(int64(keyOverheadBytes + len(key)))
+	both := append(append(l.allocate(len(key)+len(value)), key...), value...)
+	newest = l.addVersion(version{l.writing, both[:len(key):len(key)], both[len(key):], -1, exists})
+	l.byHash[freeHash], l.unordered[l.kindOf(key)] = newest, append(l.unordered[l.kindOf(key)], newest)
+	l.bytes.Add(keyOverheadBytes)
 }
 
 func (l *layer) replace(newest int32, value []byte, exists bool) {
 	old := l.versions[newest]
 	if old.number == l.writing && len(value) <= cap(old.value) { // No reader has pinned this number.
-		l.versions[newest] = version{l.writing, append(old.value[:0], value...), old.older, exists}
+		l.versions[newest] = version{l.writing, old.key, append(old.value[:0], value...), old.older, exists}
 		return
 	}
 	place := l.takeSpare(len(value))
-	l.versions[place], l.versions[newest] = old, version{l.writing, append(l.versions[place].value[:0], value...), place, exists}
+	l.versions[newest] = version{l.writing, old.key, append(l.versions[place].value[:0], value...), place, exists}
+	l.versions[place] = version{old.number, nil, old.value, old.older, old.exists}
 	l.replaced = append(l.replaced, replacedVersion{place, l.writing})
+}
+
+// addVersion doubles the list when it must. To let append grow it would leave five times its size as garbage.
+func (l *layer) addVersion(v version) (place int32) {
+	const versionBytes = 64
+	if l.bytes.Add(versionBytes); len(l.versions) == cap(l.versions) {
+		l.versions = slices.Grow(l.versions, len(l.versions)+1)
+	}
+	l.versions = append(l.versions, v)
+	return int32(len(l.versions) - 1)
 }
 
 // takeSpare returns the place of an unused version that has room for a value.
@@ -108,10 +159,7 @@ func (l *layer) takeSpare(length int) int32 {
 		*spare = (*spare)[:len(*spare)-1]
 		return place
 	}
-	const versionBytes = 48
-	l.bytes.Add(versionBytes)
-	l.versions = append(l.versions, version{value: l.allocate(room)})
-	return int32(len(l.versions) - 1)
+	return l.addVersion(version{value: l.allocate(room)})
 }
 
 // allocate returns an empty slice with so much room. A layer that stays small takes no block.
@@ -119,7 +167,7 @@ func (l *layer) allocate(room int) []byte {
 	if size := l.bytes.Add(int64(room)); room > blockBytes/4 || size < blockBytes {
 		return make([]byte, 0, room)
 	}
-	if len(l.block) < room {
+	if l.block == nil || len(l.block) < room {
 		l.block = make([]byte, blockBytes)
 	}
 	taken := l.block[:0:room]
@@ -133,8 +181,8 @@ func (l *layer) deleteRange(from, to []byte) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.ordered.AscendRange(orderedKey{key: string(from)}, orderedKey{key: string(to)}, func(k orderedKey) bool {
-		l.replace(k.newest, nil, false)
+	l.ascend(from, to, func(newest int32) bool {
+		l.replace(newest, nil, false)
 		return true
 	})
 	l.ranges = append(l.ranges, deletedRange{slices.Clone(from), slices.Clone(to), l.writing})
@@ -185,13 +233,18 @@ func (l *layer) writeTo(w Writer) {
 	for _, r := range l.ranges {
 		w.DeleteRange(r.from, r.to)
 	}
-	var key []byte
-	l.ordered.Ascend(func(k orderedKey) bool {
-		if key = append(key[:0], k.key...); l.versions[k.newest].exists {
-			w.Set(key, l.versions[k.newest].value)
-		} else {
-			w.Delete(key)
+	var newest []*version
+	for i := range l.versions {
+		if l.versions[i].key != nil {
+			newest = append(newest, &l.versions[i])
 		}
-		return true
-	})
+	}
+	slices.SortFunc(newest, func(a, b *version) int { return bytes.Compare(a.key, b.key) }) // The store finds a key's place faster from the one before.
+	for _, v := range newest {
+		if v.exists {
+			w.Set(v.key, v.value)
+		} else {
+			w.Delete(v.key)
+		}
+	}
 }

@@ -24,7 +24,7 @@ func (v *layerView) lookUp(key []byte) (found version, rangeEnd []byte, decided 
 	l := v.layer
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if newest, known := l.byKey[string(key)]; known {
+	if newest, _, known := l.find(key); known {
 		if found, decided = v.visible(newest); decided {
 			return found, nil, true
 		}
@@ -58,7 +58,7 @@ func (v *layerView) Scan(from, to []byte, visit func(key, value []byte) bool) {
 
 // SkipScan merges the layer's keys into those from under it.
 func (v *layerView) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
-	own, more := layerCursor{view: v, to: string(to)}, true
+	own, more := layerCursor{view: v, to: to}, true
 	own.seek(from)
 	var skippedTo []byte
 	step := func(key, value []byte) {
@@ -95,11 +95,10 @@ func (v *layerView) SkipScan(from, to []byte, visit func(key, value []byte) ([]b
 
 // layerCursor stands at one of the keys that exist in a view's own layer. It holds no lock between its steps.
 type layerCursor struct {
-	view       *layerView
-	to         string
-	key, value []byte
-	valid      bool
-	taken      []byte
+	view           *layerView
+	to, key, value []byte
+	valid          bool
+	next           []byte
 }
 
 func (c *layerCursor) seek(from []byte) {
@@ -107,18 +106,17 @@ func (c *layerCursor) seek(from []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.valid = false
-	l.ordered.AscendRange(orderedKey{key: string(from)}, orderedKey{key: c.to}, func(k orderedKey) bool {
-		if found, _ := c.view.visible(k.newest); found.exists {
-			c.key, c.value, c.valid = append(c.key[:0], k.key...), found.value, true
+	l.ascend(from, c.to, func(newest int32) bool {
+		if found, _ := c.view.visible(newest); found.exists {
+			c.key, c.value, c.valid = l.versions[newest].key, found.value, true
 		}
 		return !c.valid
 	})
 }
 
-// take returns the present key, which is valid until the next call, and moves on.
+// take returns the present key and value, and moves on.
 func (c *layerCursor) take() (key, value []byte) {
-	c.taken, value = append(append(c.taken[:0], c.key...), 0), c.value
-	c.seek(c.taken)
-	length := len(c.taken) - 1
-	return c.taken[:length:length], value
+	key, value, c.next = c.key, c.value, append(append(c.next[:0], c.key...), 0)
+	c.seek(c.next)
+	return key, value
 }

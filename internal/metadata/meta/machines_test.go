@@ -54,7 +54,7 @@ func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
 	for shard := uint32(1); shard <= loadShards; shard++ {
 		r := &replica{
 			settings: catalog.Settings{Shard: shard, Shards: loadShards, Granularity: time.Hour},
-			buffer:   kv.NewBuffer(store), prefix: binary.BigEndian.AppendUint64([]byte{'d'}, uint64(shard)<<32),
+			buffer:   kv.NewBuffer(store, 9), prefix: binary.BigEndian.AppendUint64([]byte{'d'}, uint64(shard)<<32),
 		}
 		r.machine = &shardMachine{
 			shard: catalog.NewShard(r.settings, kv.ReaderWithin(store, r.prefix)), watchers: &watchers{}, changedAt: &atomic.Uint64{},

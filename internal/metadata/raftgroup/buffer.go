@@ -38,7 +38,7 @@ type replicaBuffer struct {
 }
 
 func newReplicaBuffer(h *Host) *replicaBuffer {
-	return &replicaBuffer{Buffer: kv.NewBuffer(h.config.Store), host: h, draining: flow.NewSemaphore(h.rt, 1)}
+	return &replicaBuffer{Buffer: kv.NewBuffer(h.config.Store, slotPrefixBytes), host: h, draining: flow.NewSemaphore(h.rt, 1)}
 }
 
 // noteWriteBack takes the bytes of a batch's commands, and what its write-back has cost.
