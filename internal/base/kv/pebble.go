@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// The memtables' memory comes out of the cache's.
-	memTableBytes   = 32 << 20
-	cacheBytes      = 176 << 20
+	memTableBytes   = 64 << 20
+	cacheBytes      = 256 << 20
 	bloomBitsPerKey = 10
 )
 
@@ -40,7 +39,7 @@ func OpenPebble(path string, splitPoints SplitPoints, logger *slog.Logger) (Stor
 		CacheSize:                   cacheBytes,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       48,
-		LBaseMaxBytes:               4 * memTableBytes,
+		LBaseMaxBytes:               2 * memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{logger},
 		// Pebble would retry a failed flush or compaction for ever, and block all commits meanwhile.

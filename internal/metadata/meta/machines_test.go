@@ -41,6 +41,7 @@ func timeOfRound(round int) time.Time { return loadBegins.Add(time.Duration(roun
 // replica is a shard's machine without Raft. Each round is one entry of its log.
 type replica struct {
 	settings catalog.Settings
+	store    kv.Store
 	buffer   *kv.Buffer
 	prefix   []byte
 	machine  *shardMachine
@@ -54,7 +55,7 @@ func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
 	for shard := uint32(1); shard <= loadShards; shard++ {
 		r := &replica{
 			settings: catalog.Settings{Shard: shard, Shards: loadShards, Granularity: time.Hour},
-			buffer:   kv.NewBuffer(store, 9), prefix: binary.BigEndian.AppendUint64([]byte{'d'}, uint64(shard)<<32),
+			store:    store, buffer: kv.NewBuffer(store, 9), prefix: binary.BigEndian.AppendUint64([]byte{'d'}, uint64(shard)<<32),
 		}
 		r.machine = &shardMachine{
 			shard: catalog.NewShard(r.settings, kv.ReaderWithin(store, r.prefix)), watchers: &watchers{}, changedAt: &atomic.Uint64{},
@@ -67,8 +68,11 @@ func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
 var checker Server
 
 func (r *replica) apply(firstRound int, entries [][]byte) {
-	batch := r.buffer.NewBatch()
-	r.machine.SetUnheard(len(entries) > 1)
+	follows, newBatch := len(entries) > 1, r.buffer.NewBatch
+	if r.machine.SetUnheard(follows); follows {
+		newBatch = r.store.NewBatch
+	}
+	batch := newBatch()
 	keys := kv.WriterWithin(batch, r.prefix)
 	for i, command := range entries {
 		mustDecode(checker.checkCommand(r.settings.Shard, command))

@@ -9,17 +9,17 @@ import (
 	"fernhill.example/quarry/internal/base/kv"
 )
 
-// A group under a steady load changes the same records again and again, and the log makes all that durable. So its
-// batches go into a buffer in memory, which views read too. That is drained into the store at each checkpoint, when it
-// has used up its share of the host's memory, and when the load ends. Other groups write straight to the store.
+// A leader under a steady load writes the same records back for every reader, though the log makes them durable. So its
+// batches go into a buffer in memory, which views read too. That is drained into the store at each checkpoint, when it has used
+// up its share of the host's memory, and when the load ends. A follower's long runs gain nothing by it, and go straight to the store.
 const (
 	// A load is steady if it has lasted for loadWindow, and would fill a segment of the log within segmentTime.
 	loadWindow, segmentTime = time.Second, time.Hour
-	// bufferingLasts bridges a follower's delays.
+	// bufferingLasts bridges the pauses of a load.
 	bufferingLasts = 3 * time.Second
 	// A store that takes longer than slowCostPerKiB must slow its proposers down, and a buffer would hide it from them.
 	slowCostPerKiB = time.Millisecond
-	// All buffers together hold about this many times the bytes of a segment.
+	// If a host leads all its groups, their buffers hold about this many times the bytes of a segment.
 	bufferedSegments = 2
 )
 
@@ -32,7 +32,7 @@ type replicaBuffer struct {
 	// until is the moment at which the buffering ends, unless the load goes on.
 	until atomic.Int64
 
-	// The applier counts the bytes of commands that it has applied since windowBegan.
+	// The applier counts the bytes of commands that it has applied for proposers since windowBegan.
 	windowBegan time.Duration
 	windowBytes int64
 }
@@ -41,10 +41,9 @@ func newReplicaBuffer(h *Host) *replicaBuffer {
 	return &replicaBuffer{Buffer: kv.NewBuffer(h.config.Store, slotPrefixBytes), host: h, draining: flow.NewSemaphore(h.rt, 1)}
 }
 
-// noteWriteBack takes the bytes of a batch's commands, and what its write-back has cost.
-func (b *replicaBuffer) noteWriteBack(bytes int, costPerKiB time.Duration) {
+// noteWriteBack takes what a write-back has cost.
+func (b *replicaBuffer) noteWriteBack(costPerKiB time.Duration) {
 	now := b.host.rt.Elapsed()
-	b.windowBytes += int64(bytes)
 	if lasted := now - b.windowBegan; lasted >= loadWindow {
 		if b.windowBytes*int64(segmentTime/lasted) >= b.host.config.SegmentBytes && costPerKiB < slowCostPerKiB {
 			b.until.Store(int64(now + bufferingLasts))

@@ -38,18 +38,16 @@ func TestCheckpointsKeepTheLogOfWhatIsBuffered(t *testing.T) {
 
 func TestSnapshotsAreSentFromABufferAndInstalledOverOne(t *testing.T) {
 	play(t, 3, func(c *cluster) {
-		leader := c.settle(c.nodes...)
-		follower := c.without(leader)[0]
-		for range 3 {
-			c.buffer(leader)
-			c.sleep(500 * time.Millisecond)
-		}
-		c.isolate(follower)
-		c.save(leader, 300, 100)
+		former := c.settle(c.nodes...)
+		c.buffer(former)
+		c.isolate(former)
+		leader := c.settle(c.without(former)...)
+		c.save(leader, 100, 100)
+		c.buffer(leader)
 		c.network.Heal()
 		c.until("a snapshot", func() bool {
-			c.save(c.settle(c.without(follower)...), 1, 20)
-			return follower.machines > 1
+			c.save(c.settle(c.without(former)...), 1, 20)
+			return former.machines > 1
 		})
 		c.converge(c.nodes...)
 	})

@@ -92,7 +92,7 @@ func (a *applier) writeBackNow() {
 		open.batch.Commit()
 		a.open, a.costPerKiB = nil, (rt.Elapsed()-began)<<10/time.Duration(max(open.bytes, 1))
 		a.storedIndex.Store(a.state.Index)
-		if a.buffer.noteWriteBack(open.bytes, a.costPerKiB); a.buffer.overfull() {
+		if a.buffer.noteWriteBack(a.costPerKiB); a.buffer.overfull() {
 			a.buffer.drain(nil)
 		}
 	}
