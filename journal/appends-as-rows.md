@@ -40,7 +40,7 @@ A leader writes back for every reader, so Pebble got a hot entry a hundred times
 overwrites in place, and reach Pebble as one sorted batch at a checkpoint. It lies under the state machine, so queries, snapshots and `fsck` needed no change, and a crash leaves a prefix of the batches, as before.
 
 - **Followers gained nothing** (5.7 µs without it and 5.9 with it; 5.0 and 5.0). Their runs of a second already store a file once. So only leaders buffer, which takes a third of the memory.
-- **Buffers on all replicas, with a cache of 192 MiB, failed `make test-memory`** at 1,040 MiB. The cache now has 160.
+- **Buffers on all replicas, with a cache of 192 MiB, failed `make test-memory`** at 1,040 MiB. The cache now has 160, and Pebble 200 instead of 256.
 - **Buffering always** failed three tests of overload: it hid a slow store from the proposers. A group now buffers only after a second of steady load on a store that keeps up.
 - *Wrong guess:* that one B-tree with the keys' first 40 bytes inline would beat a map beside a tree. It took 9.8 µs against 9.3. Now a key enters the tree only when a scan needs its kind.
 - Considered: entries that stay decoded and are stored only at a swap. Views and snapshots would need versions of decoded entries, and [the collector choked](the-stall-at-210-seconds.md#the-collector) on those.

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	memTableBytes   = 64 << 20
-	cacheBytes      = 256 << 20
+	// The memtables' memory comes out of the cache's.
+	memTableBytes   = 48 << 20
+	cacheBytes      = 200 << 20
 	bloomBitsPerKey = 10
 )
 
@@ -39,7 +40,7 @@ func OpenPebble(path string, splitPoints SplitPoints, logger *slog.Logger) (Stor
 		CacheSize:                   cacheBytes,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       48,
-		LBaseMaxBytes:               2 * memTableBytes,
+		LBaseMaxBytes:               3 * memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{logger},
 		// Pebble would retry a failed flush or compaction for ever, and block all commits meanwhile.
