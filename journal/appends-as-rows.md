@@ -18,13 +18,21 @@ side by side on four cores of a machine whose other cores were busy too. Two run
 | with less allocation, and a larger cache | | 11.0, 5.0 | 5.9, 4.4 | 995, 634 | 90 |
 | with a buffer too | 9.3, 4.1 | 8.8, 5.0 | 5.9, 4.4 | 1,644, 1,193 | 90 |
 
-CLUSTER
+In the last row followers buffer too, and the first run has the first version of the buffer.
+
+All of them together were timed on a quiet machine of 32 cores, alternately, with `bench appends --quick --rate 200000 --batch 256 --duration 30s`. **Every run was overloaded,** with a p99 of 3 s,
+so this shows capacity and no settled rate. The runs that were to time the buffer alone there ran out of time.
+
+| | without these changes | with them |
+|---|---|---|
+| appends a second that got through | 126,800, 126,700, 124,000 | 149,300, 167,300, 148,400 |
+| meta nodes, µs an append | 74, 71, 74 | 58, 51, 59 |
 
 ## Rows are only an encoding
 
 `Batch.Encode` sends the first of some alike appends whole, and each further one as its differences (`catalog/rows.go`). A shard changes the first in place, row by row, and hands it to
 `Shard.change`. So conditions, expiry, order and receipts exist once, and a gateway still builds ordinary commands. A lone append stays a `Change`. A test sets each field by reflection,
-so a new field cannot get lost in a row. Rows save little in applying. Their gain is in what carries the log: TLS, the write-ahead log, witnesses, and less than half as many checkpoints.
+so a new field cannot get lost in a row. Rows save little in applying. Their gain should be in what carries the log, which was not timed alone: TLS, the write-ahead log, and less than half as many checkpoints.
 
 Considered: a second type for appends, with flat tables of its own. The skeleton takes 0.3 µs, but every rule would be written twice. Also packed columns of protobuf, which cost more than a `Change` for
 the one or two appends that a large cluster has for a shard.
@@ -47,7 +55,8 @@ overwrites in place, and reach Pebble as one sorted batch at a checkpoint. It li
 
 ## What is left
 
-**The aim of 10 µs was missed.** A leader's profile now has no peak: cache misses while finding the name and the entry are 15 %, writing into the buffer 15 %, Pebble's background work 11 %, and the receipts' index 7 %.
+**The aim of 10 µs was missed.** By the first table, three replicas went from 26 to 19 µs on the busy machine. A leader's profile, taken with the single B-tree, has no peak:
+finding the name and the entry is 13 %, writing into the buffer 17 %, Pebble's background work 11 %, and the receipts' index 7 %.
 Staged extents and receipts still reach Pebble once, and a dead page leaves a tombstone there. Next, in this order: one record for a name and its entry in the cache, prefetched for all rows of an entry;
 longer pages for staged extents; reusing a buffer's blocks; and receipts in plain files, which snapshots would have to carry.
 
