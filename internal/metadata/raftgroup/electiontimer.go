@@ -49,6 +49,11 @@ func (t *electionTimer) voted(now int) {
 // committed ends the backoff. An election alone does not, as its winner may be too slow to lead.
 func (t *electionTimer) committed() { t.failures = 0 }
 
+// refused is for an election that has had all its answers. More time would not help it, and the replicas must stay in contact to say why they wait.
+func (t *electionTimer) refused(now int) {
+	t.deadline, t.voteDeadline = min(t.deadline, now+electionTicks+1), 0
+}
+
 // retrySoon is for a campaign that has probably failed, so that there is
 // nothing to wait a whole timeout for.
 func (t *electionTimer) retrySoon(now int) {

@@ -23,6 +23,8 @@ const (
 	sealPause = 250 * time.Millisecond
 	// sealPatience is how long a candidate waits for the whole panel, before it counts stores that have no point.
 	sealPatience = 500 * time.Millisecond
+	// longestRise bounds how far one seal moves a term. A removed meta node can forge one, and no election could follow the last term.
+	longestRise = 1024 * TermLeap
 )
 
 // sealing is a candidate's round of seals in one term.
@@ -60,7 +62,9 @@ func (g *group) sealed(vouched bool) bool {
 		return true
 	}
 	if g.heardAll() {
-		e.unsealed = g.explainUnsealed(quorum)
+		if e.unsealed = g.explainUnsealed(quorum); e.unsealed.Witness != "" && e.sealing.unheard == 0 {
+			g.timer.refused(g.ticks)
+		}
 	}
 	return false
 }
@@ -195,7 +199,7 @@ func (h *Host) HearSeal(seal *timeline.Seal) {
 // outranked moves on to a later term. The replica soon asks for pre-votes, which disturbs no rival that has won.
 func (g *group) outranked(term uint64) {
 	g.logger.Info("a store is sealed with a later term", "term", g.known.term, "sealed", term)
-	g.step(toRaftMessage(g.self, g.self, &Message{Type: int32(raftpb.MsgHeartbeatResp), Term: min(term, maxCounter)}))
+	g.step(toRaftMessage(g.self, g.self, &Message{Type: int32(raftpb.MsgHeartbeatResp), Term: min(term, g.known.term+longestRise)}))
 	g.drain()
 	g.timer.retrySoon(g.ticks)
 }
