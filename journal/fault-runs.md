@@ -1172,3 +1172,23 @@ A model that wrote neither change reviewed both. No run was repeated or left out
 
 The held frame was only read, for crashes around both fsyncs, new segments, large frames, votes, replaced entries, full disks and older marks. That found no fault.
 Moves of members and recoveries with a bare majority were only read too.
+
+## A review of the tails, the seals and the early time check
+
+A model that wrote none of that code read it, and wrote a test for each suspicion. Each of these failed before its fix.
+
+| found | cause | test |
+|---|---|---|
+| A read showed a change of rules that the panel lacked | Every command but a change passed for an append to another file, as a missing change reads as an append. The steps of renames and links did too. Now only listed kinds let a read pass | `TestAReadShowsNoChangeOfRulesThatThePanelLacks`, `TestOnlyCommandsThatCannotTouchItsFileLeaveAReadUnaffected` |
+| A removed meta node's key and one store stopped a shard even after that store was excluded | A forged seal moved the replicas to the last term. One seal now moves a term by 2^30 at most | `TestAForgedSealDoesNotUseUpAGroupsTerms` |
+| A shard whose fork only the tails showed stopped rightly, but the status blamed the network | Each refused election doubled the next timeout, until the replicas lost contact. A refusal no longer counts as a timeout | `TestAForkThatOnlyTheTailsShowIsRecognizedThoughItsLogIsGone` |
+
+The first form of the first fix failed `TestAReadWaitsForTheWritesToItsOwnFileAlone`, as reads then waited for `forget_transaction`. The fix was changed, and the test was not.
+
+| code | `TestSeeds` | `TestLastMoment` | failures |
+|---|---|---|---|
+| 19ab6ee6 | 120 seeds from 880001 | 120 from 890001 | none, so the simulation misses all three |
+| with the fixes | 100 from 881001 | 100 from 891001 | none |
+
+Only read, and found right: torn and wrapped rings, full disks, large entries, changes of the panel, older folders, the tails' cipher and secret, and the time check.
+No test resumes a leader from memory within one term, since the rig's snapshot of a machine restarts it. A store that is down when it leaves a panel may keep its last tail, and so its ring.

@@ -29,7 +29,9 @@ func TestAReadShowsNoChangeOfRulesThatThePanelLacks(t *testing.T) {
 		rules := []*entry.Rule{{Bucket: "default", Expiry: &entry.Expiry{Ttl: int64(time.Hour)}}}
 		adoption := &entry.RuleSet{Revision: 9, Rules: rules, Followed: true}
 		adoption.Unannounced = []*entry.RuleChange{{Bucket: "default", Revision: 9, Rules: rules, Existing: []string{""}}}
-		c.Runtime.Go(func() { c.Meta.Commit(ctx, 1, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: adoption}}) })
+		c.Runtime.Go(func() {
+			c.Meta.Commit(ctx, 1, &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: adoption}})
+		})
 		c.Sleep(200 * time.Millisecond)
 
 		brief, cancel := c.Runtime.WithTimeout(ctx, time.Second)
