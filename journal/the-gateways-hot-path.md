@@ -47,6 +47,7 @@ At 50,000 a second, one figure for each run. Each row includes those above it.
   The three changes of that row were not timed apart.
 - **Threads by the load** were [tried before](the-gateways-cpu.md#fewer-threads), and failed when a load started at its full rate. Now an idle gateway keeps all threads, full ones grow by half
   within 25 ms, and they shrink only once a second. None of these six runs had a failure.
+- **The line's mutex** is taken twice for an append on a kept connection, and no longer three times. All three were 3.8 % of the profile at 100,000 a second. The gain was not timed.
 - **S3** keeps the signing keys of good signatures. `BenchmarkSignature` takes 5.2 µs and 32 allocations instead of 8.8 and 63.
 - **The driver** reuses its goroutines, and makes raw socket calls. It takes 45 to 50 µs a request. The old one took 60, but in one run that was overloaded, so the gain is not known.
 
@@ -74,4 +75,7 @@ The aims were 5.2 ms and 565 µs at 5,000 a second, and 9 ms and 125 µs at 50,0
 At 100,000 a second the 22 cores were overloaded, and a quarter of the appends failed. The gateway then runs on all 16 threads again, at over 100 µs.
 A surge from 80,000 to twice that got 77,000 a second through, but its refusals had a p99 of 2.4 s: the load was not settled before it, and a refusal still costs most of what an append does.
 
-The next step is to keep a request on one core: several gateways of four threads each on a large machine, or loops within one that each own their connections, limits and line.
+One ordered writer with 64 in flight got 8,853, 11,923 and 11,309 records a second, in turn with 8,401, 8,750 and 9,713 before this work and the two rounds. That was on five cores
+of a very busy machine, and is far from twice the rate. Appends through HTTPS and S3 share the changed code, but were not timed from end to end.
+
+The next step, which is untried, is to keep a request on one core: several gateways of four threads each on a large machine, or loops within one that each own their connections, limits and line.
