@@ -66,5 +66,11 @@ in the 100 s that it was given, so `TestABareMajorityOutlivesRestarts` looks at 
 - A store that was not sealed may hold a point of the forked replica, of which no client has heard. It then stops the group until `quarry recover`, as after [resumed machines](bugs/resumed-meta-nodes-mislead-stores.md).
   That takes a whole machine that goes back, a second replica that lags, a third that is away, and that store.
 - The model has one register for the panel, which never goes back, one stale disk at a time, and no changes of members.
-- Four restarted replicas of five are a quorum without any vouching, and ask only most of the panel. So two machines that go back with a witness can still [lose a write](../docs/known-issues.md#lost-writes).
-  Asking the whole panel whenever the confirmed voters are no majority and a voter is missing should end that. But five machines would then stay down after a power cut that one of them does not survive.
+- A machine that resumes from a snapshot of its memory, with its store, looks as if it had never restarted. If the only other machine with the write is down, the rest cannot be told from a sound cluster
+  that has lost that machine. This was found by reading, and has no test.
+
+## Four of five need the whole panel too
+
+Four restarted replicas of five are a quorum without any vouching, and asked only most of the panel. So two machines that went back with a witness lost a write, while its third replica and its other witness were down
+(`TestFourOfFiveLoseNothingThoughTwoMachinesAndAStoreHaveForgotten`). There is now one rule for both sizes: a majority that rests on restarted replicas needs either every voter or every store of the panel.
+The price: after a power cut that a meta node and a store of its panel do not survive, the group waits until one is back, the meta node even on an empty folder. The model does not have this rule, as its panel never goes back.

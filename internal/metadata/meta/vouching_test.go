@@ -11,7 +11,6 @@ import (
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -183,9 +182,8 @@ func TestABareMajorityLosesNothingThoughAStoreHasForgottenToo(t *testing.T) {
 	}
 }
 
-// Four restarted replicas of five are a quorum, so they need no vouching, and most of the panel is enough for them.
+// Four restarted replicas of five need no vouching, but most of the panel is not enough for them either.
 func TestFourOfFiveLoseNothingThoughTwoMachinesAndAStoreHaveForgotten(t *testing.T) {
-	knownbug.Open(t, "two-of-five-forget-with-a-witness")
 	t.Parallel()
 	rig.Play(t, fiveReplicas, func(c *rig.Cluster) {
 		forgetful, lagging := []string{"meta-2", "meta-3"}, []string{"meta-4", "meta-5", "store-3"}

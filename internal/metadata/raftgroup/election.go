@@ -168,10 +168,11 @@ func (g *group) countVotes() {
 	if !e.witnessed && !g.panelConsents() {
 		return
 	}
-	if g.leapsFirst(bare) {
+	whole := g.needsWholePanel()
+	if whole && !g.wholePanelAnswers() || g.leapsFirst(bare) {
 		return
 	}
-	if !g.sealed(bare) {
+	if !g.sealed(whole) {
 		return
 	}
 	if e.vouched = nil; bare {

@@ -48,10 +48,18 @@ func (g *group) isVouchedFor() bool {
 		return g.recoveryState != Empty && isQuorum(voters, g.inContact) && g.accepted.until-g.host.rt.Elapsed() <= AcceptanceLife-recoveryPatience
 	}
 	vouched := g.vouchedVoters()
-	return 2*len(vouched) > len(voters) && slices.Contains(vouched, g.self) && g.wholePanelAnswers()
+	return 2*len(vouched) > len(voters) && slices.Contains(vouched, g.self)
 }
 
-// wholePanelAnswers spares a leap whose seals could not be enough. If a store is missing, it has the witnesses asked again.
+// needsWholePanel reports whether a missing voter and a single store may be all that know of an acknowledged write.
+// That is so whenever the majority rests on restarted replicas, since any of them may have gone back with a store.
+func (g *group) needsWholePanel() bool {
+	voters := g.known.members.voters
+	return g.history.GetPanel() != nil && g.acceptedRecoveries() == 0 && !isConfirmedMajority(voters, g.election.granted) &&
+		len(g.votersWith(func(grant) bool { return true })) < len(voters)
+}
+
+// wholePanelAnswers spares a campaign whose seals could not be enough. If a store is missing, it has the witnesses asked again.
 func (g *group) wholePanelAnswers() bool {
 	if t := g.host.freshWitnessReport(); t != nil && g.isWholePanel(t.Witnesses) {
 		return true
