@@ -1163,3 +1163,16 @@ The one wait that stays was placed by this check's author, and has had no second
 
 **`TestTheRepackerGetsItsWorkDoneOnASlowLink` is as strict as before.** It has the same 128 MiB from the same seed, the same 20 Mbit/s and the same ten minutes. That the
 largest count of extents is at most four says the same as that each is. It has lost its mark as a known bug, so it must now pass.
+
+## A second check of the tests that the tails changed
+
+Another model that wrote none of them read the changes of 75269ea6, 5de21812 and 5b74f102. bab49146, 0edf1c39 and 982b3bc6 replace no test.
+
+| test | verdict |
+|---|---|
+| `TestAnyMajorityOfTheStoresKnowsOfAnAcknowledgedChange`, `TestWholeMachinesThatGoBackByAMomentDenyNoWrite` | As strict about what is promised. Both fail if leaders ignore the tails |
+| `TestWhatWasReadDoesNotVanishWhenWholeMachinesGoBack` | It fails then too. It was looser until [the first check](#the-check-of-the-last-four-sections) mended it |
+| `TestOneFailedCallLeavesNoStoreUntold` | As strict. Its fault now hits the ring, so it tests that the stores fall back on positions |
+| `TestTwoOldFoldersCatchUpUnlessTheThirdLags` | The same checks, on the same standstill |
+| `TestAForkIsRecognizedThoughItsLogIsGoneBeforeItMeetsAStore` | The same checks, but it left out what is now the usual case: a fork that only tails show. `TestAForkThatOnlyTheTailsShowIsRecognizedThoughItsLogIsGone` adds that, and [found a bug](fault-runs.md#a-review-of-the-tails-the-seals-and-the-early-time-check) |
+| `copyWitnessRecords` | As strict, as the stores forget their rings altogether |
