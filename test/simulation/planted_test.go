@@ -171,7 +171,7 @@ func plantedBugs() []plantedBug {
 		{"the marks never rise", wrongAnswer + `|` + wrongFolders, []edit{
 			{"metadata/raftgroup/marks.go", "if len(records) == 0 {", "if true {"},
 		}},
-		{"a change is acknowledged before the stores know", wrongAnswer + `|` + wrongFolders, []edit{
+		{"a change is acknowledged before the stores know", wrongAnswer + `|` + lastMoment, []edit{
 			{"metadata/meta/witnessed.go", "if !waits {", "if waits {\nresult, waits = c.Response, false\n}\nif !waits {"},
 		}},
 		{"stores forget what they have witnessed", wrongAnswer + `|` + wrongFolders, []edit{
