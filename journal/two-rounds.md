@@ -41,14 +41,19 @@ So the median fell by 36 %, and not by half. Up to 5 ms of what is left is the g
 With 10 ms added to each of the stores' fsyncs, 200 appends a second had a median of 45 ms before, and 36 ms with one fsync of the ring at a time, on a busy machine. With overlapping ones it was 23.7 ms, with a p99 of 48.5,
 and reads took 2.6 ms, as they do without the delay. Each is a single run.
 
+The seal's fsync does not show in a failover. At 20,000 appends a second, a killed meta node paused writes for 96, 47, 167, 195, 171 and 179 ms, and for 62, 54, 174, 204, 179 and 183 ms before.
+On five cores and a disk shared with other tests, three runs at 2,000 a second paused for 0.17, 7.3 and 1.2 s. The last two had medians of 1.8 and 0.3 s, which points to the disk, but their cause was not found.
+
 ## Wrong guesses
 
 - I expected the model to need the rule that a tail holds only commands, and that its position is of the leader's term. It holds without either (45 and 0.8 million states). They stay because they keep the code small.
 - The first model of reads let a store agree once a quorum had the leader's own entries. Spin showed a stale read in 3,000 states: those entries need not be committed yet.
-- The ring's first reader looked for the checksum at the wrong end, and so found no record. Only two scripted tests noticed, and no simulation, as none went back by as little as one write. `TestLastMoment` does, and catches each of four planted bugs within six seeds.
+- The ring's first reader looked for the checksum at the wrong end, and so found no record. Only two scripted tests noticed, and no simulation, as none went back by as little as one write. `TestLastMoment` does, and catches each of four planted bugs within seven seeds.
+- The first test of whether a write concerns a read took every command that is no change for an append to another file, as the verb of an append is zero. A review found that.
 
 ## What remains
 
+- Half the merging pace, and a cadence only from commits of 3.5 ms on, should gain about 1 ms in the production shape for 5 % more CPU. Those values were not timed, and the cadence pays on [small machines](small-machines.md), so both are as they were.
 - The root group has no tails, and its edits take a round more.
 - A read of a file with several names, a listing, and any read beside a write other than an append still wait for the shard's writes in flight.
 - [Resumed meta nodes can still mislead a minority](bugs/resumed-meta-nodes-mislead-stores.md) with a committed position.
