@@ -178,7 +178,7 @@ func plantedBugs() []plantedBug {
 			{"storage/store/witness_save.go", "if w.saved[file] >= changes {", "if w.saved[file] >= changes || true {"},
 		}},
 		{"a new leader ignores the tails", wrongAnswer + `|` + lastMoment, []edit{
-			{"metadata/raftgroup/election.go", "if !g.sealed() {", "if false {"},
+			{"metadata/raftgroup/election.go", "if !g.sealed(whole) {", "if false {"},
 		}},
 		{"a tail is not saved", wrongAnswer + `|` + lastMoment, []edit{
 			{"storage/store/witness_save.go", "case answer.TailsUnsaved && w.saveInRing(ctx, changes) == nil:", "case answer.TailsUnsaved:"},
