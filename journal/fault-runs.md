@@ -1192,3 +1192,23 @@ The first form of the first fix failed `TestAReadWaitsForTheWritesToItsOwnFileAl
 
 Only read, and found right: torn and wrapped rings, full disks, large entries, changes of the panel, older folders, the tails' cipher and secret, and the time check.
 No test resumes a leader from memory within one term, since the rig's snapshot of a machine restarts it. A store that is down when it leaves a panel may keep its last tail, and so its ring.
+
+## A storm of repair scans
+
+On 284ed258, seed 45 of `TestReshaping` **failed**: meta-2 made 26,061 steps for 202 requests, one over its budget. Each step was counted by its stack. There was no loop.
+Two power cuts within five seconds left every open slab in doubt, and after the second meta-2 led all groups. Each store that came back began a new scan of each shard.
+A scan visited its slabs store by store, and each visit asked every shard that may name them and committed fences there. Each such read costs a call to a quorum of the panel.
+
+A scan now gathers the slabs of several stores, up to 256 or one page, for one visit (`TestAScanAsksAboutTheOpenSlabsOfAllStoresAtOnce`, which fails without that).
+Any change gives a seed another history, so the change was switched on in the middle of the failing one:
+
+| gathering from | meta-2's steps up to 28.36 s | its looks at what the shards hold, from 27.8 s | result |
+|---|--:|--:|---|
+| never | 26,061 | 51 | failed |
+| 27.8 s, after the second cut | 24,516 | 9 | **failed** at 29.17 s |
+| 23.9 s, after the first cut | 19,354 | 1 | passed, with over 70 % of a budget used |
+
+The last row's history differs from 23.9 s on, so only the second compares like with like. A scan still reads one page for each store, and a run of power cuts can still come near the budget.
+The limit, the workload and the seed are unchanged. `TestASilentShardLeavesNoOtherOpenSlabUnfenced` has a second case, as its few slabs now fit in one visit.
+
+`TestPlantedBugs` failed too, as the line on which "a new leader ignores the tails" is planted had changed. The same bug is planted on the new line.

@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -46,12 +47,20 @@ func isFenced(c *rig.Cluster, slab *catalog.Slab) bool {
 
 // The scan first meets a slab that the stopped shard may name, and only then those that have lost a copy.
 func TestASilentShardLeavesNoOtherOpenSlabUnfenced(t *testing.T) {
+	t.Run("in one visit", func(t *testing.T) { fenceBesideASilentShard(t, 0) })
+	t.Run("in a later visit", func(t *testing.T) { fenceBesideASilentShard(t, 256) })
+}
+
+func fenceBesideASilentShard(t *testing.T, moreSoundSlabs int) {
 	rig.Play(t, rig.Shape{Metas: 3, Shards: 2, Stores: 6}, func(c *rig.Cluster) {
 		session := startSession(c)
 		open := func(kind catalog.SlabKind, stores ...string) *catalog.Slab {
 			return openEmptySlab(c, kind, session.Holder(), session.OpenSerial(), stores...)
 		}
 		sound := open(catalog.SlabKind_SLAB_KIND_STAGING, threeStores...)
+		for range moreSoundSlabs {
+			open(catalog.SlabKind_SLAB_KIND_STAGING, threeStores...)
+		}
 		pack := open(catalog.SlabKind_SLAB_KIND_PACK, "store-4", "store-5", "store-6")
 		staging := open(catalog.SlabKind_SLAB_KIND_STAGING, "store-4", "store-5", "store-6")
 		stopSecondShard(c)
@@ -60,6 +69,23 @@ func TestASilentShardLeavesNoOtherOpenSlabUnfenced(t *testing.T) {
 		c.Start("store-4")
 		c.Until("the fences", 2*time.Minute, func() bool { return isFenced(c, pack) && isFenced(c, staging) })
 		c.Check(!isFenced(c, sound), "a slab with all its copies was fenced")
+	})
+}
+
+func TestAScanAsksAboutTheOpenSlabsOfAllStoresAtOnce(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
+		session := startSession(c)
+		first := openEmptySlab(c, catalog.SlabKind_SLAB_KIND_PACK, session.Holder(), session.OpenSerial(), threeStores...)
+		second := openEmptySlab(c, catalog.SlabKind_SLAB_KIND_PACK, session.Holder(), session.OpenSerial(), "store-4", "store-5", "store-6")
+		together := false
+		c.Overhear = func(_ string, request, _ rpc.Message) {
+			ask, _ := request.(*meta.AskRequest)
+			for _, query := range ask.GetQueries() {
+				ids := query.GetHolds().GetIds()
+				together = together || slices.Contains(ids, first.Id) && slices.Contains(ids, second.Id)
+			}
+		}
+		c.Until("one question about both slabs", time.Minute, func() bool { return together })
 	})
 }
 

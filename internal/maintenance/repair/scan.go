@@ -11,8 +11,8 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// passedOverAtOnce bounds one call to a store, and one commit.
-const passedOverAtOnce = 256
+// slabsAtOnce bounds one call to a store, and one commit.
+const slabsAtOnce = 256
 
 // scan is one comparison of a shard with the stores. Its work grows with the copies
 // that are in doubt or have to move, and not with the others.
@@ -22,6 +22,8 @@ type scan struct {
 	// examined holds, by store, the bins whose slabs were examined. All other slabs are whole.
 	examined  map[string]*entry.BinSet
 	restripes restripePlan
+	// gathered are slabs of several stores that wait for one visit, as each visit may ask every shard and commit in it.
+	gathered []*catalog.Slab
 	// shardSilent says that open slabs cannot be examined. Each further try would wait for the shard again.
 	shardSilent bool
 	// passedOver are the open slabs that were met since.
@@ -54,6 +56,7 @@ func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64)
 			return nil, err
 		}
 	}
+	s.visitGathered(ctx)
 	for _, node := range stores {
 		if err := cmp.Or(s.planDrain(ctx, node), s.planGiving(ctx, node.Name)); err != nil {
 			return nil, err
@@ -71,11 +74,21 @@ func (s *scan) examineBins(ctx context.Context, store string, bins entry.BinSet)
 		return nil
 	}
 	err := s.EachPageOn(ctx, s.shard, store, bins, func(slabs []*catalog.Slab) error {
-		s.visit(ctx, slices.DeleteFunc(slabs, s.wasExamined))
+		if slabs = slices.DeleteFunc(slabs, s.wasExamined); len(s.gathered)+len(slabs) > slabsAtOnce {
+			s.visitGathered(ctx)
+		}
+		s.gathered = append(s.gathered, slabs...)
 		return nil
 	})
 	s.examined[store] = &bins
 	return err
+}
+
+func (s *scan) visitGathered(ctx context.Context) {
+	if len(s.gathered) > 0 {
+		s.visit(ctx, s.gathered)
+		s.gathered = nil
+	}
 }
 
 func (s *scan) wasExamined(slab *catalog.Slab) bool {
@@ -95,7 +108,7 @@ func (s *scan) visit(ctx context.Context, slabs []*catalog.Slab) {
 // may name are examined as ever. The others are doubted, so that the running shards refuse late commits.
 func (s *scan) visitPassedOver(ctx context.Context) {
 	var own, doubted []*catalog.Slab
-	for slabs := range slices.Chunk(s.passedOver, passedOverAtOnce) {
+	for slabs := range slices.Chunk(s.passedOver, slabsAtOnce) {
 		for i, infos := range s.Copies(ctx, slabs) {
 			if slab := slabs[i]; slices.Equal(slab.ReferringShards(s.Meta.Shards()), []uint32{s.shard}) {
 				own = append(own, slab)
@@ -104,10 +117,10 @@ func (s *scan) visitPassedOver(ctx context.Context) {
 			}
 		}
 	}
-	for slabs := range slices.Chunk(own, passedOverAtOnce) {
+	for slabs := range slices.Chunk(own, slabsAtOnce) {
 		s.check(ctx, slabs)
 	}
-	for slabs := range slices.Chunk(doubted, passedOverAtOnce) {
+	for slabs := range slices.Chunk(doubted, slabsAtOnce) {
 		s.refuseLateCommits(ctx, slabs) // The silence already counts against the shard's health.
 	}
 }
