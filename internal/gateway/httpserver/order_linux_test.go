@@ -131,6 +131,22 @@ func TestAGatewaysOwnDelaysDoNotChangeTheOrderOfWritesThatAreNotAwaited(t *testi
 	}
 }
 
+// Were each to count its own wait, all would give up on the stalled upload at the same moment, and race.
+func TestWritesThatOutwaitAStalledUploadKeepTheirOrder(t *testing.T) {
+	s := serveShard(t, headWait, func(query string) int {
+		if query == "first" {
+			time.Sleep(sender.Simultaneous)
+		}
+		return http.StatusOK
+	})
+	upload := writeWithLength("PUT", "name?stalled", 1000)
+	s.send(upload[:len(upload)-1])
+	for _, query := range []string{"first", "second", "third"} {
+		_ = s.send(writeWithLength("DELETE", "name?"+query, 0)).Close()
+	}
+	s.wantWritten("/name", "first", "second", "third")
+}
+
 func TestWritesKeepTheirOrderOnTheOpenConnectionsOfAProxy(t *testing.T) {
 	s := serveShard(t, turnWait, slowerAtFirst)
 	s.send(writeWithLength("PUT", "name?first", 1000))
@@ -241,7 +257,8 @@ func TestNoUploadWaitsForOneThatHasBeenPassed(t *testing.T) {
 	if obstacle, _ := turns[1].obstacle(time.Now()); obstacle != turns[0] {
 		t.Fatal("the second upload does not wait for the first")
 	}
-	turns[1].obstacle(time.Now().Add(-turnWait))
+	turns[0].started, turns[0].whole = time.Now().Add(-turnWait), true
+	turns[1].obstacle(turns[0].started)
 	l.turns.Remove(turns[1].place)
 	if obstacle, _ := turns[2].obstacle(time.Now()); obstacle != nil {
 		t.Error("the third upload waits for the stalled one")
