@@ -120,3 +120,10 @@ A second reader found three more ways by reading:
 - A body that lay whole in the socket of a client that had left counted as still arriving, and so was passed after 250 ms.
 - A write whose close had not been seen yet counted as an awaited rival of its own client's earlier writes, which could then be refused.
 - An ingest request no longer waited for any write, since a batch's turn had moved behind its names. It now names its files.
+
+## Writes that gave up waiting together
+
+**That was not all.** With those fixes the test failed once more, on a machine with a load of 280. Eight copies of it beside the package's other tests, on two cores, then showed all
+such writes standing still for over 12 s in 7 runs of 18. Each write counted its own minute from its arrival, whatever it waited for. So a sequence that was held up for a minute was
+let go at one moment, and raced. Now no time runs while the earlier write is itself waiting for its turn, and the minute counts from when that began.
+`TestWritesThatOutwaitAStalledUploadKeepTheirOrder` failed three times of three before.
