@@ -23,7 +23,11 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 // Some are killed while the programs are mixed, as an orderly restart leaves no request in doubt.
 func (n *nemesis) upgrade(present, next string) (steps []fault) {
 	install := func(kind string, victim *node, program string) {
-		steps = append(steps, fault{kind + " a " + victim.Role, func() func() { return func() { victim.Install(n.t, program) } }})
+		var out time.Duration
+		if victim.Role == "repacker" {
+			out = outage // as when it is killed or paused: whole writes must get through meanwhile
+		}
+		steps = append(steps, fault{kind + " a " + victim.Role, func() func() { return func() { victim.InstallAfter(n.t, program, out) } }})
 	}
 	first := n.cluster.Status(n.t).Version.Cluster
 	finish := func(kind, says string, version uint32) {

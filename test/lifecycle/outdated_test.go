@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -43,11 +44,13 @@ func wantStandstill(t *testing.T, cluster *testcluster.Cluster, saying string, a
 		cluster.File(t, "refused").Do("POST", "?append", []byte("x")).Want(t, 503)
 		cluster.File(t, "later/0").Do("GET", "", nil).Want(t, 503)
 	}
-	// A spare is the file of a copy that was deleted earlier, and a store drops it by itself. No new one may appear.
+	// A spare is the file of a copy that was deleted earlier, and a store drops it by itself. So it does with an
+	// idle ring that holds no tail. Neither may appear, or change its size.
 	after := measureDisk(cluster)
 	maps.DeleteFunc(before, func(path string, _ int64) bool {
 		_, kept := after[path]
-		return filepath.Ext(path) == ".spare" && !kept
+		name := filepath.Base(path)
+		return !kept && (filepath.Ext(name) == ".spare" || name == store.RingFile+"0" || name == store.RingFile+"1")
 	})
 	if !maps.Equal(before, after) {
 		t.Errorf("the stores had %v, and have %v", before, after)

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // A Node is one process of a cluster, as cluster.json describes it.
@@ -96,7 +97,14 @@ func (n *Node) RestartWithoutMarks(t testing.TB) {
 // Install stops the node, and starts it with another program.
 func (n *Node) Install(t testing.TB, program string) {
 	t.Helper()
+	n.InstallAfter(t, program, 0)
+}
+
+// InstallAfter is Install with the node stopped for that long.
+func (n *Node) InstallAfter(t testing.TB, program string, outage time.Duration) {
+	t.Helper()
 	n.Stop(t)
+	time.Sleep(outage)
 	n.Argv[0] = program
 	n.Restart(t)
 }
