@@ -1212,3 +1212,14 @@ The last row's history differs from 23.9 s on, so only the second compares like 
 The limit, the workload and the seed are unchanged. `TestASilentShardLeavesNoOtherOpenSlabUnfenced` has a second case, as its few slabs now fit in one visit.
 
 `TestPlantedBugs` failed too, as the line on which "a new leader ignores the tails" is planted had changed. The same bug is planted on the new line.
+
+## The long cluster tests on an overloaded machine
+
+`make test-long-clusters` on 284ed258 failed four tests. In each the test was wrong, and was [replaced](replaced-tests.md#the-idle-ring-and-the-upgraded-repacker). The product is unchanged.
+
+| test | what failed | cause |
+|---|---|---|
+| `TestRecoverGoesOnFromOldMetadata`, `TestOldMetadataTouchesNothingAndTheRightFoldersBringAllBack`, `TestMetaNodesThatAreFoundedAgainTouchNothing` | The stores' files differed after the standstill | Of 96, 81 and 57 files, three, one and one had gone, each a `WITNESS.ring0` or `WITNESS.ring1`. No other file came, went or changed its size. A store gives back a ring that has been idle for 10 s, if it has no tail and its points are saved in both files |
+| `TestPromisesHoldThroughAnUpgrade` | No write both began and ended in the 253 ms for which the repacker was out | Writes were slow, not held up. Nine were acknowledged in that time. The eight that began in it and were acknowledged took 134 to 332 ms, and those of the two seconds before had a median of 340 ms. No other promise was broken |
+
+After the change each was run once, on a calmer machine, and passed. The upgrade had 103,330 operations, and the slowest append took 72 ms while the repacker was out.

@@ -1176,3 +1176,12 @@ Another model that wrote none of them read the changes of 75269ea6, 5de21812 and
 | `TestTwoOldFoldersCatchUpUnlessTheThirdLags` | The same checks, on the same standstill |
 | `TestAForkIsRecognizedThoughItsLogIsGoneBeforeItMeetsAStore` | The same checks, but it left out what is now the usual case: a fork that only tails show. `TestAForkThatOnlyTheTailsShowIsRecognizedThoughItsLogIsGone` adds that, and [found a bug](fault-runs.md#a-review-of-the-tails-the-seals-and-the-early-time-check) |
 | `copyWitnessRecords` | As strict, as the stores forget their rings altogether |
+
+## The idle ring and the upgraded repacker
+
+Both failed [on an overloaded machine](fault-runs.md#the-long-cluster-tests-on-an-overloaded-machine). These changes await their second reader.
+
+| test | why it was wrong | what it does now |
+|---|---|---|
+| `wantStandstill`, for three tests in `test/lifecycle/outdated_test.go` | It took the removal of an idle ring for harm | `WITNESS.ring0` and `WITNESS.ring1` may go, as spares may. They may not appear or change their size, and all other files are compared as before, the witness's too. It cannot see whether a ring that went held a tail: `removeIdleRing` keeps such a ring |
+| `TestPromisesHoldThroughAnUpgrade` | The repacker was out only for as long as its restart took, so a whole write had to fit into a moment of any shortness. That measured the machine, and nothing promises it | The repacker stays stopped for 4 s, as when it is killed or paused. The checker, the load and the other steps are the same |
