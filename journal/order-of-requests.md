@@ -127,3 +127,8 @@ A second reader found three more ways by reading:
 such writes standing still for over 12 s in 7 runs of 18. Each write counted its own minute from its arrival, whatever it waited for. So a sequence that was held up for a minute was
 let go at one moment, and raced. Now no time runs while the earlier write is itself waiting for its turn, and the minute counts from when that began.
 `TestWritesThatOutwaitAStalledUploadKeepTheirOrder` failed three times of three before.
+
+What held them up was a deadlock, which only that minute ended. A write whose client had left waited for the unread bytes of a connection that might be a pipeline. That connection's next
+request entered the line behind it, and waited for it in turn. A batch delete made this likely, as it counts as a write to every name until its body is read. With only the fix above, 5 runs of 8 stood still for
+the minute, and all then kept their order. Now a write does not wait for a connection whose turn lies behind its own (`TestAWriteDoesNotWaitForAConnectionThatWaitsForIt`).
+This fits all three failures in CI, and the first explanation was a different bug with the same symptom.

@@ -45,6 +45,9 @@ func (s *shard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = Admit(r, flow.Key("key"+r.Header.Get("Key")), nil)
 	AwaitTurn(r, Write{Names: []string{name}, Partial: r.Method == http.MethodPost})
+	if delay, err := time.ParseDuration(r.Header.Get("Slow-Body")); err == nil {
+		time.Sleep(delay)
+	}
 	status := http.StatusOK
 	if _, err := io.Copy(io.Discard, r.Body); err != nil {
 		status = http.StatusBadRequest
@@ -145,6 +148,19 @@ func TestWritesThatOutwaitAStalledUploadKeepTheirOrder(t *testing.T) {
 		_ = s.send(writeWithLength("DELETE", "name?"+query, 0)).Close()
 	}
 	s.wantWritten("/name", "first", "second", "third")
+}
+
+// The delete takes the connection for a pipeline at first, as its upload is still unread. But that client waits for each answer.
+func TestAWriteDoesNotWaitForAConnectionThatWaitsForIt(t *testing.T) {
+	s := serveShard(t, turnWait, nil)
+	kept := s.send(strings.Replace(writeWithLength("PUT", "other", 30_000), "\r\n", "\r\nSlow-Body: 150ms\r\n", 1))
+	_ = s.send(writeWithLength("DELETE", "name?first", 0)).Close()
+	s.wantWritten("/other", "")
+	if _, err := kept.Read(make([]byte, 1024)); err != nil {
+		t.Fatal(err)
+	}
+	_, _ = io.WriteString(kept, writeWithLength("PUT", "name?second", 1))
+	s.wantWritten("/name", "first", "second")
 }
 
 func TestWritesKeepTheirOrderOnTheOpenConnectionsOfAProxy(t *testing.T) {
