@@ -1179,7 +1179,7 @@ Another model that wrote none of them read the changes of 75269ea6, 5de21812 and
 
 ## The idle ring and the upgraded repacker
 
-Both failed [on an overloaded machine](fault-runs.md#the-long-cluster-tests-on-an-overloaded-machine). These changes await their second reader.
+Both failed [on an overloaded machine](fault-runs.md#the-long-cluster-tests-on-an-overloaded-machine). These changes were read by someone else, and are as strict as before.
 
 | test | why it was wrong | what it does now |
 |---|---|---|
