@@ -15,6 +15,9 @@ import (
 // A request that is blocked pauses between its attempts, each time for twice as long.
 const firstPause, longestPause = time.Millisecond, 200 * time.Millisecond
 
+// barrierPause is the longest pause at a barrier. That stands for a round trip or two as a rule, and a longer pause would outlast it by as much.
+const barrierPause = 64 * time.Millisecond
+
 // router sends a request to the right shard, and follows the redirects that shards answer
 // with. It has no state of its own, and the parts that talk to shards embed it.
 type router struct {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"fernhill.example/quarry/internal/base/timeline"
 )
 
 // A bare majority with a restarted replica is no quorum (see isQuorum), as that replica may have forgotten
@@ -62,7 +64,7 @@ func (g *group) needsWholePanel() bool {
 // wholePanelAnswers spares a campaign whose seals could not be enough. If a store is missing, it has the witnesses asked again.
 func (g *group) wholePanelAnswers() bool {
 	if t := g.host.freshWitnessReport(); t != nil && g.isWholePanel(t.Witnesses) {
-		return true
+		return g.withMarks(g.objectionIn(*t)).Kind == timeline.Objection_OBJECTION_NONE // It may be newer than the one that was judged.
 	}
 	g.host.wantWitnessReport.Notify()
 	return false
