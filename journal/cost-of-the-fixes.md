@@ -173,3 +173,30 @@ about 4 µs more at 50,000 a second. The changes were not timed singly. The firs
 | its server CPU, µs | 274, 224, 224 | 220, 223, 219 |
 | 40,000 in the production shape: p50; p99, ms | 40.7, 37.6, 39.7; 72, 63, 71 | 38.4, 38.1, 37.9; 69, 65, 68 |
 | its server CPU, µs | 425, 417, 420 | 409, 409, 402 |
+
+## The summary from before [the two rounds](two-rounds.md)
+
+The fixes made an append wait for four fsyncs in a row, where b6c3093 waited for two: its bytes, the log, the mark and the witnesses. The last three now [share a round](../journal/two-rounds.md), which the table below
+does not show yet. The leader also checks its time, and every byte that is written or read is hashed for its MAC.
+
+The commits before and after the fixes ran alternately on one machine, three times each and for 5 to 15 s. The table has the medians, and this entry every run and the steps in between.
+
+| | 0742b95 | 8169728 | |
+|---|--:|--:|--:|
+| 5,000 a second: an append's p50, ms | 5.5 | 10.0 | +83 % |
+| its server CPU, µs | 651 | 1,358 | +109 % |
+| 40,000 a second: an append's p50, ms | 9.9 | 16.3 | +65 % |
+| its server CPU, µs | 197 | 293 | +48 % |
+| a read's first byte beside that, p50, ms | 3.3 | 5.1 | +53 % |
+| a lone writer's p50, ms | 2.2 | 4.1 | +87 % |
+| large puts, MB/s | 850 | 764 | -10 % |
+| large reads, MB/s | 4,504 | 4,426 | -2 % |
+
+A later commit, bbaea58, was timed the same way. Its three medians were 9.8, 15.9 and 3.5 ms, against 4.9, 10.1 and 2.2 for 0742b95 on that day, and the machine used 53 % more CPU.
+So was 8eede47, which has nearly all the fixes: 16.5 ms at 40,000 a second and 3.6 ms for a lone writer, against 9.9 and 2.0, with 58 % more CPU.
+
+A read of a shard that has just changed waits until the stores know of the change. So if most stores' fsyncs are slow, reads of busy shards are as slow.
+
+All nodes shared one disk, so each added fsync also slowed the others. **The highest settled rate was not measured again,** nor was anything on separate machines. Expect it to be lower than below.
+
+A meta node's log takes about 510 bytes for each append, where it took 360. An extent's record has 16 bytes more, and 779 for a chunk of 8 MiB. To find forgeries, a repair reads two copies and a move three.

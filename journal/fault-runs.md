@@ -1223,3 +1223,15 @@ The limit, the workload and the seed are unchanged. `TestASilentShardLeavesNoOth
 | `TestPromisesHoldThroughAnUpgrade` | No write both began and ended in the 253 ms for which the repacker was out | Writes were slow, not held up. Nine were acknowledged in that time. The eight that began in it and were acknowledged took 134 to 332 ms, and those of the two seconds before had a median of 340 ms. No other promise was broken |
 
 After the change each was run once, on a calmer machine, and passed. The upgrade had 103,330 operations, and the slowest append took 72 ms while the repacker was out.
+
+## CI on 284ed258 and f16140f7
+
+| run | result |
+|---|---|
+| `.ci/run` on 4ac35f15 | did not compile: files were deleted from Go's cache to make room |
+| the quick tests on 294c4ea8 | package `keyring` FAILED: the roster no longer took an empty command. Mended |
+| CI's stages side by side on 284ed258, at a load of 280 | FAILED: the order of unawaited writes ([a deadlock](order-of-requests.md)), a simulated storm, a planted bug's text, three tests of old metadata, the upgrade's fault test and the linter. Each has its entry or its fix |
+| `.ci/run` on f16140f7 | FAILED: `TestABarrierEndsWhenItsSenderLeaves` and `TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts` |
+
+In the first of those two, an append took 318 ms where 300 are allowed. A write that meets a barrier doubled its pause up to 200 ms, with up to half more at random, and so slept long after the barrier had gone.
+Its pause now ends at 64 ms, and the same append takes 223.

@@ -57,3 +57,4 @@ On five cores and a disk shared with other tests, three runs at 2,000 a second p
 - The root group has no tails, and its edits take a round more.
 - A read of a file with several names, a listing, and any read beside a write other than an append still wait for the shard's writes in flight.
 - [Resumed meta nodes can still mislead a minority](bugs/resumed-meta-nodes-mislead-stores.md) with a committed position.
+- A setting between the two of the table, which merges sooner and keeps a cadence only for slow commits, is in [merge-sooner.patch](merge-sooner.patch). It has not been timed.
