@@ -1235,3 +1235,14 @@ After the change each was run once, on a calmer machine, and passed. The upgrade
 
 In the first of those two, an append took 318 ms where 300 are allowed. A write that meets a barrier doubled its pause up to 200 ms, with up to half more at random, and so slept long after the barrier had gone.
 Its pause now ends at 64 ms, and the same append takes 223.
+## The outside check after the last fixes
+
+Someone who wrote none of the code ran it once on f16140f7, with the new seed 81437, on a machine with a load of about 180. **Every promise held in all eleven parts.**
+
+| parts | faults | appends saved | result |
+|---|--:|--:|---|
+| three replicas, five replicas, long faults, disks in turn | 181 | 2,945,438 | none lost, and no file unreadable |
+| six with old meta nodes | | 208,382 | each stopped until the right folders were back, and lost nothing |
+| three stores emptied at once, which is beyond the fault model | | 69,612 | 332 files unreadable, and both the status and `fsck` showed harm |
+
+All 14 cases of earlier faults in clients and proxies were right too. [The last changes were also read](replaced-tests.md#a-second-reading-of-the-last-changes), which found two gaps.

@@ -1048,7 +1048,7 @@ The reviewer wrote none of these, and judged them by reading. None changes a see
 
 7b700727 has its verdict above.
 
-The reviewer replaced one check, which nobody else has checked yet, nor the bound above. `TestACursorStaysInItsVersion` demanded that a search goes on silently when its
+The reviewer replaced one check. [A second reader accepts it](#a-second-reading-of-the-last-changes), and the bound above. `TestACursorStaysInItsVersion` demanded that a search goes on silently when its
 cursor's file is gone. So a gateway's failure during a rotation could drop half a file from an answer that ended with `done`. It now demands `file_changed`, and then the same lines behind `skip`.
 
 ## The order of rsyslog's lines
@@ -1159,7 +1159,7 @@ A model that wrote neither change checked both.
 | each new backup was awaited until its first point | No kill, prune or node's death met a backup that was starting | It waits only before the place is moved away. There the test was wrong: a backup that starts then rightly makes a new place, which is in the way of moving the old one back |
 | `--retry-for 1m` | `--follow` gave up for good if the cluster was away for its first 10 s, as after a power cut | The flag is gone, and `--follow` waits if its place already has a backup. `TestAFollowingBackupThatStartsInAnOutageOutlastsIt` failed before that |
 
-The one wait that stays was placed by this check's author, and has had no second reader.
+The one wait that stays was placed by this check's author, and [a second reader accepts it](#a-second-reading-of-the-last-changes).
 
 **`TestTheRepackerGetsItsWorkDoneOnASlowLink` is as strict as before.** It has the same 128 MiB from the same seed, the same 20 Mbit/s and the same ten minutes. That the
 largest count of extents is at most four says the same as that each is. It has lost its mark as a known bug, so it must now pass.
@@ -1185,3 +1185,28 @@ Both failed [on an overloaded machine](fault-runs.md#the-long-cluster-tests-on-a
 |---|---|---|
 | `wantStandstill`, for three tests in `test/lifecycle/outdated_test.go` | It took the removal of an idle ring for harm | `WITNESS.ring0` and `WITNESS.ring1` may go, as spares may. They may not appear or change their size, and all other files are compared as before, the witness's too. It cannot see whether a ring that went held a tail: `removeIdleRing` keeps such a ring |
 | `TestPromisesHoldThroughAnUpgrade` | The repacker was out only for as long as its restart took, so a whole write had to fit into a moment of any shortness. That measured the machine, and nothing promises it | The repacker stays stopped for 4 s, as when it is killed or paused. The checker, the load and the other steps are the same |
+
+## A second reading of the last changes
+
+A model that wrote none of these read them on f16140f7. It planted no bugs, and reproduced none of its doubts. No limit or seed was loosened.
+
+| change | verdict |
+|---|---|
+| 92defd72, a bare majority needs its whole panel | Right. It only adds a test |
+| d7b4895d, so do four restarted replicas of five | Right for shards, and its test must now pass. **Two gaps:** see below. It also moves one case into row 4 of the fault model |
+| 06fc8d1d, writes that outwait a stalled one | Right. A wait is now bounded for each earlier write, and not in all. `TestNoUploadWaitsForOneThatHasBeenPassed` has the same checks. Its stalled upload has now begun and is whole, as one that has not begun is no longer passed |
+| 0c5accc0, no wait for a connection that waits | Right, and it only adds a test. `precedes` does not ask whether the later turn really waits. So a pipeline that is recognized late, and is slow for 250 ms, may be passed |
+| 99c227c7, one visit for several stores | Right. `Holdings` keeps the running shards' answers beside a silent one's error, so their slabs are still examined. The changed test keeps its checks, and gains a case |
+| `TestWhatWasReadDoesNotVanishWhenWholeMachinesGoBack` | Stricter: it only gains the check of the id and the time |
+| `TestRestoreAfterEveryNodeIsDestroyed`, 46f1e83b | Stricter than just before. The wait that stays is right, and fails if a backup has ended. No backup starts while its place is away |
+| the rig's `BeforeListing`, f9edc5da | As strict. The buffer turns every scan into a `SkipScan`, so the hook now picks those of names. Its two constants are copies, and match. Two of its three tests fail if it never runs |
+| `TestACursorStaysInItsVersion`, f50f228e | Stricter: it demands the error, and then the same lines |
+| the minute's cap on a bearable fault, dd89fd2d | Right. It only keeps a repair from freeing a write that waits |
+| `TestAnAbandonedRequestUndoesNoLaterAdjustment`, 1d7975ec | As strict under the new contract. The moved cases demand the content and the later setting |
+
+The gaps of d7b4895d:
+
+- `needsWholePanel` counts an empty voter as present. So the documents' advice to start the missing meta node on an empty folder ends the wait without the missing store,
+  and would lose the write in the story of that commit's test. The documents should prefer the store, and warn as they do for a revival.
+- `countVotes` loads the witnesses' report twice, for objections and for its completeness. If a whole report is stored in between, its objection is not read.
+  A shard's seals still catch that, but four of five in the root group take none.
