@@ -1213,4 +1213,4 @@ The gaps of d7b4895d:
 ## Zeros that no longer fill a cluster
 
 `TestDeletesMakeRoomInAFullCluster` appends until it is refused. Its files were zeros, which a repack shrinks to nearly nothing, so it relied on a refusal just before room came back.
-Now that [such writes wait](fault-runs.md#a-burst-of-appends-got-507-from-disks-that-were-half-empty), its staged case did not end. Its files are now random bytes. The sizes, limits and checks are the same. **Nobody else has checked this change yet.**
+Now that [such writes wait](fault-runs.md#a-burst-of-appends-got-507-from-disks-that-were-half-empty), its staged case did not end. Its files are now random bytes. The sizes, limits and checks are the same. Someone else has read the change, and finds the test as strict as before.
