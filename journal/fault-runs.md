@@ -1246,11 +1246,12 @@ Someone who wrote none of the code ran it once on f16140f7, with the new seed 81
 | three stores emptied at once, which is beyond the fault model | | 69,612 | 332 files unreadable, and both the status and `fsck` showed harm |
 
 All 14 cases of earlier faults in clients and proxies were right too. [The last changes were also read](replaced-tests.md#a-second-reading-of-the-last-changes), which found two gaps.
+
 ## A burst of appends got 507 from disks that were half empty
 
-On f16140f7, `TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts` **failed** with 507 while it wrote its logs, as it had on f7f8d57. The witnesses' rings, of 8 MiB at most, are too small to explain it.
-Until its staging slab is deleted, a repacked byte counts three times: as staged, as reserved for and as repacked. For 672 MiB that is up to 2,016, and a disk of 2,048 gives users 1,792.
-A slab stays until its last piece is repacked, which may take 30 s, so the writes raced the deletions. The failed run's disks were not recorded. With disks of 1,600 MiB the old program failed in the same line.
+`TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts` failed so on f16140f7, as it had on f7f8d57. Until its staging slab is deleted, a repacked byte counts three times: as staged, as reserved for and as repacked.
+For the test's 672 MiB that is up to 2,016, and a disk of 2,048 gives users 1,792. So its writes race the deletions. The failed run's disks were not recorded; with disks of 1,600 MiB it fails in the same line.
 
-A gateway's writes of 64 KiB to 1 MiB now close their slabs and wait for room, until 45 s after the last such write succeeded (`TestABurstOfAppendsOutwaitsTheRoomThatItsRepacksTake`, which fails without that, and with 20 s).
-The test's limits and workload are unchanged. **Cost:** a cluster that is really full refuses those writes up to 45 s later, and the Go client gives up an attempt after 15 s. Other writes still get 507 at once, and the bytes still count three times.
+Commit a767ac37 let writes of 64 KiB to 1 MiB wait up to 45 s for room. That passed this test, but a cluster that was really full then refused them later than the Go client waits, and
+`TestAClusterFilledWithStagedBytesCanRepackThem` failed. It was taken back. **The fault is open,** as `burst-gets-507-while-it-is-repacked`, and the lifecycle test is unchanged, so it can fail again.
+The thing to try is to stop reserving room for a staged byte once it has been repacked.

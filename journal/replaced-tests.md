@@ -1210,7 +1210,3 @@ The gaps of d7b4895d:
   and would lose the write in the story of that commit's test. The documents should prefer the store, and warn as they do for a revival.
 - `countVotes` loads the witnesses' report twice, for objections and for its completeness. If a whole report is stored in between, its objection is not read.
   A shard's seals still catch that, but four of five in the root group take none.
-## Zeros that no longer fill a cluster
-
-`TestDeletesMakeRoomInAFullCluster` appends until it is refused. Its files were zeros, which a repack shrinks to nearly nothing, so it relied on a refusal just before room came back.
-Now that [such writes wait](fault-runs.md#a-burst-of-appends-got-507-from-disks-that-were-half-empty), its staged case did not end. Its files are now random bytes. The sizes, limits and checks are the same. Someone else has read the change, and finds the test as strict as before.

@@ -13,7 +13,7 @@ import (
 )
 
 // runBatch sends a batch's bytes to three stores, and only then its commits to the shards. It returns how long the stores took.
-func (s *Stager) runBatch(slab *chunks.SlabWriter, room *chunks.RoomWaiter, requests []*request) (writeTime time.Duration) {
+func (s *Stager) runBatch(slab *chunks.SlabWriter, requests []*request) (writeTime time.Duration) {
 	batch := make([]planned, 0, len(requests))
 	for _, r := range requests {
 		if r != nil {
@@ -21,15 +21,12 @@ func (s *Stager) runBatch(slab *chunks.SlabWriter, room *chunks.RoomWaiter, requ
 		}
 	}
 	var notice meta.Notice
-	var notes []planned
-	if room == nil {
-		notes = s.notes.take()
-	}
+	notes := s.notes.take()
 	if len(batch) > 0 {
 		notice = s.meta.Announce(shardsOf(batch))
 		began := s.rt.Elapsed()
 		s.noteWrites(began, len(batch))
-		err := store(slab, room, batch)
+		err := store(slab, batch)
 		if writeTime = s.rt.Elapsed() - began; err != nil {
 			refuse(batch, err)
 			batch = nil
@@ -51,12 +48,12 @@ func shardsOf(batch []planned) (shards []uint32) {
 	return shards
 }
 
-func store(slab *chunks.SlabWriter, room *chunks.RoomWaiter, batch []planned) error {
+func store(slab *chunks.SlabWriter, batch []planned) error {
 	payloads := make([][]byte, len(batch))
 	for i, w := range batch {
 		payloads[i] = w.data
 	}
-	written, err := room.Write(context.Background(), slab, payloads)
+	written, err := slab.Write(context.Background(), payloads)
 	for i := range written {
 		batch[i].Stored(written[i : i+1 : i+1])
 	}

@@ -72,14 +72,11 @@ type Stager struct {
 type queue struct {
 	*task.Batcher[*request]
 	pacer pacer
-	// room is set if the batches may wait for room. They then carry no notes, which need none.
-	room *chunks.RoomWaiter
 }
 
 // NewStager returns a Stager that tells noteWrites of each batch.
 func NewStager(rt task.Runtime, metadata *meta.Client, data *chunks.Client, admission *flow.Shedder, noteWrites func(now time.Duration, count int)) *Stager {
 	s := &Stager{rt: rt, meta: metadata, admission: admission, noteWrites: noteWrites}
-	s.medium.room = &chunks.RoomWaiter{}
 	s.open(&s.small, data, smallLimits, paceAt)
 	s.open(&s.medium, data, mediumLimits, func(float64, time.Duration) time.Duration { return 0 })
 	s.open(&s.ingested, data, mediumLimits, ingestPaceAt)
@@ -93,11 +90,8 @@ func (s *Stager) open(q *queue, data *chunks.Client, limits task.BatchLimits, pa
 	for i := range slabWriters {
 		slabWriters[i] = data.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)
 	}
-	if q.room != nil {
-		q.room.Writers = slabWriters
-	}
 	q.Batcher = task.NewBatcher(s.rt, limits, func(worker int, requests []*request) {
-		q.pacer.writeTime.Note(min(s.runBatch(slabWriters[worker], q.room, requests), longestPace))
+		q.pacer.writeTime.Note(min(s.runBatch(slabWriters[worker], requests), longestPace))
 	})
 }
 

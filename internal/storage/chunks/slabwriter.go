@@ -2,14 +2,11 @@ package chunks
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/placement"
 )
@@ -130,43 +127,6 @@ func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pa
 	w.current.chunks += len(written)
 	w.current.users.Add(int64(len(written)))
 	return written, nil
-}
-
-// RoomWaiter lets the staging writers that share it outwait a disk that their own burst has filled. Until its
-// slab is deleted, a repacked byte counts three times: as staged, as reserved for and as repacked.
-type RoomWaiter struct {
-	// Writers all leave their slabs when one has to wait, as no open slab is deleted.
-	Writers []*SlabWriter
-	// until is when the room that the last write took should be back.
-	until atomic.Int64
-}
-
-// roomPatience spans the wait of a slab's last piece for its repack, the renewal of leases that lets the slab go, and its deletion.
-const roomPatience, roomPause = catalog.RepackDelay + 15*time.Second, 250 * time.Millisecond
-
-// Write is the slab writer's, but tries again while stores are full and a write has lately succeeded.
-// So a cluster that stays full delays its refusals only at first. A nil RoomWaiter never waits.
-func (r *RoomWaiter) Write(ctx context.Context, w *SlabWriter, payloads [][]byte) ([]Written, error) {
-	if r == nil {
-		return w.Write(ctx, payloads)
-	}
-	rt := w.client.rt
-	for began := rt.Elapsed(); ; {
-		written, err := w.Write(ctx, payloads)
-		if err == nil {
-			r.until.Store(int64(rt.Elapsed() + roomPatience))
-		}
-		until := min(time.Duration(r.until.Load()), began+roomPatience)
-		if !errors.Is(err, ErrNoSpace) || rt.Elapsed() >= until {
-			return written, err
-		}
-		for _, other := range r.Writers {
-			other.Close()
-		}
-		if !task.Sleep(ctx, rt, roomPause) {
-			return nil, err
-		}
-	}
 }
 
 // Close leaves the current slab. The writer may be used again.
