@@ -1232,6 +1232,7 @@ After the change each was run once, on a calmer machine, and passed. The upgrade
 | the quick tests on 294c4ea8 | package `keyring` FAILED: the roster no longer took an empty command. Mended |
 | CI's stages side by side on 284ed258, at a load of 280 | FAILED: the order of unawaited writes ([a deadlock](order-of-requests.md)), a simulated storm, a planted bug's text, three tests of old metadata, the upgrade's fault test and the linter. Each has its entry or its fix |
 | `.ci/run` on f16140f7 | FAILED: `TestABarrierEndsWhenItsSenderLeaves` and `TestAFullClusterOfLogsInLongSlabsMakesRoomAfterRestarts`. The race detector, the attacks and the memory test passed. 26 minutes, beside other work |
+| `.ci/run` on 79f4dd8d | passed, in 23 minutes |
 
 In the first of those two, an append took 318 ms where 300 are allowed. A write that meets a barrier doubled its pause up to 200 ms, with up to half more at random, and so slept long after the barrier had gone.
 Its pause now ends at 64 ms, and the same append takes 223.
