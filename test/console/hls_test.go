@@ -27,7 +27,9 @@ const (
 	asH264     = " -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 25 -b:v 1M -c:a aac"
 	playerPage = `<!doctype html><video muted autoplay controls></video><script src="hls.js"></script><script>
 		const video = document.querySelector('video'), hls = new Hls(), failures = [];
-		hls.on(Hls.Events.ERROR, (_, e) => (e.fatal || e.type === 'networkError') && failures.push(e.details));
+		// A seek makes the player cancel the segment that it is loading, and it reports that as a network error.
+		const cancelled = (e) => e.details === Hls.ErrorDetails.INTERNAL_ABORTED;
+		hls.on(Hls.Events.ERROR, (_, e) => (e.fatal || (e.type === 'networkError' && !cancelled(e))) && failures.push(e.details));
 		hls.loadSource(location.hash.slice(1));
 		hls.attachMedia(video);
 		function brightness() {
