@@ -56,10 +56,11 @@ type Problem struct {
 
 // NodeStatus is the state of one node.
 type NodeStatus struct {
-	Name string `json:"name"`
-	Role string `json:"role"`
-	Rack string `json:"rack"`
-	Up   bool   `json:"up"`
+	Name  string `json:"name"`
+	Role  string `json:"role"`
+	Rack  string `json:"rack"`
+	Class string `json:"class,omitempty"` // A store's: "ssd" or "hdd".
+	Up    bool   `json:"up"`
 	// Leads is how many metadata shards the node leads.
 	Leads       int     `json:"leads"`
 	CPUSeconds  float64 `json:"cpu_seconds"`

@@ -35,7 +35,8 @@ A plan is YAML or JSON. Only "host" and "roles" are required:
   hosts:
     - {host: 10.0.0.1, rack: a, roles: [meta, store, gateway]}
     - {host: 10.0.0.2, rack: b, roles: [meta, store, gateway]}
-    - {host: 10.0.0.3, rack: c, roles: [meta, store, store, repacker]}`,
+    - {host: 10.0.0.3, rack: c, roles: [meta, store, store, repacker]}
+    - {host: 10.0.0.3, rack: c, roles: [store, store], class: hdd}   # by default ssd`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			plan, err := config.ReadPlan(args[0])

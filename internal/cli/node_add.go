@@ -60,7 +60,7 @@ func (a *app) nodeReplaceCommand() *cobra.Command {
 		Short: "Add a node in the place of another, dead or alive, and remove that",
 		Long: `Add a node of the same role, by default on the same host and in the same rack; wait
 until it has joined; then drain and remove the old one. Run it again with another
---host or --rack to take back a new node that has not joined.`,
+--host, --rack or --class to take back a new node that has not joined.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			spec.Replaces = args[0]
@@ -95,6 +95,7 @@ func describeNewGateway(w io.Writer, added config.Member) {
 func placeFlags(cmd *cobra.Command, spec *config.NodeSpec) {
 	cmd.Flags().StringVar(&spec.Host, "host", "", "the `name` or IP address of the new node's machine")
 	cmd.Flags().StringVar(&spec.Rack, "rack", "", "the new node's failure `domain`")
+	cmd.Flags().TextVar(&spec.Class, "class", spec.Class, "the `kind` of a new store's disk: ssd or hdd (default: ssd, or that of the store that it replaces)")
 }
 
 // admit gives a new node its identity, unless an interrupted replacement has already.
@@ -123,6 +124,7 @@ func (a *app) admit(cmd *cobra.Command, c *client.Client, spec config.NodeSpec) 
 				return fmt.Errorf(`%s has been removed, so use "quarry node add": %w`, old.Name, client.ErrNotFound)
 			}
 			spec.Role, spec.Host, spec.Rack = old.Role, cmp.Or(spec.Host, old.Host), cmp.Or(spec.Rack, old.Rack)
+			spec.Class = cmp.Or(spec.Class, old.Class)
 		}
 		added, err = f.Admit(spec)
 		return err
@@ -149,7 +151,8 @@ func (a *app) withdrawMisplaced(cmd *cobra.Command, c *client.Client, spec confi
 		return err
 	}
 	earlier := successorOf(authority, spec.Replaces)
-	if earlier == nil || cmp.Or(spec.Host, earlier.Host) == earlier.Host && cmp.Or(spec.Rack, earlier.Rack) == earlier.Rack {
+	if earlier == nil || cmp.Or(spec.Host, earlier.Host) == earlier.Host && cmp.Or(spec.Rack, earlier.Rack) == earlier.Rack &&
+		cmp.Or(spec.Class, earlier.Class).Of(earlier.Role) == earlier.Class.Of(earlier.Role) {
 		return nil
 	}
 	list, err := c.Members(cmd.Context())
@@ -160,7 +163,7 @@ func (a *app) withdrawMisplaced(cmd *cobra.Command, c *client.Client, spec confi
 		return err
 	}
 	if !slices.Contains(list.Removed, earlier.Name) {
-		return fmt.Errorf(`%s has joined in the place of %s, on %s and in rack %s: leave out --host and --rack, or first "quarry node remove %[1]s": %[5]w`,
+		return fmt.Errorf(`%s has joined in the place of %s, on %s and in rack %s: leave out --host, --rack and --class, or first "quarry node remove %[1]s": %[5]w`,
 			earlier.Name, spec.Replaces, earlier.Host, earlier.Rack, client.ErrRefused)
 	}
 	cmd.PrintErrf("%s, which was made for %s and has never joined, is taken back.\n", earlier.Name, earlier.Host)

@@ -59,16 +59,20 @@ func adviceOnMarks(stores []string) string {
 }
 
 func holdings(node client.Member) string {
+	stored := formatBytes(node.StoredBytes)
+	if node.Class == string(config.HDD) {
+		stored += " on hdd"
+	}
 	switch role := config.Role(node.Role); {
 	case role == config.Meta:
 		return fmt.Sprintf("%s, leads %d", formatCount(int64(node.Replicas), "replica"), node.Leads)
 	case role != config.Store:
 		return "-"
 	case node.State != client.Draining:
-		return formatBytes(node.StoredBytes)
+		return stored
 	case node.UncountedShards > 0:
-		return fmt.Sprintf("%s, %s still counting", formatBytes(node.StoredBytes), formatCount(int64(node.UncountedShards), "shard"))
+		return fmt.Sprintf("%s, %s still counting", stored, formatCount(int64(node.UncountedShards), "shard"))
 	default:
-		return fmt.Sprintf("%s, %s to move", formatBytes(node.StoredBytes), formatCount(node.CopiesLeft, "copy"))
+		return fmt.Sprintf("%s, %s to move", stored, formatCount(node.CopiesLeft, "copy"))
 	}
 }

@@ -64,8 +64,12 @@ func describeHealth(w io.Writer, status client.Status) {
 func describeNodes(w io.Writer, nodes []client.NodeStatus) {
 	fmt.Fprintln(w, "\nNODE\tROLE\tSTATE\tLEADS\tSTORED\tFREE\tMEMORY\tCPU\tRELEASE")
 	for _, node := range nodes {
+		role := node.Role
+		if node.Class == string(config.HDD) {
+			role += "/" + node.Class
+		}
 		if !node.Up {
-			fmt.Fprintf(w, "%s\t%s\tDOWN\t-\t-\t-\t-\t-\t-\n", node.Name, node.Role)
+			fmt.Fprintf(w, "%s\t%s\tDOWN\t-\t-\t-\t-\t-\t-\n", node.Name, role)
 			continue
 		}
 		leads, stored, free := "-", "-", "-"
@@ -76,7 +80,7 @@ func describeNodes(w io.Writer, nodes []client.NodeStatus) {
 			stored, free = formatBytes(node.StoredBytes), formatBytes(node.FreeBytes)
 		case config.Gateway, config.Repacker:
 		}
-		fmt.Fprintf(w, "%s\t%s\tup\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.Role, leads, stored, free,
+		fmt.Fprintf(w, "%s\t%s\tup\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, role, leads, stored, free,
 			formatBytes(node.MemoryBytes), formatSeconds(node.CPUSeconds), node.Release)
 	}
 }

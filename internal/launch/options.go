@@ -23,6 +23,8 @@ type Options struct {
 	Listen                            string
 	Meta, Stores, Gateways, Repackers int
 	Shards, Replicas                  int
+	// HardDisks is how many of the stores, the last ones, have the class hdd.
+	HardDisks int
 	// Racks is how many racks each role is dealt over. Zero gives each node its own.
 	Racks             int
 	ExpiryGranularity time.Duration
@@ -37,6 +39,9 @@ func (o Options) plan() (config.Plan, error) {
 	}
 	if o.Repackers < 0 || o.Racks < 0 {
 		return config.Plan{}, errors.New("the number of repackers or racks cannot be negative")
+	}
+	if o.HardDisks < 0 || o.HardDisks > max(o.Stores, 0) {
+		return config.Plan{}, fmt.Errorf("%d of %d stores cannot be on hard disks", o.HardDisks, o.Stores)
 	}
 	public, private := config.Host{Host: host}, config.Host{Host: loopback}
 	switch {
@@ -54,6 +59,9 @@ func (o Options) plan() (config.Plan, error) {
 			host.Roles, host.Rack = []config.Role{role}, fmt.Sprintf("%s-%d", role, index+1)
 			if o.Racks > 0 {
 				host.Rack = fmt.Sprintf("rack-%d", index%o.Racks+1)
+			}
+			if role == config.Store && index >= count-o.HardDisks {
+				host.Class = config.HDD
 			}
 			plan.Hosts = append(plan.Hosts, host)
 		}

@@ -117,7 +117,7 @@ func (n *Node) describe() *roster.Node {
 	return &roster.Node{
 		Id: c.ID, Name: c.Name, Serial: c.Serial, RevivedAt: c.RevivedAt, Role: string(c.Role), Rack: c.Rack, Address: c.Address,
 		HttpListen: c.HTTPListen, Incarnation: n.incarnation, Disk: n.disk(), Slow: n.slow(), Emptied: n.emptied != nil && n.emptied(),
-		EmptiedFolder:  n.emptiedFolder.Load(),
+		EmptiedFolder: n.emptiedFolder.Load(), HardDisk: c.Class == config.HDD,
 		SlabLimitBytes: n.slabLimit(), NewestVersion: n.Speaks.Newest,
 	}
 }

@@ -24,6 +24,8 @@ type Shape struct {
 	Metas, Shards, Stores, Replicas, Repackers int
 	// Racks, if set, is how many the stores are dealt into. Otherwise each has its own.
 	Racks int
+	// HardDisks is how many of the stores, the last ones, have the class hdd.
+	HardDisks int
 	// Lasts is how long the script may take, if that is more than an hour.
 	Lasts time.Duration
 }
@@ -66,7 +68,7 @@ func Play(t *testing.T, shape Shape, script func(*Cluster)) {
 		c.machines = map[string]*machine{}
 		cluster := shape.found()
 		for _, f := range cluster.Founders {
-			identity := config.Node{ID: f.ID, Name: f.Name, Role: f.Role, Rack: f.Rack, Address: f.Address, Cluster: cluster}
+			identity := config.Node{ID: f.ID, Name: f.Name, Role: f.Role, Rack: f.Rack, Class: f.Class, Address: f.Address, Cluster: cluster}
 			c.machines[f.Name] = &machine{identity: identity, memory: world.NewDisk()}
 			c.Wipe(f.Name)
 			c.Start(f.Name)
@@ -94,7 +96,11 @@ func (s Shape) found() config.Cluster {
 			if role == config.Store && s.Racks > 0 {
 				rack = fmt.Sprint("rack-", i%s.Racks+1)
 			}
-			cluster.Founders = append(cluster.Founders, config.Founder{ID: id, Name: name, Role: role, Rack: rack, Address: name})
+			var class config.Class
+			if role == config.Store && i >= count-s.HardDisks {
+				class = config.HDD
+			}
+			cluster.Founders = append(cluster.Founders, config.Founder{ID: id, Name: name, Role: role, Rack: rack, Class: class, Address: name})
 		}
 	}
 	add(config.Meta, max(s.Metas, 1))

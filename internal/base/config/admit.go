@@ -12,6 +12,7 @@ type NodeSpec struct {
 	// Host and Rack may be empty. The host is then that of the cluster, if it has
 	// only one; and the rack follows the other nodes of the host.
 	Host, Rack string
+	Class      Class
 	// Replaces names the member whose place it takes, if any.
 	Replaces string
 }
@@ -26,10 +27,10 @@ func (a *Authority) Admit(n NodeSpec) (Member, error) {
 	plan := Plan{Port: a.lowestPort(host.Host), InsecureHTTP: a.insecureHTTP()}
 	for _, m := range a.Members {
 		if m.Host == host.Host && m.Role == n.Role && !m.Void {
-			host.Roles = append(host.Roles, n.Role)
+			plan.Hosts = append(plan.Hosts, Host{Host: m.Host, Roles: host.Roles, Class: m.Class})
 		}
 	}
-	plan.Hosts = []Host{host}
+	plan.Hosts = append(plan.Hosts, host)
 	members, err := plan.place(a.Members)
 	if err != nil {
 		return Member{}, err
@@ -56,7 +57,7 @@ func (a *Authority) insecureHTTP() (plain bool) {
 }
 
 func (a *Authority) hostFor(n NodeSpec) (Host, error) {
-	host := Host{Host: n.Host, Roles: []Role{n.Role}}
+	host := Host{Host: n.Host, Roles: []Role{n.Role}, Class: n.Class}
 	if host.Host == "" {
 		host.Host = a.Members[0].Host
 		if slices.ContainsFunc(a.Members, func(m Member) bool { return m.Role != Gateway && m.Host != host.Host }) {

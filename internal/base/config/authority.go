@@ -66,7 +66,7 @@ func NewAuthority(plan Plan) (*Authority, error) {
 	}
 	for _, m := range members {
 		cluster.Founders = append(cluster.Founders,
-			Founder{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.PeerAddress()})
+			Founder{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Class: m.Class, Address: m.PeerAddress()})
 	}
 	ca, err := newCA(cluster.ID)
 	if err != nil {
@@ -169,7 +169,7 @@ func settleDrafts(dir string, saved *Authority) error {
 
 func (a *Authority) node(m Member) Node {
 	node := Node{
-		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Serial: m.Serial, RevivedAt: m.RevivedAt,
+		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Class: m.Class, Serial: m.Serial, RevivedAt: m.RevivedAt,
 		Address: m.PeerAddress(), PublicTLS: m.PublicTLS, Cluster: a.Cluster, Contacts: a.contacts(),
 	}
 	node.FormerMetaNodes = a.formerMetaNodes()

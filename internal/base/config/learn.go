@@ -22,6 +22,7 @@ type NodeRecord struct {
 	Name       string `json:"name"`
 	Role       Role   `json:"role"`
 	Rack       string `json:"rack"`
+	Class      Class  `json:"class,omitempty"`
 	Address    string `json:"address"`
 	HTTPListen string `json:"http_listen"`
 	Serial     uint64 `json:"serial,string"`
@@ -33,7 +34,7 @@ type NodeRecord struct {
 func (m Member) Record() NodeRecord {
 	_, http := m.ListenAddresses()
 	return NodeRecord{
-		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.PeerAddress(), HTTPListen: http,
+		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Class: m.Class, Address: m.PeerAddress(), HTTPListen: http,
 		Serial: m.Serial, RevivedAt: m.RevivedAt, Removed: m.Removed,
 	}
 }
@@ -55,7 +56,7 @@ func (a *Authority) Learn(records []NodeRecord) (unknown []string) {
 		case m.RevivedAt < record.RevivedAt:
 			*m = a.memberFrom(record)
 		}
-		m.Removed = m.Removed || record.Removed
+		m.Removed, m.Class = m.Removed || record.Removed, record.Class.recorded(m.Role)
 		for i := range a.Members {
 			if other := &a.Members[i]; other.ID == m.ID && other != m {
 				other.Removed, other.Void = true, true // This copy gave the id to a node that can never join.

@@ -23,6 +23,7 @@ type Member struct {
 	Name     string `json:"name"`
 	Role     Role   `json:"role"`
 	Rack     string `json:"rack"`
+	Class    Class  `json:"class,omitempty"`
 	Host     string `json:"host"`
 	Bind     string `json:"bind"`
 	PeerPort int    `json:"peer_port"`
@@ -96,24 +97,25 @@ func (m Member) S3Listen() string {
 func joinPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
 // place returns members followed by those that the plan has beyond them. The
-// n-th store of a host is always the same node, so the plan's order is free.
+// n-th store of a host and class is always the same node, so the plan's order is free.
 func (p Plan) place(members []Member) ([]Member, error) {
 	type slot struct {
-		host string
-		role Role
+		host  string
+		role  Role
+		class Class
 	}
 	members = slices.Clone(members)
 	unmatched, numbers, lastID := map[slot]int{}, map[Role]int{}, uint64(0)
 	for _, member := range members {
 		if !member.Void {
-			unmatched[slot{member.Host, member.Role}]++
+			unmatched[slot{member.Host, member.Role, member.Class.Of(member.Role)}]++
 		}
 		numbers[member.Role], lastID = max(numbers[member.Role], member.number()), max(lastID, member.ID)
 	}
-	founded := len(members) > 0
+	known := len(members)
 	for _, host := range p.Hosts {
 		for _, role := range host.Roles {
-			if at := (slot{host.Host, role}); unmatched[at] > 0 {
+			if at := (slot{host.Host, role, host.Class.Of(role)}); unmatched[at] > 0 {
 				unmatched[at]--
 				continue
 			}
@@ -124,17 +126,26 @@ func (p Plan) place(members []Member) ([]Member, error) {
 				Name:      fmt.Sprintf("%s-%d", role, numbers[role]),
 				Role:      role,
 				Rack:      cmp.Or(host.Rack, host.Host),
+				Class:     host.Class.recorded(role),
 				Host:      host.Host,
 				Bind:      host.bind(),
 				PublicTLS: role == Gateway && !p.InsecureHTTP && !IsLoopback(host.bind()),
 			}
-			if founded {
+			if known > 0 {
 				member.Serial = rand.Uint64()
 			}
 			if err := member.takePorts(cmp.Or(host.Port, p.Port, DefaultPort), members); err != nil {
 				return nil, err
 			}
 			members = append(members, member)
+		}
+	}
+	for _, added := range members[known:] {
+		for _, old := range members[:known] {
+			if old.Host == added.Host && old.Role == added.Role && !old.Removed && unmatched[slot{old.Host, old.Role, old.Class.Of(old.Role)}] > 0 {
+				return nil, fmt.Errorf(`host %s has more stores of class %s than the plan lists. To change a store's class, set "class" in its node.json and restart it`,
+					old.Host, old.Class.Of(old.Role))
+			}
 		}
 	}
 	return members, nil

@@ -30,6 +30,8 @@ type Node struct {
 	RevivedAt int64  `json:"revived_at,omitempty"`
 	// Rack is the node's failure domain.
 	Rack string `json:"rack"`
+	// Class is a store's. It may be changed while the store is stopped.
+	Class Class `json:"class,omitempty"`
 	// Address is where other nodes reach this one, and Listen what it binds for them.
 	Address string `json:"address"`
 	Listen  string `json:"listen"`
@@ -75,5 +77,6 @@ type Founder struct {
 	Name    string `json:"name"`
 	Role    Role   `json:"role"`
 	Rack    string `json:"rack"`
+	Class   Class  `json:"class,omitempty"`
 	Address string `json:"address"`
 }

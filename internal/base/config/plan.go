@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"time"
 )
@@ -53,6 +54,8 @@ type Host struct {
 	Rack string
 	// Roles has one element for each node, so a host with four disks lists four stores.
 	Roles []Role
+	// Class is that of its stores. A machine with both kinds of disk is listed twice.
+	Class Class
 	Port  int
 }
 
@@ -137,6 +140,9 @@ func (h Host) validate() error {
 	}
 	if h.Port < 0 || h.Port > math.MaxUint16 {
 		return fmt.Errorf("host %s: %d is not a port", h.Host, h.Port)
+	}
+	if h.Class != "" && !slices.Contains(h.Roles, Store) {
+		return fmt.Errorf("host %s: only a store has a class", h.Host)
 	}
 	for _, role := range h.Roles {
 		if role != Meta && role != Store && role != Gateway && role != Repacker {

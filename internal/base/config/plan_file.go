@@ -29,6 +29,7 @@ type planHost struct {
 	Bind  string    `yaml:"bind"`
 	Rack  string    `yaml:"rack"`
 	Roles []Role    `yaml:"roles"`
+	Class Class     `yaml:"class"`
 	Port  planCount `yaml:"port"`
 }
 
@@ -71,7 +72,7 @@ func ReadPlan(path string) (Plan, error) {
 		Port: int(file.Port), PublicNames: file.PublicNames,
 	}
 	for _, h := range file.Hosts {
-		plan.Hosts = append(plan.Hosts, Host{Host: h.Host, Bind: h.Bind, Rack: h.Rack, Roles: h.Roles, Port: int(h.Port)})
+		plan.Hosts = append(plan.Hosts, Host{Host: h.Host, Bind: h.Bind, Rack: h.Rack, Roles: h.Roles, Class: h.Class, Port: int(h.Port)})
 	}
 	return plan, nil
 }

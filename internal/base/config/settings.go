@@ -71,6 +71,9 @@ func (n *Node) validate() error {
 	if n.Rack == "" {
 		return errors.New("rack is empty: name the node's failure domain")
 	}
+	if n.Role != Store && n.Class != "" {
+		return fmt.Errorf("class means nothing to a %s node: set it for the stores", n.Role)
+	}
 	if n.Role != Gateway && (n.S3Listen != "" || n.PublicTLS || n.S3Domain != "" || len(n.Aliases) > 0) {
 		return fmt.Errorf("s3_listen, public_tls, s3_domain and aliases mean nothing to a %s node: set them for the gateways", n.Role)
 	}

@@ -42,6 +42,7 @@ type NodeStatus struct {
 	Name        string   `json:"name"`
 	Role        string   `json:"role"`
 	Rack        string   `json:"rack"`
+	Class       string   `json:"class,omitempty"` // A store's: "ssd" or "hdd".
 	Up          bool     `json:"up"`
 	Leads       int      `json:"leads"`
 	CPUSeconds  float64  `json:"cpu_seconds"`
@@ -103,7 +104,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 	for i, node := range seen.roster.Nodes {
 		report := seen.reports[i]
 		line := NodeStatus{
-			Name: node.Name, Role: node.Role, Rack: node.Rack, Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
+			Name: node.Name, Role: node.Role, Rack: node.Rack, Class: string(node.Class()), Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
 			MemoryBytes: report.GetMemoryBytes(), StoredBytes: report.GetStoredBytes(), FreeBytes: report.GetFreeBytes(),
 			Disk: diskTrouble[diskOf(node, report)], Draining: node.Draining(), Appends: report.GetAppends(),
 			Release: report.GetRelease(), OldestVersion: report.GetOldestVersion(), NewestVersion: report.GetNewestVersion(),

@@ -16,6 +16,14 @@ func (n *Node) Draining() bool { return n.GetDrainedAt() != 0 }
 // TakesCopies reports whether a store may be given a new copy, if it answers.
 func (n *Node) TakesCopies() bool { return n.InService() && n.Disk == Disk_DISK_FINE }
 
+// Class returns a store's class, and none for any other node.
+func (n *Node) Class() config.Class {
+	if n.GetHardDisk() {
+		return config.HDD
+	}
+	return config.SSD.Of(config.Role(n.GetRole()))
+}
+
 // Target is what a call to the node is addressed to, or "" if there is no such node.
 func (n *Node) Target() string {
 	if n == nil {

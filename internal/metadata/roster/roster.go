@@ -32,7 +32,7 @@ const (
 func Founding(cluster config.Cluster) *Roster {
 	r := &Roster{Buckets: []string{DefaultBucket}}
 	for _, f := range cluster.Founders {
-		r.Nodes = append(r.Nodes, &Node{Id: f.ID, Name: f.Name, Role: string(f.Role), Rack: f.Rack, Address: f.Address})
+		r.Nodes = append(r.Nodes, &Node{Id: f.ID, Name: f.Name, Role: string(f.Role), Rack: f.Rack, Address: f.Address, HardDisk: f.Class == config.HDD})
 	}
 	slices.SortFunc(r.Nodes, func(a, b *Node) int { return cmp.Compare(a.Name, b.Name) })
 	metas := AlternateRacks(r.WithRole(config.Meta))

@@ -739,6 +739,8 @@ type Node struct {
 	SlabLimitBytes int64 `protobuf:"varint,50,opt,name=slab_limit_bytes,json=slabLimitBytes,proto3" json:"slab_limit_bytes,omitempty"`
 	// The newest version that its program speaks. Zero until it has said so.
 	NewestVersion uint32 `protobuf:"varint,200,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// A store of class hdd.
+	HardDisk      bool `protobuf:"varint,210,opt,name=hard_disk,json=hardDisk,proto3" json:"hard_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +899,13 @@ func (x *Node) GetNewestVersion() uint32 {
 		return x.NewestVersion
 	}
 	return 0
+}
+
+func (x *Node) GetHardDisk() bool {
+	if x != nil {
+		return x.HardDisk
+	}
+	return false
 }
 
 // Key holds no secret. Gateways derive that from the id, the salt and their key seed.
@@ -2342,7 +2351,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\tImbalance\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\x8a\x04\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xa8\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2366,7 +2375,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"emptied_at\x18\xaa\x01 \x01(\x04R\temptiedAt\x12&\n" +
 	"\x0eemptied_folder\x18\xab\x01 \x01(\x04R\remptiedFolder\x12(\n" +
 	"\x10slab_limit_bytes\x182 \x01(\x03R\x0eslabLimitBytes\x12&\n" +
-	"\x0enewest_version\x18\xc8\x01 \x01(\rR\rnewestVersion\"\xa2\x01\n" +
+	"\x0enewest_version\x18\xc8\x01 \x01(\rR\rnewestVersion\x12\x1c\n" +
+	"\thard_disk\x18\xd2\x01 \x01(\bR\bhardDisk\"\xa2\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
