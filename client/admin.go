@@ -25,6 +25,8 @@ type Status struct {
 	GarbageBytes int64 `json:"garbage_bytes"`
 	// SilentShards did not answer, and are missing from the totals.
 	SilentShards int `json:"silent_shards"`
+	// EndangeredSlabs have fewer than three good copies, or lack a fragment.
+	EndangeredSlabs int64 `json:"endangered_slabs"`
 	// OutdatedGroups counts the metadata groups that do not start, because the meta nodes'
 	// folders are older than the stores', or another founding's. See [Client.AcceptLoss].
 	OutdatedGroups int            `json:"outdated_groups"`

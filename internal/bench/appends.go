@@ -34,6 +34,10 @@ type Appends struct {
 	Connections int
 	// ReadShare is the number of reads for each append.
 	ReadShare float64
+	// OverwriteShare is the number of overwrites for each append.
+	OverwriteShare float64
+	// ExpiringShare of the files have an expiry time.
+	ExpiringShare float64
 	// Rotation is how long a file is written. A disk must hold the traffic of
 	// half that time plus Settle.
 	Rotation time.Duration
@@ -76,9 +80,9 @@ func (a Appends) drive(ctx context.Context, files *archive, unit string, perRequ
 	keeper := &logVerifier{archive: files, settle: a.Settle}
 	stopMonitor := s.monitor(ctx)
 	defer stopMonitor()
-	appends, reads := newMeter(s.observe), newMeter(s.observe)
+	appends, reads, overwrites := newMeter(s.observe), newMeter(s.observe), newMeter(s.observe)
 	appends.weight, appends.connections, appends.pace = int64(perRequest), connections, a.pace
-	reads.connections = connections/8 + 1
+	reads.connections, overwrites.connections = connections/8+1, connections/8+1
 
 	group, running := errgroup.WithContext(ctx)
 	drained := make(chan struct{})
@@ -86,6 +90,10 @@ func (a Appends) drive(ctx context.Context, files *archive, unit string, perRequ
 	group.Go(func() error { return files.watchBursts(running, drained) })
 	group.Go(func() error {
 		reads.offer(running, a.Rate*a.ReadShare, a.Duration, files.read)
+		return nil
+	})
+	group.Go(func() error {
+		overwrites.offer(running, a.Rate*a.OverwriteShare, a.Duration, func() (time.Time, error) { return files.overwrite(running) })
 		return nil
 	})
 	group.Go(func() error {
@@ -110,11 +118,17 @@ func (a Appends) drive(ctx context.Context, files *archive, unit string, perRequ
 		err = keeper.finish(ctx)
 	}
 	a.publish(s.report, unit, appends, reads, used)
+	if total := overwrites.total(); a.OverwriteShare > 0 {
+		s.report.figure(overwritesFigure, float64(total.Requests))
+		s.report.figure(failedOverwritesFigure, float64(total.Failed))
+		s.report.figure("overwrite_p99_ms", total.P99)
+	}
 	if perRequest == 1 {
 		s.report.figure("longest_pause_ms", milliseconds(time.Duration(files.longestPause.Load())))
 	}
 	keeper.publish(s.report)
 	if a.Burst > 0 {
+		s.report.figure(openFilesFigure, float64(a.Files))
 		s.report.figure(gatheredFigure, float64(keeper.gathered.Load())/a.Duration.Minutes())
 	}
 	return err

@@ -44,8 +44,15 @@ type archivedLog struct {
 }
 
 func newArchive(s *session, settings Appends) *archive {
+	newLog := func(number int) *logFile {
+		log := s.newLog(number, settings.Size)
+		if rand.Float64() < settings.ExpiringShare {
+			log.expireLater()
+		}
+		return log
+	}
 	a := &archive{
-		session: s, newLog: func(number int) *logFile { return s.newLog(number, settings.Size) }, rotation: settings.Rotation,
+		session: s, newLog: newLog, rotation: settings.Rotation,
 		cumulative: make([]float64, settings.Files), producers: make([]producer, settings.Files),
 	}
 	if settings.Burst > 0 {

@@ -42,8 +42,11 @@ func (s *session) appendBatch(ctx context.Context, count int, repeatAfter func(b
 		sequence := log.Issue()
 		text = log.Record(text[:0], sequence)
 		records[i] = batchedRecord{log: log, sequence: sequence, length: len(text), fate: ledger.Refused}
-		*body = fmt.Appendf(*body, "%s %d\nIdempotency-Key: %s\n\n", strings.TrimPrefix(log.path, "/v1/files/"), len(text), idempotencyKey())
-		*body = append(*body, text...)
+		*body = fmt.Appendf(*body, "%s %d\nIdempotency-Key: %s\n", strings.TrimPrefix(log.path, "/v1/files/"), len(text), idempotencyKey())
+		for _, header := range log.headers {
+			*body = append(append(*body, header...), '\n')
+		}
+		*body = append(append(*body, '\n'), text...)
 	}
 	defer func() {
 		for _, r := range records {

@@ -15,6 +15,7 @@ const (
 	// scatteredPieces is how many pieces a file must have had for its repack to count.
 	scatteredPieces = 200
 	gatheredFigure  = "repacks_of_200_pieces_per_minute"
+	openFilesFigure = "open_files"
 )
 
 // bursts is the target's load: very many files are open, and each in its turn gets

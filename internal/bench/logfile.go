@@ -20,7 +20,8 @@ type logFile struct {
 	*ledger.Ledger
 	session *session
 	path    string
-	headers []string         // of each append
+	headers []string // of each append
+	expires bool
 	stream  *shipment.Stream // if it is written by ingest
 }
 
@@ -39,31 +40,43 @@ func (s *session) newLogs(count int, size ledger.Size) []*logFile {
 // append is the operation that adds a new record.
 func (f *logFile) append(ctx context.Context) (time.Time, error) { return f.send(ctx, f.Issue()) }
 
-// send delivers an issued record and enters the outcome in the ledger. An attempt
-// of unknown fate is repeated under its key, as a producer would; the append then
-// counts as failed even if it gets its answer.
+// send delivers an issued record and enters the outcome in the ledger.
 func (f *logFile) send(ctx context.Context, sequence uint32) (time.Time, error) {
 	buffer, _ := f.session.buffers.Get().(*[]byte)
 	defer f.session.buffers.Put(buffer)
 	*buffer = f.Record((*buffer)[:0], sequence)
-	request := wire.Request{
+	response, answered, err := f.session.deliver(ctx, &wire.Request{
 		Method: http.MethodPost, Path: f.path, Query: "?append", Headers: f.headers, Body: *buffer,
-		IdempotencyKey: idempotencyKey(),
-	}
-	response, failure := f.session.do(&request, nil)
-	if refused(failure) {
+	})
+	switch {
+	case !answered.IsZero():
+		f.Acknowledge(sequence, response.Offset, len(*buffer))
+	case errors.Is(err, errInDoubt):
+		f.Fail(sequence, ledger.Unknown)
+	default:
 		f.Fail(sequence, ledger.Refused)
-		return time.Time{}, failure
+	}
+	return answered, err
+}
+
+var errInDoubt = errors.New("it may have been carried out")
+
+// deliver makes a write, and returns when it was acknowledged if it was. An attempt
+// of unknown fate is repeated under its key, as a producer would; the write then
+// counts as failed even if it gets its answer.
+func (s *session) deliver(ctx context.Context, request *wire.Request) (wire.Response, time.Time, error) {
+	request.IdempotencyKey = idempotencyKey()
+	response, failure := s.do(request, nil)
+	if refused(failure) {
+		return response, time.Time{}, failure
 	}
 	if failure != nil {
 		var err error
-		if response, err = f.session.retry(ctx, &request, nil); err != nil {
-			f.Fail(sequence, ledger.Unknown)
-			return time.Time{}, err
+		if response, err = s.retry(ctx, request, nil); err != nil {
+			return response, time.Time{}, fmt.Errorf("%w; %w", err, errInDoubt)
 		}
 	}
-	f.Acknowledge(sequence, response.Offset, len(request.Body))
-	return time.Now(), failure
+	return response, time.Now(), failure
 }
 
 func idempotencyKey() string { return strconv.FormatUint(rand.Uint64(), 16) }
@@ -115,7 +128,16 @@ func (f *logFile) verify(ctx context.Context) error {
 	if _, size := f.Length(); size == 0 && response.Status == http.StatusNotFound {
 		return nil // none of its appends was acknowledged
 	}
+	if err == nil && f.expires && !response.Expires {
+		return fmt.Errorf("%w: %s has lost its expiry", ledger.ErrWrong, f.path)
+	}
 	return err
+}
+
+// expireLater gives a new file one of several lifetimes, which all outlast a run.
+func (f *logFile) expireLater() {
+	hours, anchor := [...]int{6, 24, 7 * 24, 30 * 24}[rand.IntN(4)], [...]string{"created", "modified"}[rand.IntN(2)]
+	f.expires, f.headers = true, []string{"Quarry-TTL: " + strconv.Itoa(hours*3600), "Quarry-TTL-Anchor: " + anchor}
 }
 
 // pieces returns the number of separately stored pieces of a file.

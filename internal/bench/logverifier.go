@@ -12,6 +12,8 @@ import (
 // sweepInterval is short so that verifying and deleting come as a steady trickle.
 const sweepInterval = 250 * time.Millisecond
 
+const verifiedFigure = "verified_mb"
+
 // logVerifier looks after an archive's files: it counts their pieces when their
 // time to settle is up, and then verifies and deletes the closed ones. Those
 // two jobs do not wait for each other, since a count made late would flatter.
@@ -72,7 +74,7 @@ func (v *logVerifier) inspect(ctx context.Context, logs []*archivedLog) error {
 	logs = slices.DeleteFunc(logs, func(log *archivedLog) bool { return !v.awaitsCount(log) })
 	return each(ctx, len(logs), setupWorkers, func(ctx context.Context, i int) error {
 		log := logs[i]
-		records, size := log.Length()
+		_, size := log.Length()
 		lastWrite := log.lastWrite.Load()
 		pieces, err := v.archive.session.pieces(ctx, log.path)
 		if err != nil {
@@ -80,7 +82,7 @@ func (v *logVerifier) inspect(ctx context.Context, logs []*archivedLog) error {
 		}
 		rested := time.Since(time.Unix(0, lastWrite))
 		if pieces > pieceBound(size) {
-			if recordsNow, _ := log.Length(); recordsNow != records || rested < v.settle-2*sweepInterval {
+			if log.lastWrite.Load() != lastWrite || rested < v.settle-2*sweepInterval {
 				return nil // it was written again, or still has time
 			}
 			v.fragmented.add(fmt.Errorf("%s has %d pieces for %d bytes", log.path, pieces, size))
@@ -141,7 +143,7 @@ func (v *logVerifier) awaitsCount(log *archivedLog) bool {
 
 func (v *logVerifier) publish(r *Report) {
 	const tolerableDelay = 5 * time.Second
-	r.figure("verified_mb", megabytes(v.verifiedBytes.Load()))
+	r.figure(verifiedFigure, megabytes(v.verifiedBytes.Load()))
 	for _, err := range v.fragmented.examples {
 		r.note("%v", err)
 	}

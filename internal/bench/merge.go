@@ -11,13 +11,37 @@ import (
 )
 
 // Stretch is a part of a run, counted from the earliest driver's start.
-type Stretch struct{ From, To time.Duration }
+type Stretch struct {
+	From, To time.Duration
+	// Together narrows it to the time in which all drivers offered their load.
+	Together bool
+	// Before, if set, ends it by that moment.
+	Before time.Time
+	// Fault, if set, is when machines were lost. The stretch begins there, and is judged by how the cluster bore that.
+	Fault time.Time
+}
+
+// narrowed returns the stretch with all its bounds in From and To, which count from start.
+func (s Stretch) narrowed(reports []*Report, start time.Time) Stretch {
+	for i := 0; i < len(reports) && s.Together; i++ {
+		began := reports[i].Started.Sub(start).Round(time.Second)
+		s.From, s.To = max(s.From, began), min(s.To, began+time.Duration(len(reports[i].Timeline))*time.Second)
+	}
+	if !s.Before.IsZero() {
+		s.To = min(s.To, s.Before.Sub(start)-faultLead)
+	}
+	if !s.Fault.IsZero() {
+		s.From = max(s.From, (s.Fault.Sub(start) - faultLead).Truncate(time.Second))
+	}
+	return s
+}
 
 // Merge adds up the reports of drivers that offered appends to one cluster, lined
 // up by their clocks, and judges a stretch of that. Whether answers were right and
 // files settled is judged over the drivers' whole runs.
 func Merge(reports []*Report, stretch Stretch) (*Report, error) {
 	earliest := slices.MinFunc(reports, func(a, b *Report) int { return a.Started.Compare(b.Started) })
+	stretch = stretch.narrowed(reports, earliest.Started)
 	start, seconds := earliest.Started.Add(stretch.From), int((stretch.To-stretch.From)/time.Second)
 	merged := &Report{Title: fmt.Sprintf("%d drivers, the first with %s", len(reports), earliest.Title)}
 	appends, reads := newMeter(nil), newMeter(nil)
@@ -37,13 +61,20 @@ func Merge(reports []*Report, stretch Stretch) (*Report, error) {
 	rate := float64(total.Requests-total.Failed) / length.Seconds()
 	merged.figure(latenessFigure, slices.Max(figures(reports, latenessFigure)))
 	merged.publishSamples(earliest.Samples, stretch.From, length, rate)
-	if gathered := sum(figures(reports, gatheredFigure)); gathered > 0 {
-		merged.figure(gatheredFigure, gathered)
+	for _, name := range []string{openFilesFigure, overwritesFigure, failedOverwritesFigure, verifiedFigure, gatheredFigure} {
+		if _, known := earliest.Figures[name]; known {
+			merged.figure(name, sum(figures(reports, name)))
+		}
 	}
+	merged.figure("judged_s", length.Seconds())
 	merged.figure("appends_per_second", rate)
-	merged.requireResponsive(total, read)
-	merged.requireSteadyBacklog(merged.Samples, length)
-	merged.requireOfAll(reports, piecesCondition)
+	if stretch.Fault.IsZero() {
+		merged.requireResponsive(total, read)
+		merged.requireSteadyBacklog(merged.Samples, length)
+		merged.requireOfAll(reports, piecesCondition)
+	} else {
+		merged.judgeFault(appends)
+	}
 	merged.requireOfAll(reports, rightCondition)
 	return merged, nil
 }
@@ -58,7 +89,7 @@ func (m *meter) absorb(timeline []Interval, shift, limit int) error {
 			}
 			at := m.at(second)
 			at.requests, at.failed = at.requests+interval.Requests, at.failed+interval.Failed
-			at.refused += interval.Refused
+			at.refused, at.unanswered = at.refused+interval.Refused, at.unanswered+interval.Unanswered
 			at.latency.micros.Merge(latency)
 		}
 	}
@@ -80,6 +111,7 @@ func (r *Report) publishSamples(samples []Sample, from, length time.Duration, ra
 	}
 	r.figure("server_cpu_per_append_us", (last.CPUSeconds-first.CPUSeconds)*1e6/seconds/rate)
 	r.figure("swaps_per_minute", float64(last.Swaps-first.Swaps)*60/seconds)
+	r.figure("first_stored_mb", megabytes(first.StoredBytes))
 	r.figure("last_stored_mb", megabytes(last.StoredBytes))
 }
 

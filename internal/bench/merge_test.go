@@ -2,6 +2,7 @@ package bench
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -28,9 +29,12 @@ func TestMergeLinesDriversUpAndAddsTheirHistograms(t *testing.T) {
 		stretch            Stretch
 		requests, p50, p99 float64
 	}{
-		{Stretch{0, time.Hour}, 600, 1, 100},
-		{Stretch{time.Second, 3 * time.Second}, 300, 1, 1},
-		{Stretch{3 * time.Second, time.Hour}, 200, 1, 100},
+		{Stretch{To: time.Hour}, 600, 1, 100},
+		{Stretch{From: time.Second, To: 3 * time.Second}, 300, 1, 1},
+		{Stretch{To: time.Hour, Together: true}, 400, 1, 100},
+		{Stretch{To: time.Hour, Before: start.Add(4 * time.Second)}, 400, 1, 1},
+		{Stretch{To: time.Hour, Fault: start.Add(4 * time.Second)}, 200, 1, 100},
+		{Stretch{From: 3 * time.Second, To: time.Hour}, 200, 1, 100},
 	} {
 		merged, err := Merge([]*Report{late, driverReport(start, fast, fast, fast, fast)}, c.stretch)
 		if err != nil {
@@ -42,6 +46,33 @@ func TestMergeLinesDriversUpAndAddsTheirHistograms(t *testing.T) {
 		}
 		if merged.WrongAnswers != 1 || merged.Met() {
 			t.Errorf("%v: a driver's wrong answer was lost", c.stretch)
+		}
+	}
+}
+
+func TestAFaultIsJudgedByTheSlowestAppendAndByTheRepair(t *testing.T) {
+	for name, c := range map[string]struct {
+		slowSecond, repairedAt int
+		latency                time.Duration
+		unmet                  []string
+	}{
+		"borne":              {0, 120, 1900 * time.Millisecond, nil},
+		"a long pause":       {0, 120, 2100 * time.Millisecond, []string{pauseCondition}},
+		"slow while copying": {110, 120, 200 * time.Millisecond, []string{repairCondition}},
+		"slow afterwards":    {130, 120, 200 * time.Millisecond, nil},
+		"never repaired":     {0, 999, time.Millisecond, []string{repairCondition}},
+		"nothing lost":       {0, 0, time.Millisecond, []string{repairCondition}},
+	} {
+		latencies := slices.Repeat([]time.Duration{time.Millisecond}, 150)
+		latencies[c.slowSecond] = c.latency
+		report := driverReport(time.Now(), latencies...)
+		report.require(rightCondition, true, "")
+		for second := range latencies {
+			report.Samples = append(report.Samples, Sample{Second: float64(second), EndangeredSlabs: int64(min(max(c.repairedAt-second, 0), 20))})
+		}
+		merged, err := Merge([]*Report{report}, Stretch{To: time.Hour, Fault: report.Started})
+		if err != nil || !slices.Equal(merged.unmet(), c.unmet) {
+			t.Errorf("%s: %+v, %v", name, merged.Conditions, err)
 		}
 	}
 }

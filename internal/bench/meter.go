@@ -51,21 +51,22 @@ type meter struct {
 }
 
 type counts struct {
-	requests, failed, refused int64
-	latency                   histogram
-	latest                    time.Duration // that the driver was
+	requests, failed, refused, unanswered int64
+	latency                               histogram
+	latest                                time.Duration // that the driver was
 }
 
 // Interval sums up the requests that were due in a stretch of a run.
 type Interval struct {
-	Second   int     `json:"second"` // since the report's start
-	Requests int64   `json:"requests"`
-	Failed   int64   `json:"failed"`
-	Refused  int64   `json:"refused,omitempty"` // of those that failed, with 429
-	P50      float64 `json:"p50_ms"`
-	P99      float64 `json:"p99_ms"`
-	P999     float64 `json:"p999_ms"`
-	Max      float64 `json:"max_ms"`
+	Second     int     `json:"second"` // since the report's start
+	Requests   int64   `json:"requests"`
+	Failed     int64   `json:"failed"`
+	Refused    int64   `json:"refused,omitempty"`    // of those that failed, with 429
+	Unanswered int64   `json:"unanswered,omitempty"` // of those that failed, with no success on a retry
+	P50        float64 `json:"p50_ms"`
+	P99        float64 `json:"p99_ms"`
+	P999       float64 `json:"p999_ms"`
+	Max        float64 `json:"max_ms"`
 	// DriverLate is the most of any latency that was the driver's own doing.
 	DriverLate float64 `json:"driver_late_max_ms,omitempty"`
 	// Histogram is a single second's microseconds, in HdrHistogram's compressed form.
@@ -97,7 +98,7 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 	if !answered.IsZero() {
 		at.latency.add(answered.Sub(due))
 		m.countAnswer(answered.Sub(m.start))
-	} else if overloaded(err) {
+	} else if at.unanswered += m.weight; overloaded(err) {
 		at.refused += m.weight
 		m.refusals.add(time.Since(due))
 	}
@@ -130,6 +131,7 @@ func (m *meter) interval(from, seconds int) Interval {
 			sum.Requests += at.requests
 			sum.Failed += at.failed
 			sum.Refused += at.refused
+			sum.Unanswered += at.unanswered
 			sum.DriverLate = max(sum.DriverLate, milliseconds(at.latest))
 			latency.micros.Merge(at.latency.micros)
 		}

@@ -11,14 +11,15 @@ import (
 
 // Sample is the cluster's state at one moment of a run.
 type Sample struct {
-	Second         float64            `json:"second"`
-	BacklogFiles   int64              `json:"backlog_files"`
-	OverdueSeconds float64            `json:"overdue_seconds"`
-	MemoryBytes    int64              `json:"memory_bytes"`
-	StoredBytes    int64              `json:"stored_bytes"`
-	CPUSeconds     float64            `json:"cpu_seconds"` // of all nodes, since the run began
-	CPUByRole      map[string]float64 `json:"cpu_seconds_by_role"`
-	Swaps          int64              `json:"swaps"`
+	Second          float64            `json:"second"`
+	BacklogFiles    int64              `json:"backlog_files"`
+	OverdueSeconds  float64            `json:"overdue_seconds"`
+	MemoryBytes     int64              `json:"memory_bytes"`
+	StoredBytes     int64              `json:"stored_bytes"`
+	CPUSeconds      float64            `json:"cpu_seconds"` // of all nodes, since the run began
+	CPUByRole       map[string]float64 `json:"cpu_seconds_by_role"`
+	Swaps           int64              `json:"swaps"`
+	EndangeredSlabs int64              `json:"endangered_slabs,omitempty"`
 }
 
 // usage is what the cluster did while a monitor watched.
@@ -69,7 +70,7 @@ func (u *usage) add(elapsed time.Duration, now client.Status) {
 	}
 	u.last = now
 	sample := Sample{
-		Second: elapsed.Seconds(), StoredBytes: now.StoredBytes,
+		Second: elapsed.Seconds(), StoredBytes: now.StoredBytes, EndangeredSlabs: now.EndangeredSlabs,
 		BacklogFiles: now.Repack.BacklogFiles, OverdueSeconds: now.Repack.OverdueSeconds,
 	}
 	for _, node := range now.Nodes {

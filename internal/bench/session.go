@@ -74,8 +74,12 @@ func (s *session) do(request *wire.Request, consume func(io.Reader) error) (wire
 
 // retry repeats a request that is safe to repeat until it gets a real answer.
 func (s *session) retry(ctx context.Context, request *wire.Request, consume func(io.Reader) error) (wire.Response, error) {
+	return persist(ctx, func() (wire.Response, error) { return s.do(request, consume) })
+}
+
+func persist(ctx context.Context, attempt func() (wire.Response, error)) (wire.Response, error) {
 	for giveUp := time.Now().Add(retryTimeout); ; {
-		response, err := s.do(request, consume)
+		response, err := attempt()
 		if err == nil || errors.Is(err, ledger.ErrWrong) || time.Now().After(giveUp) || sleep(ctx, retryPause) != nil {
 			return response, err
 		}

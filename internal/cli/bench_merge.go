@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fernhill.example/quarry/internal/base/input"
 	"fernhill.example/quarry/internal/bench"
 )
 
@@ -35,5 +36,14 @@ func (b *benchVerbs) mergeCommand() *cobra.Command {
 	}
 	cmd.Flags().DurationVar(&stretch.From, "from", stretch.From, "where the stretch to judge begins, after the first driver's start")
 	cmd.Flags().DurationVar(&stretch.To, "to", stretch.To, "where it ends")
+	cmd.Flags().BoolVar(&stretch.Together, "together", false, "judge only the time in which all drivers offered their load")
+	moment := func(value *time.Time) func(string) error {
+		return func(text string) (err error) {
+			*value, err = input.Time(text)
+			return err
+		}
+	}
+	cmd.Flags().Func("before", "judge only what came before a fault at this `time`", moment(&stretch.Before))
+	cmd.Flags().Func("fault", "judge how the cluster bore the loss of machines at this `time`, and their repair", moment(&stretch.Fault))
 	return cmd
 }

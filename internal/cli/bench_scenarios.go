@@ -24,6 +24,9 @@ func (b *benchVerbs) appendsCommand() *cobra.Command {
 			if s.Surge > 0 && (s.Rate == 0 || s.Pulse > 0 || s.Duration < s.Surge+2*bench.CalmAroundSurge) {
 				return new(bench.Report), usagef("--surge needs --rate, no --pulse, and a --duration at least %v longer", 2*bench.CalmAroundSurge)
 			}
+			if s.ExpiringShare > 1 {
+				return new(bench.Report), usagef("--expiring is a share of at most 1")
+			}
 			if s.Rate > 0 {
 				return runner.Run(ctx, s)
 			}
@@ -73,6 +76,10 @@ behind is done.`
 	flags.DurationVar(&s.Surge, "surge", 0, "offer twice the rate for this long, in the middle of the load")
 	flags.Var(positive(&s.Connections), "connections", "the most appends in flight, each on a connection of its own")
 	flags.Float64Var(&s.ReadShare, "reads", s.ReadShare, "reads for each append; a tenth of them are scans")
+	// --overwrites and --expiring only shape the load, and are off because the usual one is plain appends. Use them for
+	// the mix of a large archive (journal/large-run.md).
+	flags.Var(positive(&s.OverwriteShare), "overwrites", "of a file's last record, for each append (default: none)")
+	flags.Var(positive(&s.ExpiringShare), "expiring", "the share of the files that get an expiry, 6 hours to 30 days away (default: none)")
 	flags.DurationVar(&s.Rotation, "rotate", s.Rotation, "how long each file is written")
 	// --quick saves the wait for repacking; how much time that is was not measured. It is off because the run then
 	// understates the CPU and gives no verdict. Use it to compare latencies. See journal/earlier-figures.md.
@@ -141,6 +148,17 @@ func (b *benchVerbs) largeCommand() *cobra.Command {
 	cmd.Flags().Var(positive(&s.Files), "files", "to put at once")
 	cmd.Flags().Var((*byteCount)(&s.Bytes), "size", "of each file")
 	cmd.Flags().Var(positive(&s.Readers), "readers", "that get the files at once")
+	return cmd
+}
+
+func (b *benchVerbs) ballastCommand() *cobra.Command {
+	s := &bench.Ballast{Set: 1, Files: 20, Bytes: 50e6, Workers: 8}
+	cmd := b.scenario("ballast", "Fill the cluster with large files that stay, under default/bench/ballast/, or verify them later", s)
+	cmd.Flags().Var(positive(&s.Set), "set", "a number of its own for each driver")
+	cmd.Flags().Var(positive(&s.Files), "files", "in the set")
+	cmd.Flags().Var((*byteCount)(&s.Bytes), "size", "of each file")
+	cmd.Flags().Var(positive(&s.Workers), "workers", "files under way at once")
+	cmd.Flags().BoolVar(&s.Verify, "verify", false, "read back what a run with the same flags has put")
 	return cmd
 }
 

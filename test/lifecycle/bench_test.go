@@ -23,6 +23,7 @@ func TestTheBenchmarksLoadsRunOnARealCluster(t *testing.T) {
 			Writers: 10, Bytes: 256 << 10, MinPiece: 4 << 10, MaxPiece: 128 << 10, Rate: 2e6, Duration: 3 * time.Second, Settle: time.Second,
 		},
 		"longest_pause_ms":   bench.Appends{Rate: 100, Duration: 2 * time.Second, Files: 10, Size: ledger.Long, Pulse: time.Second / 2, Rotation: time.Minute},
+		"overwrite_requests": bench.Appends{Rate: 100, Duration: time.Second, Files: 20, Burst: 10, ReadShare: 1, OverwriteShare: 0.5, ExpiringShare: 0.5},
 		"records_per_second": bench.Writer{InFlight: 8, Size: ledger.MinSize, Duration: time.Second},
 		"record_requests":    bench.Writer{InFlight: 8, Separate: true, Size: ledger.MinSize, Duration: time.Second},
 		"mb_per_server_cpu_second": bench.Ingest{
@@ -42,5 +43,14 @@ func TestTheBenchmarksLoadsRunOnARealCluster(t *testing.T) {
 	defer c.Close()
 	for file, err := range c.List(t.Context(), client.DefaultBucket, "") {
 		t.Errorf("left behind: %v, %v", file, err)
+	}
+	for _, step := range []struct {
+		bytes         int64
+		verify, wrong bool
+	}{{300_001, false, false}, {300_001, true, false}, {300_002, true, true}} {
+		report, err := bench.Bench{Cluster: description}.Run(t.Context(), bench.Ballast{Files: 2, Workers: 2, Bytes: step.bytes, Verify: step.verify})
+		if report.WrongAnswers > 0 != step.wrong || (err != nil) != step.wrong {
+			t.Errorf("ballast %+v: %v", step, err)
+		}
 	}
 }

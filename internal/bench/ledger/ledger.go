@@ -13,7 +13,7 @@ const (
 )
 
 // Ledger is the account of what was appended to one log. Its size does not grow
-// with acknowledged appends, only with failed ones. It is safe for concurrent use.
+// with acknowledged appends, only with failed ones and with overwrites. It is safe for concurrent use.
 type Ledger struct {
 	seed uint64
 	size Size
@@ -29,6 +29,9 @@ type Ledger struct {
 	furthest   placement
 	end        int64
 	tail, scan trail
+	// overwrites has each one's rank among the acknowledged ones, or zero. Those are counted in overwritten.
+	overwrites  map[uint32]int
+	overwritten int
 }
 
 // Failure is what is known of an append that was not acknowledged.
@@ -109,5 +112,5 @@ func (l *Ledger) Scan() Expectation { return l.expect(&l.scan) }
 func (l *Ledger) expect(start *trail) Expectation {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return Expectation{From: start.behind, ledger: l, furthest: l.furthest}
+	return Expectation{From: start.behind, ledger: l, furthest: l.furthest, overwritten: l.overwritten}
 }

@@ -2,10 +2,10 @@ package ledger
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 )
 
@@ -29,7 +29,7 @@ func (l *Ledger) Verify(content io.Reader) error {
 
 // Follow is Verify, and reports each sound record and its end as it arrives.
 func (l *Ledger) Follow(content io.Reader, arrived func(sequence uint32, end int64)) error {
-	offsets, err := l.parse(content, 0, arrived)
+	offsets, err := l.parse(content, 0, math.MaxInt, arrived)
 	if err != nil {
 		return err
 	}
@@ -57,15 +57,16 @@ func (l *Ledger) Follow(content io.Reader, arrived func(sequence uint32, end int
 // Expectation is what a read of a growing log, begun after the expectation was
 // taken, must return. The log must have an acknowledged record.
 type Expectation struct {
-	From     int64 // where to begin the read
-	ledger   *Ledger
-	furthest placement
+	From        int64 // where to begin the read
+	ledger      *Ledger
+	furthest    placement
+	overwritten int
 }
 
 // Verify checks that content is whole, sound records, none of them twice, and
 // is no older than the furthest acknowledged append.
 func (e Expectation) Verify(content io.Reader) error {
-	offsets, err := e.ledger.parse(content, e.From, func(uint32, int64) {})
+	offsets, err := e.ledger.parse(content, e.From, e.overwritten, func(uint32, int64) {})
 	if err != nil {
 		return err
 	}
@@ -81,7 +82,7 @@ func (e Expectation) Verify(content io.Reader) error {
 
 // parse compares each record in content with a regenerated one, and returns
 // their offsets by sequence number.
-func (l *Ledger) parse(content io.Reader, offset int64, arrived func(uint32, int64)) (map[uint32]int64, error) {
+func (l *Ledger) parse(content io.Reader, offset int64, overwritten int, arrived func(uint32, int64)) (map[uint32]int64, error) {
 	in := bufio.NewReaderSize(content, max(2*longMax, int(l.size)))
 	offsets := map[uint32]int64{}
 	var want []byte
@@ -99,8 +100,12 @@ func (l *Ledger) parse(content io.Reader, offset int64, arrived func(uint32, int
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
-		if err != nil || !bytes.Equal(got, want) {
-			return nil, fmt.Errorf("%w: at offset %d, beginning %.40q", ErrCorrupt, offset, got)
+		wrong := ErrCorrupt
+		if err == nil {
+			wrong = l.compare(got, want, sequence, overwritten)
+		}
+		if wrong != nil {
+			return nil, fmt.Errorf("%w: at offset %d, beginning %.40q", wrong, offset, got)
 		}
 		if first, seen := offsets[sequence]; seen {
 			return nil, fmt.Errorf("%w: number %d at offsets %d and %d", ErrDuplicated, sequence, first, offset)

@@ -1,5 +1,5 @@
 // Package wire is the benchmark's HTTP/1.1 client. It does far less than
-// net/http (no goroutines of its own, no header maps, no hidden retries), so
+// net/http (no goroutines for a connection, no header maps, no hidden retries), so
 // that a driver costs a fraction of the server that it measures and every
 // failure is seen.
 package wire
@@ -32,11 +32,12 @@ const (
 	refreshAfter = maxIdle / 2
 )
 
-// Client spreads requests over servers as the public client does, but never moves a
-// request that it has sent. It opens a connection for each request in flight,
+// Client spreads requests over servers as the public client does, but never repeats a
+// request. It opens a connection for each request in flight,
 // so its callers bound their number.
 type Client struct {
 	dial     func(*server) (*connection, error)
+	watch    func(*server, *balance.Gateway)
 	servers  []*server
 	balancer *balance.Balancer
 	// open counts the connections to all servers. No new one takes it beyond mostOpen while another is idle.
@@ -48,8 +49,14 @@ type server struct {
 	// trust is nil for plain HTTP.
 	trust *tls.Config
 
+	waiting atomic.Int64 // requests
+	watched sync.Once
+
 	mu   sync.Mutex
 	idle []*connection // by age; using the youngest keeps few of them in the caches
+	// The connections close when life ends.
+	life    context.Context
+	endLife context.CancelFunc
 }
 
 // NewClient returns a client for the servers at the given http or https URLs.
@@ -59,7 +66,8 @@ func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, 
 		return nil, errors.New("no gateway to send requests to")
 	}
 	client := new(Client)
-	client.dial = func(s *server) (*connection, error) { return dial(ctx, s, &client.open) }
+	client.dial = func(s *server) (*connection, error) { return dial(s.lifeOfConnections(), s, &client.open) }
+	client.watch = func(s *server, gateway *balance.Gateway) { s.watch(ctx, gateway) }
 	client.mostOpen.Store(math.MaxInt64)
 	for _, text := range urls {
 		parsed, err := url.Parse(text)
@@ -74,6 +82,7 @@ func NewClient(ctx context.Context, urls []string, trust *tls.Config) (*Client, 
 			next.trust = cmp.Or(trust.Clone(), &tls.Config{})
 			next.trust.ServerName = cmp.Or(next.trust.ServerName, parsed.Hostname())
 		}
+		next.breakConnections(ctx)
 		client.servers = append(client.servers, next)
 	}
 	client.balancer = balance.New(len(urls), client.probe)
@@ -109,6 +118,9 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 	choice := c.balancer.Pick()
 	defer choice.Done()
 	target := c.servers[choice.Number]
+	target.watched.Do(func() { go c.watch(target, choice) })
+	target.waiting.Add(1)
+	defer target.waiting.Add(-1)
 	link := target.take(now)
 	if link == nil {
 		c.makeRoom()

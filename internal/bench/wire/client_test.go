@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/client/balance"
 )
@@ -113,5 +114,19 @@ func TestConnectionsToAllServersShareOneBound(t *testing.T) {
 	}
 	if open := client.open.Load(); open > 2*inFlight {
 		t.Errorf("%d connections are open", open)
+	}
+}
+
+func TestARequestDoesNotWaitOutAFrozenServer(t *testing.T) {
+	sound := httptest.NewServer(http.HandlerFunc(echo))
+	defer sound.Close()
+	frozen := httptest.NewUnstartedServer(nil) // It listens, and accepts nothing.
+	defer frozen.Close()
+	client, err := NewClient(t.Context(), []string{sound.URL, "http://" + frozen.Listener.Addr().String()}, nil)
+	for err == nil { // Each server gets a turn.
+		_, _, err = fetch(client, Request{Method: "GET", Path: "/", Timeout: time.Minute})
+	}
+	if !errors.Is(err, net.ErrClosed) {
+		t.Errorf("it ended with %v", err)
 	}
 }

@@ -14,9 +14,10 @@ import (
 // Response holds the few headers that a benchmark looks at; -1 stands for one
 // that was absent.
 type Response struct {
-	Status int
-	Offset int64 // Quarry-Offset
-	Pieces int64 // Quarry-Extents
+	Status  int
+	Offset  int64 // Quarry-Offset
+	Pieces  int64 // Quarry-Extents
+	Expires bool  // it has Quarry-Expires-At
 }
 
 // framing says where a response's body ends.
@@ -52,6 +53,8 @@ func readHead(in *bufio.Reader) (Response, framing, error) {
 			frame.last = is(value, "close")
 		case is(name, "Quarry-Offset"):
 			response.Offset, err = strconv.ParseInt(string(value), 10, 64)
+		case is(name, "Quarry-Expires-At"):
+			response.Expires = true
 		case is(name, "Quarry-Extents"):
 			response.Pieces, err = strconv.ParseInt(string(value), 10, 64)
 		}

@@ -154,8 +154,9 @@ func (o observation) clockProblems() []Problem {
 	}}
 }
 
-func (o observation) slabProblems() (problems []Problem) {
-	var underReplicated, unreadable, rackBound, unsurveyed int64
+// slabScans sums up the groups' repair scans, and counts the shards that have no current one.
+func (o observation) slabScans() (sum *GroupReport, unsurveyed int64) {
+	sum = new(GroupReport)
 	epoch, current := o.roster.StoresEpoch(), map[uint32]*GroupReport{}
 	for _, report := range o.reports {
 		for _, group := range report.GetGroups() {
@@ -169,12 +170,19 @@ func (o observation) slabProblems() (problems []Problem) {
 		if scan.ScannedEpoch != epoch && current[group] != nil {
 			scan = current[group] // The last leader's.
 		}
-		underReplicated, unreadable = underReplicated+scan.UnderReplicatedSlabs, unreadable+scan.UnreadableSlabs
-		rackBound += scan.RackBoundSlabs
+		sum.UnderReplicatedSlabs += scan.UnderReplicatedSlabs
+		sum.UnreadableSlabs += scan.UnreadableSlabs
+		sum.RackBoundSlabs += scan.RackBoundSlabs
 		if group != roster.RootGroup && scan.ScannedEpoch != epoch {
 			unsurveyed++
 		}
 	}
+	return sum, unsurveyed
+}
+
+func (o observation) slabProblems() (problems []Problem) {
+	scans, unsurveyed := o.slabScans()
+	underReplicated, unreadable, rackBound := scans.UnderReplicatedSlabs, scans.UnreadableSlabs, scans.RackBoundSlabs
 	if o.lostSlabs > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("At least %d slabs are gone, though files need them: the metadata has forgotten writes.", o.lostSlabs),
 			"Reads that need them fail. It cannot be mended.",

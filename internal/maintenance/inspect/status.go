@@ -28,6 +28,8 @@ type Status struct {
 	GarbageBytes          int64 `json:"garbage_bytes"`
 	// SilentShards did not answer, and are missing from the totals.
 	SilentShards int `json:"silent_shards"`
+	// EndangeredSlabs have fewer than three good copies, or lack a fragment.
+	EndangeredSlabs int64 `json:"endangered_slabs"`
 	// OutdatedGroups do not start, because their folders are older than the stores', or another founding's.
 	OutdatedGroups int                   `json:"outdated_groups"`
 	Buckets        []string              `json:"buckets"`
@@ -94,6 +96,8 @@ func (in Inspector) Status(ctx context.Context) Status {
 	status := Status{Problems: seen.problems(), Repack: RepackStatus{RefusedByCause: map[string]int64{}}}
 	status.Healthy, status.Cold = len(status.Problems) == 0, newColdStatus(seen.roster)
 	status.Buckets, status.Version = seen.roster.Buckets, seen.version()
+	scans, _ := seen.slabScans()
+	status.EndangeredSlabs = scans.UnderReplicatedSlabs
 	status.Backups = backupsOf(seen.summaries[0])
 	for _, report := range Objections(seen.roster, seen.reports) {
 		if report.Objection >= timeline.Objection_OBJECTION_OUTDATED {
