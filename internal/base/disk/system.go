@@ -156,7 +156,7 @@ func (d systemDir) Space() (Space, error) {
 	if err := syscall.Statfs(string(d), &status); err != nil {
 		return Space{}, &fs.PathError{Op: "statfs", Path: string(d), Err: err}
 	}
-	blockBytes := uint64(status.Bsize)
+	blockBytes := blockBytesOf(&status)
 	return Space{TotalBytes: int64(status.Blocks * blockBytes), FreeBytes: int64(status.Bavail * blockBytes)}, nil
 }
 

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,3 +56,6 @@ func (f systemFile) call(operation string, systemCall func(descriptor int) error
 	}
 	return nil
 }
+
+// blockBytesOf returns the unit of the block counts. Bsize is only the best size of a transfer, which on FUSE may be far more.
+func blockBytesOf(status *syscall.Statfs_t) uint64 { return uint64(status.Frsize) }

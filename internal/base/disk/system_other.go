@@ -2,4 +2,8 @@
 
 package disk
 
+import "syscall"
+
 func (f systemFile) Punch(offset, length int64) error { return f.writeZeros(offset, length) }
+
+func blockBytesOf(status *syscall.Statfs_t) uint64 { return uint64(status.Bsize) }
