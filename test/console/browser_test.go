@@ -85,6 +85,12 @@ func (p page) click(selector string) {
 	p.do(chromedp.WaitVisible(chromedp.CSS(selector)), chromedp.Click(chromedp.CSS(selector)))
 }
 
+// choose clicks the link with a title in one step, as a listing may be drawn again at any moment.
+func (p page) choose(selector, title string) {
+	p.t.Helper()
+	p.await(fmt.Sprintf("((a) => (a?.click(), !!a))([...document.querySelectorAll(%q)].find((a) => a.title === %q))", selector, title), "true")
+}
+
 // await waits until the value of a script, as text, matches a pattern.
 func (p page) await(script, pattern string) {
 	p.t.Helper()

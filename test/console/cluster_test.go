@@ -16,19 +16,19 @@ import (
 
 var upFlags = flag.String("up", "--store 6", "`flags` for the cluster under load, such as --store 400 --listen 127.0.0.1:3000")
 
-func TestOnlyTheAdminTokenOpensIt(t *testing.T) {
+func TestOnlyAKeyThatCanReadOpensIt(t *testing.T) {
 	t.Parallel()
 	cluster := shared.Get(t)
-	for _, token := range []string{"wrong", cluster.Token} {
+	for token, refusal := range map[string]string{"wrong": "not a token", newKey(t, cluster, "append", "default"): "cannot read"} {
 		p := visit(t, cluster)
 		p.signIn(token)
-		p.awaitText("#refusal", "not an admin token")
+		p.awaitText("#refusal", refusal)
 		p.awaitText("#console", "^$")
 		p.photograph("sign-in")
 	}
 	p := signedIn(t, cluster)
 	p.click("#sign-out")
-	p.awaitText("#sign-in", "Admin token")
+	p.awaitText("#sign-in", "Token")
 	p.await("document.body.textContent.includes('store-1') || sessionStorage.getItem('token')", "^null$")
 }
 

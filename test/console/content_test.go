@@ -72,7 +72,8 @@ func TestTheConsoleUploadsPlaysAndDownloads(t *testing.T) {
 		}
 		return nil
 	})
-	p.click(`#keys a[title$="m3u8"]`)
+	p.choose("#keys a", "clips/hls/")
+	p.choose("#keys a", "clips/hls/index.m3u8")
 	p.awaitText("#file-name", "m3u8")
 	p.click("#play")
 	p.await(playing, "true")

@@ -33,10 +33,15 @@ func TestNamesAreOnlyEverText(t *testing.T) {
 	p.click("#files-tab")
 	p.awaitText("#bucket", "hostile")
 	p.write("#bucket", "hostile")
-	p.awaitCount("#keys a", len(names))
 	spelt := strings.NewReplacer("\u202e", `\u{202e}`, "\n", `\u{a}`)
 	for i, name := range names {
-		p.click(fmt.Sprintf("#keys a:nth-child(%d)", i+1))
+		p.choose("#folders a", "")
+		for end, character := range name {
+			if character == '/' {
+				p.choose("#keys a.folder", name[:end+1])
+			}
+		}
+		p.choose("#keys a:not(.folder)", spelt.Replace(name))
 		p.awaitText("#file-name", "^hostile/"+regexp.QuoteMeta(spelt.Replace(name))+"$")
 		p.awaitText("#file-facts", fmt.Sprintf(`\b%d B`, 100+i)) // Its own layout, not another name's.
 		p.awaitCount("main img, main script", 0)
@@ -52,9 +57,9 @@ func TestLongListingsHavePages(t *testing.T) {
 	p := signedIn(t, cluster)
 	p.click("#files-tab")
 	p.write("#prefix", "many/")
-	p.awaitText("#keys", `(?s)^many/000.*many/199\s+\d+ B$`)
+	p.awaitText("#keys", `(?s)^000.*199\s+\d+ B$`)
 	p.click("#next-page")
-	p.awaitText("#keys", `(?s)^many/200.*many/229\s+\d+ B$`)
+	p.awaitText("#keys", `(?s)^200.*229\s+\d+ B$`)
 }
 
 func appendInBatches(t *testing.T, cluster *testcluster.Cluster, count int, key func(int) string) {

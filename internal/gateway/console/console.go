@@ -1,5 +1,5 @@
 // Package console serves the web console: a few static files that hold no data. The
-// page asks for the admin token, and is from then on a client of the HTTP API like
+// page asks for a token, and is from then on a client of the HTTP API like
 // any other, so it can show nothing that the token would not be given there.
 package console
 

@@ -58,6 +58,7 @@ var routes = map[string][]route{
 		{"census", "GET", "", []string{"after"}, runsTheCluster, (*exchange).census},
 		{"census", "GET", "cluster", nil, runsTheCluster, (*exchange).clusterID},
 	},
+	"/v1/access":  {{"access", "GET", "", nil, readsSomewhere, (*exchange).describeAccess}},
 	"/v1/buckets": {{"list_buckets", "GET", "", nil, runsTheCluster, (*exchange).listBuckets}},
 	"/v1/buckets/": {
 		{"create_bucket", "PUT", "", nil, runsTheBucket, (*exchange).putBucket},

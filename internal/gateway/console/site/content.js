@@ -3,7 +3,7 @@
 import { byId, html } from './dom.js';
 import { legible } from './format.js';
 import * as gateway from './gateway.js';
-import { here, link } from './place.js';
+import { folderOf, here, link } from './place.js';
 
 const playSeconds = 12 * 3600;
 const downloadSeconds = 3600;
@@ -15,7 +15,6 @@ const players = [
   ['img', /^image\//i, /\.(jpe?g|png|gif|webp|avif)$/i],
 ];
 
-const folderOf = (key) => key.slice(0, key.lastIndexOf('/') + 1);
 const report = (id, text) => (byId(id).textContent = legible(text));
 
 let offers = new AbortController();

@@ -25,11 +25,40 @@ const path = (bucket, key, route = 'files') => `/v1/${route}/${encodeURIComponen
 
 export const status = async () => (await request('GET', '/v1/status')).json();
 
+export const access = async () => (await request('GET', '/v1/access')).json();
+
 // The gateway takes no "+" for a space.
 const query = (options) => String(new URLSearchParams(options)).replaceAll('+', '%20');
 
 export const list = async (bucket, options, signal) =>
   (await request('GET', `${path(bucket, '')}?list&${query(options)}`, signal)).json();
+
+async function* recordsOf(response) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  try {
+    for (let rest = '', part; !(part = await reader.read()).done; ) {
+      const lines = (rest + part.value).split('\n');
+      rest = lines.pop();
+      yield* lines.map((line) => JSON.parse(line));
+    }
+  } finally {
+    reader.cancel().catch(() => {});
+  }
+}
+
+// search returns the matching lines of a key, or else of a prefix, and the record that ended the answer.
+// Longer keys sort after a key, so its lines end where another's begin.
+export async function search({ bucket, prefix, key, pattern, since, until }, page, signal) {
+  const options = Object.entries({ prefix: key ?? prefix, since, until, ...page }).filter(([, value]) => value);
+  const lines = [];
+  for await (const record of recordsOf(await request('GET', `${path(bucket, '')}?${query([['grep', pattern], ...options])}`, signal))) {
+    signal.throwIfAborted();
+    if (key && (record.key ?? record.error?.key ?? key) !== key) return { lines };
+    if (record.line === undefined) return { lines, ...record };
+    lines.push(record);
+  }
+  throw new Error('the answer broke off');
+}
 
 export const describe = async (bucket, key, signal) => (await request('HEAD', path(bucket, key), signal)).headers;
 

@@ -4,19 +4,27 @@ import { watchFile } from './file.js';
 import { plural } from './format.js';
 import * as gateway from './gateway.js';
 import { offerBuckets, watchListing } from './listing.js';
-import { here } from './place.js';
+import { watchLogs } from './logs.js';
+import { here, link } from './place.js';
 
 const statusPause = 2000;
 const statusPatience = 5000;
 
+let firstBucket;
+
 function showPlace() {
-  const { bucket, prefix, after, key } = here();
-  for (const [page, shown] of [['cluster', !bucket], ['files', Boolean(bucket)]]) {
-    byId(page).hidden = !shown;
-    byId(`${page}-tab`).ariaCurrent = shown ? 'page' : null;
-  }
-  watchListing(bucket, prefix, after);
-  watchFile(bucket, key);
+  const place = here();
+  const page = place.bucket ? (place.view === 'logs' ? 'logs' : 'files') : 'cluster';
+  const bucket = place.bucket ?? firstBucket;
+  byId('files-tab').href = link({ bucket, view: '' });
+  byId('logs-tab').href = link({ bucket, view: 'logs' });
+  if (page === 'cluster' && byId('cluster-tab').hidden) return location.replace(byId('logs-tab').href);
+  for (const tab of ['cluster', 'files', 'logs']) byId(`${tab}-tab`).ariaCurrent = tab === page ? 'page' : null;
+  const shown = { cluster: page === 'cluster', files: page !== 'cluster', layout: page === 'files', logs: page === 'logs' };
+  for (const id in shown) byId(id).hidden = !shown[id];
+  watchListing(place.bucket, place.prefix, place.after);
+  watchFile(shown.layout && bucket, place.key);
+  watchLogs(shown.logs ? place : {});
 }
 
 function showHealth(mood, text) {
@@ -24,15 +32,35 @@ function showHealth(mood, text) {
   document.body.classList.toggle('stale', mood === 'bad');
 }
 
+function open(buckets) {
+  firstBucket = buckets.includes('default') ? 'default' : buckets[0] ?? 'default';
+  offerBuckets(buckets);
+  if (!byId('console').hidden) return;
+  byId('console').hidden = false;
+  addEventListener('hashchange', showPlace);
+  showPlace();
+}
+
 function showStatus(status) {
-  if (byId('console').hidden) {
-    byId('console').hidden = false;
-    addEventListener('hashchange', showPlace);
-    showPlace();
-  }
+  open(status.buckets);
   showHealth(status.healthy ? 'good' : 'warn', status.healthy ? 'Healthy' : plural(status.problems.length, 'problem'));
-  offerBuckets(status.buckets);
   showCluster(status);
+}
+
+function showAccess({ buckets, write }) {
+  document.body.classList.toggle('read-only', !write);
+  open(buckets);
+  showHealth('quiet', write ? 'Read and write' : 'Read only');
+}
+
+// refresh shows the cluster to a key that may see it, and to any other its buckets.
+function refresh() {
+  if (byId('cluster-tab').hidden) return gateway.access().then(showAccess, showFailure);
+  return gateway.status().then(showStatus, (error) => {
+    if (error.status !== 403) return showFailure(error);
+    byId('cluster-tab').hidden = true;
+    return refresh();
+  });
 }
 
 // signOut loads the page anew, so that nothing of what the token saw stays in it.
@@ -42,15 +70,18 @@ function signOut(reason) {
   location.reload();
 }
 
+function showFailure({ status, message }) {
+  if (status === 401) signOut('That is not a token of this cluster.');
+  else if (status === 403) signOut('That key cannot read, so the console has nothing to show it.');
+  else if (byId('console').hidden) signOut(`The gateway could not be asked: ${message}`);
+  else showHealth('bad', 'The gateway does not answer');
+}
+
 async function watchStatus() {
-  for (;; await sleep(statusPause)) {
+  for (; sessionStorage.getItem('token'); await sleep(statusPause)) {
     const overdue = setTimeout(showHealth, statusPatience, 'bad', 'The gateway does not answer');
-    const status = await gateway.status().catch((error) => error);
+    await refresh();
     clearTimeout(overdue);
-    if (!(status instanceof Error)) showStatus(status);
-    else if (status.status === 401 || status.status === 403) return signOut('That is not an admin token of this cluster.');
-    else if (byId('console').hidden) return signOut(`The gateway could not be asked: ${status.message}`);
-    else showHealth('bad', 'The gateway does not answer');
   }
 }
 

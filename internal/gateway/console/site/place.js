@@ -5,3 +5,5 @@ export const here = () => Object.fromEntries(new URLSearchParams(location.hash.s
 // link leads to the present place with some changes. An empty value removes its part.
 export const link = (changes) =>
   `#${new URLSearchParams(Object.entries({ ...here(), ...changes }).filter(([, value]) => value))}`;
+
+export const folderOf = (key) => key.slice(0, key.lastIndexOf('/') + 1);

@@ -1,0 +1,41 @@
+// The pane of log lines. It keeps the newest, and stays at its end unless the reader has scrolled away.
+
+import { byId, html } from './dom.js';
+import { count, legible } from './format.js';
+
+export const keptLines = 5000;
+const shownCharacters = 4000;
+
+const pane = byId('lines');
+let lastKey;
+
+function lineOf({ line, offset, truncated }) {
+  const text = line.slice(0, shownCharacters).split('\t').map(legible).join('\t');
+  const rest = truncated || line.length > shownCharacters ? html('span', { class: 'quiet' }, ' … (download the file for the rest)') : '';
+  return html('p', { title: `At byte ${count(offset)}` }, text, rest);
+}
+
+export function clearLines() {
+  pane.replaceChildren();
+  lastKey = undefined;
+}
+
+// addLines returns the element of the last.
+export function addLines(records) {
+  for (const record of records) {
+    if (record.key !== lastKey) pane.append(html('section', {}, html('h3', {}, legible(record.key))));
+    lastKey = record.key;
+    pane.lastChild.append(lineOf(record));
+  }
+  return pane.lastChild?.lastChild;
+}
+
+export const amendLine = (element, record) => element.replaceChildren(...lineOf(record).childNodes);
+
+// whileFollowing makes a change, drops the oldest lines, and keeps the end in sight if it was.
+export function whileFollowing(change) {
+  const atEnd = pane.scrollHeight - pane.scrollTop - pane.clientHeight < 40;
+  change();
+  for (const line of [...pane.querySelectorAll('p')].slice(0, -keptLines)) (line.nextSibling ? line : line.parentNode).remove();
+  if (atEnd) pane.scrollTop = pane.scrollHeight;
+}

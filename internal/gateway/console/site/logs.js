@@ -1,0 +1,93 @@
+// The log viewer: the lines of one file or of all under a prefix, by pattern and time, or live.
+
+import { byId } from './dom.js';
+import { legible, plural } from './format.js';
+import * as gateway from './gateway.js';
+import { addLines, clearLines } from './lines.js';
+import { here, link } from './place.js';
+import { Tail } from './tail.js';
+import { Watcher } from './watcher.js';
+
+const pageLines = 1000;
+const tailPause = 500;
+
+const watcher = new Watcher();
+// Pressing Search again must look again, though the address stays the same.
+let searches = 0;
+
+const note = (text) => (byId('log-note').textContent = legible(text));
+const warn = (text) => (byId('log-warning').textContent = legible(text));
+
+// findPage goes on behind a file that cannot be searched, and names it.
+async function findPage(subject, progress, signal) {
+  const wanted = progress.lines + pageLines;
+  while (progress.after !== undefined && progress.lines < wanted) {
+    const { lines, next, error } = await gateway.search(subject, { limit: wanted - progress.lines, after: progress.after }, signal);
+    addLines(lines);
+    progress.lines += lines.length;
+    progress.after = error ? error.skip || error.retry || '' : next;
+    if (error && !error.skip) throw new Error(error.message);
+    if (error) warn(`${plural(++progress.skipped, 'file')} could not be searched, such as ${error.key}: ${error.message}`);
+  }
+}
+
+async function showPage(subject, progress, signal) {
+  byId('more-lines').hidden = true;
+  note('Searching…');
+  const failure = await findPage(subject, progress, signal).catch((error) => error);
+  if (signal.aborted) return;
+  const done = progress.after === undefined;
+  note(failure ? `The search failed: ${failure.message}` : `${plural(progress.lines, 'line')}${done ? '' : ' so far'}`);
+  Object.assign(byId('more-lines'), { hidden: done, textContent: failure ? 'Try again' : 'More', onclick: () => showPage(subject, progress, signal) });
+}
+
+function follow(subject) {
+  const tail = new Tail(subject, warn);
+  note('Listing…');
+  watcher.repeat(tailPause, async (signal) => note(`Following ${plural(await tail.look(signal), 'file')}`),
+    (error) => note(`Trying again: ${error.message}`));
+}
+
+// The fields are in UTC, like most logs and the names of ingested files.
+const toField = (time) => (Date.parse(time) ? new Date(time).toISOString().slice(0, 19) : '');
+const fromField = (id) => byId(id).value && new Date(`${byId(id).value}Z`).toISOString();
+
+function fillForm({ grep = '', exact, since, until, live }) {
+  byId('pattern').value = grep;
+  byId('exact').checked = Boolean(exact);
+  byId('since').value = toField(since);
+  byId('until').value = toField(until);
+  byId('live').ariaPressed = Boolean(live);
+}
+
+export function watchLogs(place) {
+  const { bucket, prefix = '', key, grep = '', exact, since, until, live } = place;
+  if (!watcher.begin(bucket, key ?? prefix, Boolean(key), grep, exact, since, until, live, searches) || !bucket) return;
+  fillForm(place);
+  clearLines();
+  warn('');
+  byId('more-lines').hidden = true;
+  byId('log-name').textContent = legible(key ? `${bucket}/${key}` : `${bucket}/${prefix}…`);
+  Object.assign(byId('whole-folder'), { href: link({ key: '' }), hidden: !key });
+  const subject = { bucket, prefix, key, since, pattern: grep && !exact ? `(?i)${grep}` : grep };
+  if (live) follow(subject);
+  else if (key || grep || since || until) showPage({ ...subject, until }, { after: '', lines: 0, skipped: 0 }, watcher.signal);
+  else note('Choose a file. For all files under this prefix, give a pattern or a time, or press Live.');
+}
+
+function ask(changes) {
+  const asked = { grep: byId('pattern').value, exact: byId('exact').checked && 'yes', since: fromField('since'), until: fromField('until') };
+  searches++;
+  location.assign(link({ ...asked, ...changes }));
+  watchLogs(here());
+}
+
+byId('log-query').onsubmit = (event) => {
+  event.preventDefault();
+  ask(fromField('until') ? { live: '' } : {});
+};
+byId('live').onclick = () => ask(here().live ? { live: '' } : { live: 'yes', since: '', until: '' });
+byId('recent').onchange = ({ target }) => {
+  ask({ since: new Date(Date.now() - 60_000 * target.value).toISOString(), until: '', live: '' });
+  target.value = '';
+};
