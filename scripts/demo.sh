@@ -1,25 +1,31 @@
 #!/bin/sh
-# Starts a cluster, writes logs line by line, shows the repacker merging their
-# pieces while the writes go on, verifies every byte, and cleans up.
+# Starts a cluster, ships the logs of three services into it, and shows them being repacked meanwhile.
+# Then it finds one line by pattern and by time, verifies every byte, and cleans up.
 set -eu
 
-quarry=${QUARRY_BINARY:-$(dirname "$0")/../bin/quarry}
+quarry=${QUARRY_BINARY:-$(PATH=$(dirname "$0")/../bin:$PATH && command -v quarry || true)}
 logs="api billing search"
 max_rounds=90
 
 if [ ! -x "$quarry" ]; then
-	echo "$quarry is missing: run \"make build\"" >&2
+	echo "quarry is missing: run \"make build\"" >&2
+	exit 1
+fi
+
+if ! command -v curl >/dev/null; then
+	echo "the demo ships its logs with curl, which is not installed" >&2
 	exit 1
 fi
 
 work=$(mktemp -d)
 cluster=
-writers=
+shipper=
 export QUARRY_CLUSTER="$work/cluster/cluster.json"
+unset QUARRY_TOKEN
 
 clean_up() {
 	: >"$work/stop"
-	for writer in $writers; do wait "$writer" || true; done
+	[ -z "$shipper" ] || wait "$shipper" || true
 	if [ -n "$cluster" ]; then
 		kill "$cluster" 2>/dev/null || true
 		wait "$cluster" || true
@@ -34,83 +40,116 @@ fail() {
 	exit 1
 }
 
-# start_cluster PORT. A home of its own keeps this cluster from becoming the
-# one that the user's other commands find.
+# start_cluster tries random ranges of ports until one is free. A home of its own
+# keeps this cluster from becoming the one that the user's other commands find.
 start_cluster() {
-	HOME=$work XDG_CONFIG_HOME=$work "$quarry" up --dir "$work/cluster" --listen "127.0.0.1:$1" >"$work/up.log" 2>&1 &
-	cluster=$!
-	until grep -qs '^ready' "$work/up.log"; do
-		if ! kill -0 "$cluster" 2>/dev/null; then
-			cluster=
-			return 1
-		fi
-		sleep 1
+	for _ in $(seq 50); do
+		gateway=127.0.0.1:$((16000 + $(od -An -N2 -tu2 /dev/urandom) % 3900))
+		HOME=$work XDG_CONFIG_HOME=$work "$quarry" up --dir "$work/cluster" --listen "$gateway" >"$work/up.log" 2>&1 &
+		cluster=$!
+		while kill -0 "$cluster" 2>/dev/null; do
+			if grep -qs '^ready' "$work/up.log"; then return; fi
+			sleep 0.2
+		done
+		cluster=
+		grep -q 'address already in use' "$work/up.log" || break
+		rm -rf "$work/cluster"
 	done
+	fail "$(cat "$work/up.log")"
 }
 
-# write_log NAME appends one line at a time, and keeps a copy of what was acknowledged.
-write_log() {
-	count=0
+# show prints a command as a user would type it, and runs it.
+show() {
+	printf '\n$ quarry %s\n' "$*"
+	"$quarry" "$@" >"$work/shown" || fail "that command failed"
+	cat "$work/shown"
+}
+
+now() { date -u +%Y-%m-%dT%H:%M:%SZ; }
+
+# ship sends a record of each service in every request, and keeps a copy of what was acknowledged.
+ship() {
+	order=0
 	until [ -e "$work/stop" ]; do
-		count=$((count + 1))
-		line="$1 request=$count status=200 bytes=$((count * 7919 % 10007))"
-		echo "$line" | "$quarry" append "default/logs/$1"
-		echo "$line" >>"$work/$1"
+		order=$((order + 1))
+		for log in $logs; do
+			outcome='"level":"info","msg":"done"'
+			[ "$log $order" != "billing 20" ] || outcome='"level":"error","msg":"card declined"'
+			echo "{\"time\":\"$(now)\",\"service\":\"$log\",\"order\":$order,$outcome}"
+		done >"$work/request"
+		[ "$order" != 20 ] || now >"$work/since"
+		curl -qfsS --noproxy '*' --retry 5 -o /dev/null -u "shipper:$token" -H "Idempotency-Key: $order" \
+			--data-binary "@$work/request" "http://$gateway/v1/ingest/shop"
+		cat "$work/request" >>"$work/shipped"
+		[ "$order" != 23 ] || now >"$work/until"
+		sleep 0.4
 	done
 }
 
 pieces() {
-	"$quarry" stat --json "default/logs/$1" | sed -n 's/.*"extents":\([0-9]*\).*/\1/p'
+	"$quarry" stat --json "shop/$1.log" | sed -n 's/.*"extents":\([0-9]*\).*/\1/p'
+}
+
+# watch_repacks prints a row every three seconds, until each log has been repacked.
+watch_repacks() {
+	for log in $logs; do
+		echo 0 >"$work/$log.pieces"
+		printf '%-24s' "shop/$log.log"
+	done
+	echo
+	for _ in $(seq "$max_rounds"); do
+		sleep 3
+		kill -0 "$shipper" 2>/dev/null || fail "shipping failed"
+		[ -e "$work/shipped" ] || continue
+		all_repacked=yes
+		for log in $logs; do
+			count=$(pieces "$log") mark=
+			[ -n "$count" ] || fail "cannot stat $log"
+			if [ "$count" -lt "$(cat "$work/$log.pieces")" ]; then
+				mark=', repacked'
+				: >"$work/$log.repacked"
+			fi
+			[ -e "$work/$log.repacked" ] || all_repacked=no
+			echo "$count" >"$work/$log.pieces"
+			printf '%-24s' "pieces: $count$mark"
+		done
+		echo
+		if [ "$all_repacked" = yes ] && [ -s "$work/until" ]; then return; fi
+	done
+	fail "a log was never repacked"
 }
 
 echo "Starting a cluster: 3 meta nodes, 4 stores, a gateway and a repacker."
-start_cluster 17400 || start_cluster 18400 || start_cluster 19400 || fail "$(cat "$work/up.log")"
-
-echo "Appending to 3 logs. Each line is a durable write, and at first a piece of its own."
-for log in $logs; do
-	echo "$log started" | tee "$work/$log" | "$quarry" append "default/logs/$log"
-	echo 0 >"$work/$log.pieces"
-	write_log "$log" &
-	writers="$writers $!"
-done
+start_cluster
+show bucket create shop
+show bucket settings shop --ingest-key '{service}.log'
+token=$("$quarry" key create shipper --right append --bucket shop --json | sed -n 's/.*"token":"\([^"]*\)".*/\1/p')
 
 echo
-for log in $logs; do printf '%-32s' "$log"; done
+echo "Shipping NDJSON to http://$gateway/v1/ingest/shop, with a key that can only append."
+echo "Each write is durable, and at first a piece of its own. Within a minute the repacker merges them."
 echo
-round=0
-rounds_left=3
-while [ "$rounds_left" -gt 0 ]; do
-	round=$((round + 1))
-	[ "$round" -le "$max_rounds" ] || fail "a log was never repacked"
-	sleep 2
-	all_repacked=yes
-	for log in $logs; do
-		now=$(pieces "$log")
-		[ -n "$now" ] || fail "cannot stat $log"
-		mark=' '
-		if [ "$now" -lt "$(cat "$work/$log.pieces")" ]; then
-			mark='*'
-			: >"$work/$log.repacked"
-		fi
-		[ -e "$work/$log.repacked" ] || all_repacked=no
-		echo "$now" >"$work/$log.pieces"
-		printf '%5d lines in %4d pieces %s     ' "$(($(wc -l <"$work/$log")))" "$now" "$mark"
-	done
-	echo
-	[ "$all_repacked" = no ] || rounds_left=$((rounds_left - 1))
-done
-echo "* repacked, while the appends went on"
-
+ship &
+shipper=$!
+watch_repacks
 : >"$work/stop"
-for writer in $writers; do wait "$writer" || fail "an append failed"; done
-writers=
+wait "$shipper" || fail "shipping failed"
+shipper=
+
+echo
+echo "One order went wrong. Find it by a pattern, and then see what happened at that time."
+show grep -i declined shop/
+grep -q '"order":20,' "$work/shown" || fail "the search missed it"
+show cat shop/billing.log --since "$(cat "$work/since")" --until "$(cat "$work/until")"
+grep -q declined "$work/shown" || fail "the read by time missed it"
+if grep -q '"order":1,' "$work/shown"; then fail "the read by time began too early"; fi
 
 echo
 for log in $logs; do
-	"$quarry" cat "default/logs/$log" | cmp - "$work/$log" || fail "$log differs from what was written"
-	echo "Verified $log: all $(($(wc -l <"$work/$log"))) lines, byte for byte."
+	grep "\"service\":\"$log\"" "$work/shipped" >"$work/$log"
+	"$quarry" cat "shop/$log.log" | cmp - "$work/$log" || fail "$log differs from what was shipped"
+	echo "Verified $log.log: all $(($(wc -l <"$work/$log"))) lines, byte for byte."
 done
+show status
 echo
-"$quarry" status
-echo
-echo "Stopping the cluster and removing its files. To keep one: quarry up"
+echo "Stopping the cluster and removing its files. To keep one, with its web console: quarry up"
