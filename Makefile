@@ -9,8 +9,8 @@ TOOLS         = $(CURDIR)/bin/tools
 # They show that real programs work with Quarry; there is no gain to measure. The tag is off because they need
 # those packages. Turn it on ("make test-tools") after a change to the APIs, the console or the metrics. No
 # journal entry treats the tag: see test/README.md.
-TOOL_TESTS    = ./test/backup ./test/console ./test/ffmpeg ./test/monitoring ./test/proxies ./test/s3tools ./test/shippers
-TOOL_PACKAGES = age jq zstd chromium ffmpeg prometheus awscli rclone nginx libnginx-mod-stream haproxy
+TOOL_TESTS    = ./test/backup ./test/console ./test/ffmpeg ./test/monitoring ./test/proxies ./test/release ./test/s3tools ./test/shippers
+TOOL_PACKAGES = age curl jq zstd chromium ffmpeg prometheus awscli rclone nginx libnginx-mod-stream haproxy
 HLS_JS        = 1.7.5
 
 # Debian's rsyslog and syslog-ng exclude each other, and each would become the machine's logger.
@@ -35,7 +35,7 @@ TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
 GO_TEST       = go test -timeout 60m $(TURNS) $(TESTFLAGS)
 
 .PHONY: packages shippers compile compile-race test-long-attacks test-long-clusters test-long-simulated test-long-rest
-.PHONY: build demo test test-long test-tools test-compare test-memory test-known-bugs race lint models simulation generate protocol protocol-amend clean
+.PHONY: build demo dist test test-long test-tools test-compare test-memory test-known-bugs race lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
 build:
@@ -43,6 +43,10 @@ build:
 
 demo: build
 	sh scripts/demo.sh
+
+dist:
+	rm -rf bin/dist
+	packaging/build.sh bin/dist
 
 test:
 	$(GO_TEST) -short $$(go list ./... | grep -Ev '$(LONG_TESTS)')
