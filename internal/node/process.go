@@ -90,12 +90,11 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime) })
 	}
 	if c.Role == config.Gateway {
-		n.always(func(ctx context.Context) { limitGarbage(ctx, n.Runtime, memoryLimit) })
 		n.always(func(ctx context.Context) { paceThreads(ctx, n.Runtime) })
 	}
-	if c.Role == config.Meta {
-		n.always(func(ctx context.Context) { limitGarbage(ctx, n.Runtime, metaMemoryLimit) })
-	}
+	allowed := cgroupAllowance(logger)
+	n.eachLimit(allowed.fit)
+	n.always(func(ctx context.Context) { limitGarbage(ctx, n.Runtime, allowed.collectorLimit(c.Role)) })
 	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen, "release", protocol.Release(), "speaks", n.Speaks)
 	return n.Run(ctx)
 }
