@@ -43,6 +43,9 @@ type line struct {
 	// gates has a mutex for each key, which is taken before mu. So a flood of one key
 	// queues there, and neither another key nor the listener waits behind all of it.
 	gates sync.Map
+	// ranks numbers the turns, also those that stand aside.
+	ranks  atomic.Uint64
+	asides [asideParts]aside
 
 	mu    sync.Mutex
 	turns list.List
@@ -57,6 +60,12 @@ type turn struct {
 	session *session
 	place   *list.Element
 	first   bool
+	rank    uint64
+	// aside is where it has stood aside, if it has. asideAt is its index there, or negative once it has left.
+	aside   *aside
+	asideAt int
+	// known is set once a turn of the line is declared or over.
+	known atomic.Bool
 	// applicant is the key of a first request from before its admission, so that no other key waits in that key's queue.
 	applicant atomic.Pointer[flow.Key]
 	// The following are set once it is declared.
@@ -86,7 +95,7 @@ func (all *lines) join(s *session) {
 	all.connections++
 	s.number, s.turn = all.connections, &turn{session: s, first: true}
 	all.mu.Unlock()
-	s.line.update(s.turn, func(t *turn) { t.place = s.line.turns.PushBack(t) })
+	s.line.update(s.turn, s.line.enter)
 }
 
 func (all *lines) leave(s *session) {
@@ -169,6 +178,7 @@ func (s *session) endBody() {
 		s.line.update(s.turn, func(t *turn) {
 			if t.whole = true; followed {
 				s.pipelined, t.unawaited, s.line.pipelines[s] = true, true, t.key
+				s.line.seat(bystander{rank: t.rank, turn: t})
 			}
 		})
 	}
@@ -180,7 +190,8 @@ func (s *session) endBody() {
 // endTurn follows a request, and is told the status of its answer, or zero for a 200 that is yet to be sent.
 func (s *session) endTurn(status int) {
 	t, a := s.turn, s.conn.age
-	if t == nil {
+	if t == nil || t.leaveAside() {
+		s.turn = nil
 		return
 	}
 	if t.first && s.body.ended() && s.answer.sink == nil {
@@ -197,6 +208,7 @@ func (s *session) endTurn(status int) {
 			s.pipelined, s.line.pipelines[s] = true, t.key
 		}
 		s.line.turns.Remove(t.place)
+		t.known.Store(true)
 		t.place, t.stalled = nil, t.changed != nil && a.Progress() > sender.LongestStep
 	})
 	s.turn = nil

@@ -20,6 +20,7 @@ const oneOff, lastChunk = "Connection: close\r\n", "0\r\n\r\n"
 // shard serves writes by the rule of the real ones. A request's path is its name, and its query tells it from the others.
 type shard struct {
 	*site
+	lines *lines
 	// commit, if set, is called before a write is judged. It may refuse it with a status.
 	commit func(query string) (status int)
 
@@ -33,7 +34,7 @@ func serveShard(t *testing.T, turnWait time.Duration, commit func(query string) 
 	_ = unused.Close()
 	l.check, l.admission = check, NewAdmission(task.System(), 1024)
 	l.admission.turnWait = turnWait
-	s := &shard{site: &site{t: t, address: l.Addr().String()}, commit: commit, stamps: map[string]time.Time{}, written: map[string][]string{}}
+	s := &shard{site: &site{t: t, address: l.Addr().String()}, lines: &l.admission.lines, commit: commit, stamps: map[string]time.Time{}, written: map[string][]string{}}
 	serve(t, l, s)
 	return s
 }
