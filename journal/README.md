@@ -3,21 +3,142 @@
 Why Quarry is built as it is: each problem, the options with their numbers, and the wrong guesses. An entry tells of its
 day, so the files, seeds and figures that it names may have changed since, and so may [its words](#old-words). [docs/](../docs) describes the present.
 
-| | |
-|---|---|
-| **Writing and repacking** | [two rounds for an append, or one](one-round-appends.md) · [a digest of the range](range-digest.md) · [how eagerly to merge](merging.md) · [small slabs](small-slabs.md) · [followers](followers.md) · [later repacks](later-repacks.md) · [order in a batch](order-in-a-batch.md) · [very long files](long-files.md), and [bounded commands](bounded-commands.md) |
-| **Keeping bytes** | [slabs and holds](slabs-and-holds.md) · [reader leases](reader-leases.md) · [a store's restart](restart-closes-growing-copies.md) · [compression](compression.md) · [stripes](stripes.md) · [anti-entropy](tallies.md) · [a full cluster](a-full-cluster.md) · [who vouches for a folder](who-vouches-for-a-folder.md) · [calling bytes lost](calling-bytes-lost.md) |
-| **Metadata** | [the engine](metadata-engine.md) · [old and empty disks](coming-back.md) · [changing members](changing-members.md), and [their model](model-of-members.md) · [two stale disks in turn](strangers.md) · [all disks stale at once](witnesses.md) · [panels](panels.md) · [the model of panels](model-of-panels.md) · [vouching for a restarted replica](vouching.md) · [silent leaders](silent-leaders.md) · [faster failover](failover.md) · [telling the time](telling-the-time.md) · [heartbeats](heartbeats.md) · [fewer messages](fewer-messages.md) · [listings and long queries](listings.md) · [a slow shard](slow-shards.md) · [slabs during an outage](slabs-during-an-outage.md), and [their model](model-of-silent-shards.md) |
-| **The APIs** | [S3](s3.md) · [searching](search.md) · [syncing folders](sync.md) · [media, sharing and proxies](media.md) · [keys](keys.md) · [buckets' rules](bucket-rules.md), and [how files follow them](files-follow-rules.md) · [calls that take effect once](calls-that-take-effect-once.md) · [slow clients](slow-clients.md) · [admission](admission.md), and [surges](surges.md) · [clients that do not wait](clients-that-do-not-wait.md), and [the order of requests](order-of-requests.md) · [requests with two meanings](requests-with-two-meanings.md) · [encoded bodies](encoded-bodies.md) · [ranges of a growing file](ranges-of-growing-files.md) · [what clients and proxies send](what-clients-send.md) · [reading the APIs against the contract](reading-the-doors.md) · [clients and gateways](clients-and-gateways.md) · [log shippers](ingest.md), and [what their records cost](ingest-speed.md) |
-| **Metadata** | [the engine](metadata-engine.md) · [old and empty disks](coming-back.md) · [changing members](changing-members.md), and [their model](model-of-members.md) · [two stale disks in turn](strangers.md) · [all disks stale at once](witnesses.md) · [panels](panels.md) · [the model of panels](model-of-panels.md) · [two rounds of fsyncs](two-rounds.md) · [vouching for a restarted replica](vouching.md) · [silent leaders](silent-leaders.md) · [faster failover](failover.md) · [telling the time](telling-the-time.md) · [heartbeats](heartbeats.md) · [fewer messages](fewer-messages.md) · [listings and long queries](listings.md) · [a slow shard](slow-shards.md) · [slabs during an outage](slabs-during-an-outage.md), and [their model](model-of-silent-shards.md) |
-| **The APIs** | [S3](s3.md) · [searching](search.md) · [media, sharing and proxies](media.md) · [keys](keys.md) · [buckets' rules](bucket-rules.md), and [how files follow them](files-follow-rules.md) · [calls that take effect once](calls-that-take-effect-once.md) · [slow clients](slow-clients.md) · [admission](admission.md), and [surges](surges.md) · [clients that do not wait](clients-that-do-not-wait.md), and [the order of requests](order-of-requests.md) · [requests with two meanings](requests-with-two-meanings.md) · [encoded bodies](encoded-bodies.md) · [ranges of a growing file](ranges-of-growing-files.md) · [what clients and proxies send](what-clients-send.md) · [reading the APIs against the contract](reading-the-doors.md) · [clients and gateways](clients-and-gateways.md) · [log shippers](ingest.md), and [what their records cost](ingest-speed.md) |
-| **Speed** | [the baseline](baseline.md) · [the benchmark's driver](benchmark-driver.md) · [comparing with others](comparing-with-others.md) · [following the bottleneck](following-the-bottleneck.md) · [cheaper commits](cheaper-commits.md) · [cheaper applying](cheaper-applying.md) · [the parts of a shard](shard-parts.md) · [the stall at each checkpoint](the-stall-at-each-checkpoint.md) · [the stall at 210 seconds](the-stall-at-210-seconds.md) · [reused staging files](reused-staging-files.md) · [large records and the disk](large-records-and-the-disk.md) · [the stores' and the repacker's CPU](stores-and-repacker-cpu.md) · [zeros ahead of the log](raft-log-headroom.md) · [the marks hold the frame](marks-hold-the-frame.md) · [calls between nodes](transport-costs.md), and [without gRPC](plain-tls.md) · [giving way](giving-way.md) · [one mechanism for each job](one-mechanism.md) · [large data](large-data.md) · [many machines](many-machines.md) · [slow machines](slow-machines.md) · [scaling, before and after](scaling-history.md) · [what a hedged write costs](detours.md) · [one ordered writer](one-ordered-writer.md) · [what an idle cluster costs](idle-cost.md) · [commits in rounds](commit-rounds.md) · [the gateway's CPU](the-gateways-cpu.md) · [the runtime's polling](the-runtimes-polling.md) · [how many shards](how-many-shards.md) · [small machines](small-machines.md) · [earlier figures](earlier-figures.md) |
-| **The APIs** | [S3](s3.md) · [searching](search.md) · [media, sharing and proxies](media.md) · [keys](keys.md) · [buckets' rules](bucket-rules.md), and [how files follow them](files-follow-rules.md) · [calls that take effect once](calls-that-take-effect-once.md) · [slow clients](slow-clients.md) · [admission](admission.md), and [surges](surges.md) · [clients that do not wait](clients-that-do-not-wait.md), and [the order of requests](order-of-requests.md) · [requests with two meanings](requests-with-two-meanings.md) · [encoded bodies](encoded-bodies.md) · [ranges of a growing file](ranges-of-growing-files.md) · [what clients and proxies send](what-clients-send.md) · [reading the APIs against the contract](reading-the-doors.md) · [clients and gateways](clients-and-gateways.md) · [log shippers](ingest.md), and [what their records cost](ingest-speed.md) |
-| **Speed** | [the baseline](baseline.md) · [the benchmark's driver](benchmark-driver.md) · [comparing with others](comparing-with-others.md) · [following the bottleneck](following-the-bottleneck.md) · [cheaper commits](cheaper-commits.md) · [cheaper applying](cheaper-applying.md) · [the parts of a shard](shard-parts.md) · [the stall at each checkpoint](the-stall-at-each-checkpoint.md) · [the stall at 210 seconds](the-stall-at-210-seconds.md) · [reused staging files](reused-staging-files.md) · [large records and the disk](large-records-and-the-disk.md) · [the stores' and the repacker's CPU](stores-and-repacker-cpu.md) · [zeros ahead of the log](raft-log-headroom.md) · [the marks hold the frame](marks-hold-the-frame.md) · [calls between nodes](transport-costs.md), and [without gRPC](plain-tls.md) · [giving way](giving-way.md) · [one mechanism for each job](one-mechanism.md) · [large data](large-data.md) · [many machines](many-machines.md) · [slow machines](slow-machines.md) · [scaling, before and after](scaling-history.md) · [what a hedged write costs](detours.md) · [one ordered writer](one-ordered-writer.md) · [what an idle cluster costs](idle-cost.md) · [commits in rounds](commit-rounds.md) · [the gateway's CPU](the-gateways-cpu.md), and [its hot path](the-gateways-hot-path.md) · [the runtime's polling](the-runtimes-polling.md) · [how many shards](how-many-shards.md) · [small machines](small-machines.md) · [earlier figures](earlier-figures.md) |
-| **The APIs** | [S3](s3.md) · [searching](search.md) · [media, sharing and proxies](media.md) · [keys](keys.md) · [buckets' rules](bucket-rules.md), and [how files follow them](files-follow-rules.md) · [calls that take effect once](calls-that-take-effect-once.md) · [slow clients](slow-clients.md) · [admission](admission.md), and [surges](surges.md) · [clients that do not wait](clients-that-do-not-wait.md), and [the order of requests](order-of-requests.md) · [requests with two meanings](requests-with-two-meanings.md) · [encoded bodies](encoded-bodies.md) · [ranges of a growing file](ranges-of-growing-files.md) · [what clients and proxies send](what-clients-send.md) · [reading the APIs against the contract](reading-the-doors.md) · [clients and gateways](clients-and-gateways.md) · [log shippers](ingest.md), and [what their records cost](ingest-speed.md) |
-| **Speed** | [the baseline](baseline.md) · [the benchmark's driver](benchmark-driver.md) · [comparing with others](comparing-with-others.md) · [following the bottleneck](following-the-bottleneck.md) · [cheaper commits](cheaper-commits.md) · [cheaper applying](cheaper-applying.md) · [appends as rows](appends-as-rows.md) · [the parts of a shard](shard-parts.md) · [the stall at each checkpoint](the-stall-at-each-checkpoint.md) · [the stall at 210 seconds](the-stall-at-210-seconds.md) · [reused staging files](reused-staging-files.md) · [large records and the disk](large-records-and-the-disk.md) · [the stores' and the repacker's CPU](stores-and-repacker-cpu.md) · [zeros ahead of the log](raft-log-headroom.md) · [the marks hold the frame](marks-hold-the-frame.md) · [calls between nodes](transport-costs.md), and [without gRPC](plain-tls.md) · [giving way](giving-way.md) · [one mechanism for each job](one-mechanism.md) · [large data](large-data.md) · [many machines](many-machines.md) · [slow machines](slow-machines.md) · [scaling, before and after](scaling-history.md) · [what a hedged write costs](detours.md) · [one ordered writer](one-ordered-writer.md) · [what an idle cluster costs](idle-cost.md) · [commits in rounds](commit-rounds.md) · [the gateway's CPU](the-gateways-cpu.md) · [the runtime's polling](the-runtimes-polling.md) · [how many shards](how-many-shards.md) · [small machines](small-machines.md) · [earlier figures](earlier-figures.md) |
-| **Operating it** | [backups](backup.md) · [the console](console.md) · [metrics](metrics.md) · [stopping nodes](finding-nodes-to-stop.md) · [systemd](systemd.md) · [upgrading](upgrading.md) · [the cluster's version](cluster-version.md) · [copying a cluster](copying-a-cluster.md) · [the end of a pipe](the-end-of-a-pipe.md) · [what people type and save](what-people-type.md) · [rotating keys](rotating-keys.md) · [an old authority](an-old-authority.md) · [what a node may do](what-a-node-may-do.md) · [halting at the unknown](halting-at-the-unknown.md) |
-| **What went wrong** | [one file for each bug](bugs), and [what their fixes cost](cost-of-the-fixes.md) · [every fault run](fault-runs.md) · [flakes in the packages' tests](unit-flakes.md) · bugs found [by simulation](bugs-found-by-simulation.md), [on clusters](bugs-found-on-clusters.md) and [by review](bugs-found-by-review.md) · [replaced tests](replaced-tests.md) · [the time of CI](ci-time.md) |
+## Writing and repacking
+
+- [two rounds for an append, or one](one-round-appends.md)
+- [a digest of the range](range-digest.md)
+- [how eagerly to merge](merging.md)
+- [small slabs](small-slabs.md)
+- [followers](followers.md)
+- [later repacks](later-repacks.md)
+- [order in a batch](order-in-a-batch.md)
+- [very long files](long-files.md)
+- [bounded commands](bounded-commands.md)
+
+## Keeping bytes
+
+- [slabs and holds](slabs-and-holds.md)
+- [reader leases](reader-leases.md)
+- [a store's restart](restart-closes-growing-copies.md)
+- [compression](compression.md)
+- [stripes](stripes.md)
+- [anti-entropy](tallies.md)
+- [a full cluster](a-full-cluster.md)
+- [who vouches for a folder](who-vouches-for-a-folder.md)
+- [calling bytes lost](calling-bytes-lost.md)
+
+## Metadata
+
+- [the engine](metadata-engine.md)
+- [old and empty disks](coming-back.md)
+- [changing members](changing-members.md)
+- [their model](model-of-members.md)
+- [two stale disks in turn](strangers.md)
+- [all disks stale at once](witnesses.md)
+- [panels](panels.md)
+- [the model of panels](model-of-panels.md)
+- [vouching for a restarted replica](vouching.md)
+- [silent leaders](silent-leaders.md)
+- [faster failover](failover.md)
+- [telling the time](telling-the-time.md)
+- [heartbeats](heartbeats.md)
+- [fewer messages](fewer-messages.md)
+- [listings and long queries](listings.md)
+- [a slow shard](slow-shards.md)
+- [slabs during an outage](slabs-during-an-outage.md)
+- [their model](model-of-silent-shards.md)
+- [two rounds of fsyncs](two-rounds.md)
+
+## The APIs
+
+- [S3](s3.md)
+- [searching](search.md)
+- [syncing folders](sync.md)
+- [media, sharing and proxies](media.md)
+- [keys](keys.md)
+- [buckets' rules](bucket-rules.md)
+- [how files follow them](files-follow-rules.md)
+- [calls that take effect once](calls-that-take-effect-once.md)
+- [slow clients](slow-clients.md)
+- [admission](admission.md)
+- [surges](surges.md)
+- [clients that do not wait](clients-that-do-not-wait.md)
+- [the order of requests](order-of-requests.md)
+- [requests with two meanings](requests-with-two-meanings.md)
+- [encoded bodies](encoded-bodies.md)
+- [ranges of a growing file](ranges-of-growing-files.md)
+- [what clients and proxies send](what-clients-send.md)
+- [reading the APIs against the contract](reading-the-doors.md)
+- [clients and gateways](clients-and-gateways.md)
+- [log shippers](ingest.md)
+- [what their records cost](ingest-speed.md)
+
+## Speed
+
+- [the baseline](baseline.md)
+- [the benchmark's driver](benchmark-driver.md)
+- [comparing with others](comparing-with-others.md)
+- [following the bottleneck](following-the-bottleneck.md)
+- [cheaper commits](cheaper-commits.md)
+- [cheaper applying](cheaper-applying.md)
+- [the parts of a shard](shard-parts.md)
+- [the stall at each checkpoint](the-stall-at-each-checkpoint.md)
+- [the stall at 210 seconds](the-stall-at-210-seconds.md)
+- [reused staging files](reused-staging-files.md)
+- [large records and the disk](large-records-and-the-disk.md)
+- [the stores' and the repacker's CPU](stores-and-repacker-cpu.md)
+- [zeros ahead of the log](raft-log-headroom.md)
+- [the marks hold the frame](marks-hold-the-frame.md)
+- [calls between nodes](transport-costs.md)
+- [without gRPC](plain-tls.md)
+- [giving way](giving-way.md)
+- [one mechanism for each job](one-mechanism.md)
+- [large data](large-data.md)
+- [many machines](many-machines.md)
+- [slow machines](slow-machines.md)
+- [scaling, before and after](scaling-history.md)
+- [what a hedged write costs](detours.md)
+- [one ordered writer](one-ordered-writer.md)
+- [what an idle cluster costs](idle-cost.md)
+- [commits in rounds](commit-rounds.md)
+- [the gateway's CPU](the-gateways-cpu.md)
+- [the runtime's polling](the-runtimes-polling.md)
+- [how many shards](how-many-shards.md)
+- [small machines](small-machines.md)
+- [earlier figures](earlier-figures.md)
+- [its hot path](the-gateways-hot-path.md)
+- [appends as rows](appends-as-rows.md)
+
+## Operating it
+
+- [backups](backup.md)
+- [the console](console.md)
+- [metrics](metrics.md)
+- [stopping nodes](finding-nodes-to-stop.md)
+- [systemd](systemd.md)
+- [upgrading](upgrading.md)
+- [the cluster's version](cluster-version.md)
+- [copying a cluster](copying-a-cluster.md)
+- [the end of a pipe](the-end-of-a-pipe.md)
+- [what people type and save](what-people-type.md)
+- [rotating keys](rotating-keys.md)
+- [an old authority](an-old-authority.md)
+- [what a node may do](what-a-node-may-do.md)
+- [halting at the unknown](halting-at-the-unknown.md)
+- [the log viewer](log-viewer.md)
+- [packages, and a cgroup's memory](packages.md)
+
+## What went wrong
+
+- [one file for each bug](bugs)
+- [what their fixes cost](cost-of-the-fixes.md)
+- [every fault run](fault-runs.md)
+- [flakes in the packages' tests](unit-flakes.md)
+- [by simulation](bugs-found-by-simulation.md)
+- [on clusters](bugs-found-on-clusters.md)
+- [by review](bugs-found-by-review.md)
+- [replaced tests](replaced-tests.md)
+- [the time of CI](ci-time.md)
 
 ## Old words
 
