@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -217,24 +216,19 @@ func TestASearchByTimeLeavesNoAppendOut(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	cluster.PauseRepack(t)
 	file := cluster.File(t, "log")
-	now := func() string {
-		time.Sleep(200 * time.Millisecond)
-		defer time.Sleep(200 * time.Millisecond)
-		return time.Now().UTC().Format(time.RFC3339Nano)
-	}
-	before := now()
+	before := nextSecond()
 	file.Append([]byte("early\nbeg"))
-	period := "&since=" + now()
+	period := "&since=" + nextSecond()
 	file.Append([]byte("un\nwithin\nend"))
-	period += "&until=" + now()
+	period += "&until=" + nextSecond()
 	file.Append([]byte("ed\nlate\n"))
 	all := matchingLines(file, "", []byte("early\nbegun\nwithin\nended\nlate\n"))
 	wantFound(file, "", period+"&limit=1", all[1:4])
 	file.Post("?repack")
-	wantFound(file, "", period, all)
+	wantFound(file, "", period, all[1:4])
 	wantFound(file, "", "&since=0001-01-01T00:00:00Z&until=9999-01-01T00:00:00Z", all)
 	wantFound(file, "", "&until="+before, nil)
-	wantFound(file, "", "&since="+now(), nil)
+	wantFound(file, "", "&since="+nextSecond(), nil)
 }
 
 func TestABadSearchIsRefused(t *testing.T) {

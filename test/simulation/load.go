@@ -31,6 +31,7 @@ type load struct {
 	hasRuledFamily bool
 	// leftovers are the names outside the families that may be in use.
 	leftovers []string
+	dated     datedFile
 }
 
 func newLoad(c *cluster, end time.Duration) *load {
@@ -47,7 +48,7 @@ func (c *cluster) sleepIntoBurst() {
 }
 
 func (l *load) run() {
-	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules, l.uploadInParts, l.contestBuckets, l.repeatBucketCalls, l.workUnderRules}
+	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules, l.uploadInParts, l.contestBuckets, l.repeatBucketCalls, l.workUnderRules, l.readByTime}
 	if l.long { // Those repeat their keys for ever.
 		jobs = []func(){l.rewriteWithoutKeys}
 	}

@@ -62,6 +62,12 @@ func plantedBugs() []plantedBug {
 		{"extents dropped from the digest", wrongAnswer + `|wrong verdict`, []edit{
 			{"base/entry/digest.go", "d.extents.Sum(nil)", "nil"},
 		}},
+		{"a repack forgets its sources' time indexes", `a read by time`, []edit{
+			{"maintenance/repack/times.go", "s.indexes.Extend(", "entry.TimeIndexes(nil).Extend("},
+		}},
+		{"an overwrite gives its bytes the present time", `a read by time`, []edit{
+			{"metadata/catalog/change.go", "entry.Date(laid, times.Cursor(), offset)", ""},
+		}},
 		{"tier dropped from the digest", `wrong verdict`, []edit{
 			{"base/entry/digest.go", "numbers(nil, int64(e.Tier))", "nil"},
 		}},

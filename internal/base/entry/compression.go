@@ -19,7 +19,7 @@ func (c *Chunk) PlainLength() int64 {
 	if ends := c.Compression.GetPlainEnds(); len(ends) > 0 {
 		return int64(ends[len(ends)-1])
 	}
-	return c.Length
+	return c.DataLength()
 }
 
 // BlockAt returns the block with the plain byte at a position, or else the last block.

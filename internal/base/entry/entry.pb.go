@@ -241,7 +241,9 @@ type Chunk struct {
 	// A key and the frames' MACs, which no store may learn. See chunks/macs.go.
 	Macs []byte `protobuf:"bytes,10,opt,name=macs,proto3" json:"macs,omitempty"`
 	// Set if all stores were emptied when it was written: since which version of the roster. See placement.MustStay.
-	AllEmptiedAt  uint64 `protobuf:"varint,11,opt,name=all_emptied_at,json=allEmptiedAt,proto3" json:"all_emptied_at,omitempty"`
+	AllEmptiedAt uint64 `protobuf:"varint,11,opt,name=all_emptied_at,json=allEmptiedAt,proto3" json:"all_emptied_at,omitempty"`
+	// Present if a repack made it. See times.go.
+	Times         *ChunkTimes `protobuf:"bytes,15,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,75 @@ func (x *Chunk) GetAllEmptiedAt() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetTimes() *ChunkTimes {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+// ChunkTimes says between which seconds since 1970 a chunk's bytes were first written.
+type ChunkTimes struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FirstSecond    int64                  `protobuf:"varint,1,opt,name=first_second,json=firstSecond,proto3" json:"first_second,omitempty"`
+	FurtherSeconds uint32                 `protobuf:"varint,2,opt,name=further_seconds,json=furtherSeconds,proto3" json:"further_seconds,omitempty"`
+	// So many of the chunk's stored bytes, the last, are no data but a timeindex.Index of its plain bytes.
+	IndexLength   uint32 `protobuf:"varint,3,opt,name=index_length,json=indexLength,proto3" json:"index_length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkTimes) Reset() {
+	*x = ChunkTimes{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkTimes) ProtoMessage() {}
+
+func (x *ChunkTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkTimes.ProtoReflect.Descriptor instead.
+func (*ChunkTimes) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChunkTimes) GetFirstSecond() int64 {
+	if x != nil {
+		return x.FirstSecond
+	}
+	return 0
+}
+
+func (x *ChunkTimes) GetFurtherSeconds() uint32 {
+	if x != nil {
+		return x.FurtherSeconds
+	}
+	return 0
+}
+
+func (x *ChunkTimes) GetIndexLength() uint32 {
+	if x != nil {
+		return x.IndexLength
+	}
+	return 0
+}
+
 // Compression says where each block of a chunk ends, in its plain bytes and in its
 // stored ones. A block that is shorter in those is one zstd frame.
 type Compression struct {
@@ -365,7 +436,7 @@ type Compression struct {
 
 func (x *Compression) Reset() {
 	*x = Compression{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[1]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +448,7 @@ func (x *Compression) String() string {
 func (*Compression) ProtoMessage() {}
 
 func (x *Compression) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[1]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +461,7 @@ func (x *Compression) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compression.ProtoReflect.Descriptor instead.
 func (*Compression) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Compression) GetPlainEnds() []uint32 {
@@ -409,19 +480,22 @@ func (x *Compression) GetStoredEnds() []uint32 {
 
 // Extent says that a range of a file is the plain bytes of a chunk from skip on.
 type Extent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
-	Skip          int64                  `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
-	Chunk         *Chunk                 `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	WrittenAt     int64                  `protobuf:"varint,5,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Skip   int64                  `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	Chunk  *Chunk                 `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// When the latest of its bytes was committed, by an overwrite too.
+	WrittenAt int64 `protobuf:"varint,5,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
+	// A timeindex.Index of its bytes, if neither written_at nor the chunk says when they were first written.
+	Times         []byte `protobuf:"bytes,6,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[2]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +507,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[2]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +520,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Extent) GetOffset() int64 {
@@ -484,6 +558,13 @@ func (x *Extent) GetWrittenAt() int64 {
 	return 0
 }
 
+func (x *Extent) GetTimes() []byte {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
 // Expiry is a fixed moment, or a time to live from an anchor. A permanent file has none.
 type Expiry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -498,7 +579,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[3]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +591,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[3]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +604,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Expiry) GetAt() int64 {
@@ -577,7 +658,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[4]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +670,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[4]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +683,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Link) GetName() string {
@@ -684,7 +765,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[5]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +777,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[5]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +790,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetDue() int64 {
@@ -800,7 +881,7 @@ type Field struct {
 
 func (x *Field) Reset() {
 	*x = Field{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[6]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +893,7 @@ func (x *Field) String() string {
 func (*Field) ProtoMessage() {}
 
 func (x *Field) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[6]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +906,7 @@ func (x *Field) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Field.ProtoReflect.Descriptor instead.
 func (*Field) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Field) GetName() string {
@@ -853,7 +934,7 @@ type PartRun struct {
 
 func (x *PartRun) Reset() {
 	*x = PartRun{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[7]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +946,7 @@ func (x *PartRun) String() string {
 func (*PartRun) ProtoMessage() {}
 
 func (x *PartRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[7]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +959,7 @@ func (x *PartRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRun.ProtoReflect.Descriptor instead.
 func (*PartRun) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartRun) GetCount() int64 {
@@ -912,7 +993,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[8]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1005,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[8]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1018,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attributes) GetFields() []*Field {
@@ -981,7 +1062,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1074,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1087,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Content) GetEtag() string {
@@ -1094,13 +1175,15 @@ type Entry struct {
 	// How much later than created_at and modified_at it may have been, if the shard's clocks had parted.
 	CreatedDoubt  int64 `protobuf:"varint,120,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
 	ModifiedDoubt int64 `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
+	// The version at which the file last became shorter. Only that can give an offset another time.
+	CutVersion    uint64 `protobuf:"varint,230,opt,name=cut_version,json=cutVersion,proto3" json:"cut_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1195,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1208,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entry) GetId() uint64 {
@@ -1394,6 +1477,13 @@ func (x *Entry) GetModifiedDoubt() int64 {
 	return 0
 }
 
+func (x *Entry) GetCutVersion() uint64 {
+	if x != nil {
+		return x.CutVersion
+	}
+	return 0
+}
+
 // Arrivals says when the latest of some requests began to arrive.
 type Arrivals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1410,7 +1500,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1512,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1525,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Arrivals) GetLatest() int64 {
@@ -1487,7 +1577,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1589,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1602,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rule) GetBucket() string {
@@ -1581,7 +1671,7 @@ type BucketSettings struct {
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1683,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1696,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BucketSettings) GetBucket() string {
@@ -1647,7 +1737,7 @@ type Texts struct {
 
 func (x *Texts) Reset() {
 	*x = Texts{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1749,7 @@ func (x *Texts) String() string {
 func (*Texts) ProtoMessage() {}
 
 func (x *Texts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1762,7 @@ func (x *Texts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Texts.ProtoReflect.Descriptor instead.
 func (*Texts) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Texts) GetItems() []string {
@@ -1701,7 +1791,7 @@ type RuleSet struct {
 
 func (x *RuleSet) Reset() {
 	*x = RuleSet{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1803,7 @@ func (x *RuleSet) String() string {
 func (*RuleSet) ProtoMessage() {}
 
 func (x *RuleSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1816,7 @@ func (x *RuleSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
 func (*RuleSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RuleSet) GetRevision() uint64 {
@@ -1779,7 +1869,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1881,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1894,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RuleChange) GetRevision() uint64 {
@@ -1854,7 +1944,7 @@ type LifetimeChange struct {
 
 func (x *LifetimeChange) Reset() {
 	*x = LifetimeChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1956,7 @@ func (x *LifetimeChange) String() string {
 func (*LifetimeChange) ProtoMessage() {}
 
 func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1969,7 @@ func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
 func (*LifetimeChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LifetimeChange) GetPrefix() string {
@@ -1943,7 +2033,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2045,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2058,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Past) GetCreatedAt() int64 {
@@ -2043,7 +2133,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2145,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2158,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Description) GetNames() []string {
@@ -2117,7 +2207,7 @@ var File_internal_base_entry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/entry/entry.proto\x12\fquarry.entry\"\xd6\x02\n" +
+	"\x1finternal/base/entry/entry.proto\x12\fquarry.entry\"\x86\x03\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -2130,19 +2220,26 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x04cold\x18\t \x01(\bR\x04cold\x12\x12\n" +
 	"\x04macs\x18\n" +
 	" \x01(\fR\x04macs\x12$\n" +
-	"\x0eall_emptied_at\x18\v \x01(\x04R\fallEmptiedAt\"M\n" +
+	"\x0eall_emptied_at\x18\v \x01(\x04R\fallEmptiedAt\x12.\n" +
+	"\x05times\x18\x0f \x01(\v2\x18.quarry.entry.ChunkTimesR\x05times\"{\n" +
+	"\n" +
+	"ChunkTimes\x12!\n" +
+	"\ffirst_second\x18\x01 \x01(\x03R\vfirstSecond\x12'\n" +
+	"\x0ffurther_seconds\x18\x02 \x01(\rR\x0efurtherSeconds\x12!\n" +
+	"\findex_length\x18\x03 \x01(\rR\vindexLength\"M\n" +
 	"\vCompression\x12\x1d\n" +
 	"\n" +
 	"plain_ends\x18\x01 \x03(\rR\tplainEnds\x12\x1f\n" +
 	"\vstored_ends\x18\x02 \x03(\rR\n" +
-	"storedEnds\"\x96\x01\n" +
+	"storedEnds\"\xac\x01\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\x03R\x04skip\x12)\n" +
 	"\x05chunk\x18\x04 \x01(\v2\x13.quarry.entry.ChunkR\x05chunk\x12\x1d\n" +
 	"\n" +
-	"written_at\x18\x05 \x01(\x03R\twrittenAt\"w\n" +
+	"written_at\x18\x05 \x01(\x03R\twrittenAt\x12\x14\n" +
+	"\x05times\x18\x06 \x01(\fR\x05times\"w\n" +
 	"\x06Expiry\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12,\n" +
@@ -2190,7 +2287,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\aContent\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12'\n" +
 	"\x0fcontent_version\x18\x02 \x01(\x04R\x0econtentVersion\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xb3\f\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xd5\f\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -2236,7 +2333,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x17replaced_expiry_changes\x18L \x01(\v2\x16.quarry.entry.ArrivalsR\x15replacedExpiryChanges\x12P\n" +
 	"\x18conditional_tier_changes\x18M \x01(\v2\x16.quarry.entry.ArrivalsR\x16conditionalTierChanges\x12#\n" +
 	"\rcreated_doubt\x18x \x01(\x03R\fcreatedDoubt\x12%\n" +
-	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubtB\x0e\n" +
+	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubt\x12 \n" +
+	"\vcut_version\x18\xe6\x01 \x01(\x04R\n" +
+	"cutVersionB\x0e\n" +
 	"\f_edit_source\"l\n" +
 	"\bArrivals\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x10R\x06latest\x12\x18\n" +
@@ -2332,73 +2431,75 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),              // 0: quarry.entry.Code
 	(Anchor)(0),            // 1: quarry.entry.Anchor
 	(ExpirySource)(0),      // 2: quarry.entry.ExpirySource
 	(Tier)(0),              // 3: quarry.entry.Tier
 	(*Chunk)(nil),          // 4: quarry.entry.Chunk
-	(*Compression)(nil),    // 5: quarry.entry.Compression
-	(*Extent)(nil),         // 6: quarry.entry.Extent
-	(*Expiry)(nil),         // 7: quarry.entry.Expiry
-	(*Link)(nil),           // 8: quarry.entry.Link
-	(*Progress)(nil),       // 9: quarry.entry.Progress
-	(*Field)(nil),          // 10: quarry.entry.Field
-	(*PartRun)(nil),        // 11: quarry.entry.PartRun
-	(*Attributes)(nil),     // 12: quarry.entry.Attributes
-	(*Content)(nil),        // 13: quarry.entry.Content
-	(*Entry)(nil),          // 14: quarry.entry.Entry
-	(*Arrivals)(nil),       // 15: quarry.entry.Arrivals
-	(*Rule)(nil),           // 16: quarry.entry.Rule
-	(*BucketSettings)(nil), // 17: quarry.entry.BucketSettings
-	(*Texts)(nil),          // 18: quarry.entry.Texts
-	(*RuleSet)(nil),        // 19: quarry.entry.RuleSet
-	(*RuleChange)(nil),     // 20: quarry.entry.RuleChange
-	(*LifetimeChange)(nil), // 21: quarry.entry.LifetimeChange
-	(*Past)(nil),           // 22: quarry.entry.Past
-	(*Description)(nil),    // 23: quarry.entry.Description
+	(*ChunkTimes)(nil),     // 5: quarry.entry.ChunkTimes
+	(*Compression)(nil),    // 6: quarry.entry.Compression
+	(*Extent)(nil),         // 7: quarry.entry.Extent
+	(*Expiry)(nil),         // 8: quarry.entry.Expiry
+	(*Link)(nil),           // 9: quarry.entry.Link
+	(*Progress)(nil),       // 10: quarry.entry.Progress
+	(*Field)(nil),          // 11: quarry.entry.Field
+	(*PartRun)(nil),        // 12: quarry.entry.PartRun
+	(*Attributes)(nil),     // 13: quarry.entry.Attributes
+	(*Content)(nil),        // 14: quarry.entry.Content
+	(*Entry)(nil),          // 15: quarry.entry.Entry
+	(*Arrivals)(nil),       // 16: quarry.entry.Arrivals
+	(*Rule)(nil),           // 17: quarry.entry.Rule
+	(*BucketSettings)(nil), // 18: quarry.entry.BucketSettings
+	(*Texts)(nil),          // 19: quarry.entry.Texts
+	(*RuleSet)(nil),        // 20: quarry.entry.RuleSet
+	(*RuleChange)(nil),     // 21: quarry.entry.RuleChange
+	(*LifetimeChange)(nil), // 22: quarry.entry.LifetimeChange
+	(*Past)(nil),           // 23: quarry.entry.Past
+	(*Description)(nil),    // 24: quarry.entry.Description
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
-	5,  // 1: quarry.entry.Chunk.compression:type_name -> quarry.entry.Compression
-	4,  // 2: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
-	1,  // 3: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
-	0,  // 4: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
-	10, // 5: quarry.entry.Attributes.fields:type_name -> quarry.entry.Field
-	10, // 6: quarry.entry.Attributes.sums:type_name -> quarry.entry.Field
-	11, // 7: quarry.entry.Attributes.parts:type_name -> quarry.entry.PartRun
-	7,  // 8: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
-	8,  // 9: quarry.entry.Entry.links:type_name -> quarry.entry.Link
-	9,  // 10: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
-	3,  // 11: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	12, // 12: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
-	2,  // 13: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
-	13, // 14: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
-	15, // 15: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
-	15, // 16: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
-	15, // 17: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
-	15, // 18: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
-	15, // 19: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
-	15, // 20: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
-	7,  // 21: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	18, // 22: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
-	18, // 23: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
-	16, // 24: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	20, // 25: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
-	17, // 26: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
-	16, // 27: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	7,  // 28: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	7,  // 29: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	22, // 30: quarry.entry.Description.past:type_name -> quarry.entry.Past
-	7,  // 31: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
-	3,  // 32: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
-	12, // 33: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	6,  // 1: quarry.entry.Chunk.compression:type_name -> quarry.entry.Compression
+	5,  // 2: quarry.entry.Chunk.times:type_name -> quarry.entry.ChunkTimes
+	4,  // 3: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
+	1,  // 4: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
+	0,  // 5: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
+	11, // 6: quarry.entry.Attributes.fields:type_name -> quarry.entry.Field
+	11, // 7: quarry.entry.Attributes.sums:type_name -> quarry.entry.Field
+	12, // 8: quarry.entry.Attributes.parts:type_name -> quarry.entry.PartRun
+	8,  // 9: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
+	9,  // 10: quarry.entry.Entry.links:type_name -> quarry.entry.Link
+	10, // 11: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
+	3,  // 12: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
+	13, // 13: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
+	2,  // 14: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
+	14, // 15: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
+	16, // 16: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
+	16, // 17: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
+	16, // 18: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
+	16, // 19: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
+	16, // 20: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
+	16, // 21: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
+	8,  // 22: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	19, // 23: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
+	19, // 24: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
+	17, // 25: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	21, // 26: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	18, // 27: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
+	17, // 28: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	8,  // 29: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	8,  // 30: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	23, // 31: quarry.entry.Description.past:type_name -> quarry.entry.Past
+	8,  // 32: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
+	3,  // 33: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
+	13, // 34: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -2406,15 +2507,15 @@ func file_internal_base_entry_entry_proto_init() {
 	if File_internal_base_entry_entry_proto != nil {
 		return
 	}
-	file_internal_base_entry_entry_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_base_entry_entry_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

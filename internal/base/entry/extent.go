@@ -1,6 +1,10 @@
 package entry
 
-import "slices"
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/timeindex"
+)
 
 // A file's layout is its extents in order of offset. They never overlap, none
 // is empty, and what lies between them reads as zeros.
@@ -15,7 +19,11 @@ func (x *Extent) Clip(from, to int64) *Extent {
 	if from >= to {
 		return nil
 	}
-	return &Extent{Offset: from, Length: to - from, Skip: x.Skip + from - x.Offset, Chunk: x.Chunk, WrittenAt: x.WrittenAt}
+	part := &Extent{Offset: from, Length: to - from, Skip: x.Skip + from - x.Offset, Chunk: x.Chunk, WrittenAt: x.WrittenAt, Times: x.Times}
+	if len(x.Times) > 0 && part.Length < x.Length {
+		part.Times = timeindex.Index(x.Times).Cursor().Slice(from-x.Offset, to-x.Offset)
+	}
+	return part
 }
 
 // Slabs returns the slabs that extents point into, each once, in order of id.

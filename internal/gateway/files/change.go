@@ -9,6 +9,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -53,6 +54,8 @@ type Request struct {
 	Encoding string
 	// Past is set on a put that restores a file, and, though empty, on a link that restores one of its names.
 	Past *entry.Past
+	// Times are those of all the bytes of a file that is restored.
+	Times timeindex.Index
 
 	// ingest is set for an append of log records.
 	ingest *Ingest

@@ -80,7 +80,7 @@ func confinement(ctx context.Context, name string) string { return keyring.From(
 func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask asker) (*version, error) {
 	r, confinedTo, limit := f.newRoute(fileQuery.Target), confinement(ctx, fileQuery.Target.Name), min(fileQuery.Limit, shortLayout)
 	for {
-		fileQuery = &catalog.FileQuery{Target: r.target, Reader: f.session.Holder(), Limit: limit, From: fileQuery.From, To: fileQuery.To, Detail: fileQuery.Detail}
+		fileQuery = &catalog.FileQuery{Target: r.target, Reader: f.session.Holder(), Limit: limit, From: fileQuery.From, To: fileQuery.To, Detail: fileQuery.Detail, Period: fileQuery.Period}
 		fileQuery.ConfinedTo, fileQuery.Public = confinedTo, keyring.From(ctx).IsPublic()
 		shard := f.shardOf(r.target)
 		v := &version{cover: f.session.BeginRead(shard), memory: f.memory.Claim(flowKeyOf(ctx))}
@@ -157,7 +157,7 @@ func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalo
 
 func layoutBytes(extents []*entry.Extent) (bytes int64) {
 	for _, x := range extents[min(fewExtents, len(extents)):] {
-		bytes += extentBytes + int64(len(x.Chunk.Macs)+x.Chunk.Compression.SizeVT())
+		bytes += extentBytes + int64(len(x.Chunk.Macs)+len(x.Times)+x.Chunk.Compression.SizeVT())
 	}
 	return bytes
 }

@@ -36,16 +36,21 @@ var errLeftBehind = fmt.Errorf("%w: it went before its follower had all of it", 
 // renames, and ends when the name is deleted or bytes already there may have changed.
 // It fails if the file is gone and had more bytes than it has written.
 func (s *Service) Follow(ctx context.Context, name string, from int64, begin func(*catalog.Info) error, w io.Writer) (FollowEnd, error) {
+	return s.FollowFrom(ctx, name, Range{from, entry.MaxSize}, func(info *catalog.Info, _ int64) error { return begin(info) }, w)
+}
+
+// FollowFrom is Follow from the start of a part that has no end. It tells begin that offset.
+func (s *Service) FollowFrom(ctx context.Context, name string, part Selection, begin func(*catalog.Info, int64) error, w io.Writer) (FollowEnd, error) {
 	place, err := s.follows.Acquire(ctx, flowKeyOf(ctx), 1)
 	if err != nil {
 		return "", err
 	}
 	defer place.Release()
-	r, err := s.Open(ctx, name, Range{from, entry.MaxSize})
+	r, err := s.Open(ctx, name, part)
 	if err != nil {
 		return "", err
 	}
-	if err := begin(r.Info); err != nil {
+	if err := begin(r.Info, r.Range.From); err != nil {
 		r.Close()
 		return "", err
 	}

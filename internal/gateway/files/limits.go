@@ -90,7 +90,7 @@ func changeWeight(verb catalog.Verb) int64 {
 
 // lengthWeight is what a long command counts there besides. The shard's queue is bounded in
 // bytes and serves all keys, so the commands that the limit lets in must not fill it.
-func lengthWeight(commandBytes int) int64 { return int64(commandBytes / (1 << 10)) }
+func lengthWeight(commandBytes int) int64 { return int64(min(commandBytes/(1<<10), 512)) }
 
 // listingWeight is what a page of so many names or parts counts in the limit of listings.
 func listingWeight(names int) int64 { return int64(min(1+names/1000, 8)) }

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -11,20 +12,20 @@ import (
 
 // judgeLoss takes the result of fetching a window. Bytes that no store has are lost only if the file is then seen
 // to need them still. Otherwise a repack or a write has replaced them, and only the reader's version is gone.
-func (r *Reader) judgeLoss(part Range, err error) error {
+func (f *fetcher) judgeLoss(ctx context.Context, id uint64, part Range, err error) error {
 	unread, _ := errors.AsType[*chunks.ReadError](err)
 	if unread == nil {
 		return err
 	}
-	slab, finder := unread.Slabs[0], r.fetcher.finder
-	if !errors.Is(err, chunks.ErrLost) && (!errors.Is(err, chunks.ErrGone) || !r.fetcher.chunks.Inquire(r.ctx, slab).Vanished()) {
+	slab, finder := unread.Slabs[0], f.finder
+	if !errors.Is(err, chunks.ErrLost) && (!errors.Is(err, chunks.ErrGone) || !f.chunks.Inquire(ctx, slab).Vanished()) {
 		return err
 	}
-	file := &catalog.Target{Pointer: &catalog.Pointer{File: r.Info.File}}
+	file := &catalog.Target{Pointer: &catalog.Pointer{File: id}}
 	query := &catalog.FileQuery{Target: file, Reader: finder.session.Holder(), Limit: catalog.MaxPage, From: part.From, To: part.To}
 	needs := func(x *entry.Extent) bool { return x.Chunk.Slab == slab && unread.Missed(x.Chunk) }
 	for {
-		switch now, err := finder.ask(r.ctx, entry.ShardOf(r.Info.File), query); {
+		switch now, err := finder.ask(ctx, entry.ShardOf(id), query); {
 		case err != nil:
 			return err
 		case slices.ContainsFunc(now.Extents, needs):

@@ -77,7 +77,13 @@ func (s *Service) UploadsIn(ctx context.Context, bucket string) (listed []Listed
 func (s *Service) CompleteUpload(ctx context.Context, request Request, id string, assembly *catalog.Assembly) (*catalog.Info, error) {
 	request.Verb, request.Destination = catalog.Verb_VERB_RENAME, request.Name
 	request.Conditions, request.DestinationConditions = nil, request.Conditions
-	request.assembly = assembly
+	request.assembly = assembly.CloneVT()
+	if request.assembly.Times = new(catalog.Times); assembly.Verbatim && assembly.CopyOf != 0 {
+		var err error
+		if request.assembly.Times, err = s.fetcher.lookUpTimes(ctx, assembly.CopyOf, Whole); err != nil {
+			return nil, err
+		}
+	}
 	return s.changeUpload(ctx, request, id)
 }
 

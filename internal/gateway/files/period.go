@@ -1,39 +1,106 @@
 package files
 
 import (
-	"iter"
+	"context"
+	"fmt"
 	"math"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// Period is the commit times from Since to Until, both included, in nanoseconds since 1970.
+// Period selects the bytes that were first written from Since up to Until, in nanoseconds since 1970. It takes in
+// every second that it touches, whole. So it never cuts an append in two, and a repack does not change what it selects.
 type Period struct{ Since, Until int64 }
 
 // Always leaves nothing out.
 var Always = Period{0, math.MaxInt64}
 
-// span returns a range of a file that has every byte which was appended in the period. It may have many more.
-//
-// An extent's time is only an upper bound for its bytes, as an overwrite raises it, and a repack gives all of its
-// range the newest time in it. That is enough to find a start. An end needs a lower bound, and there are just two:
-// the file's creation, and the time of a staged extent in a file that has only ever been appended to. A repacked
-// extent says nothing even of the bytes behind it, since its time may have come from those.
-func (p Period) span(info *catalog.Info, createdAt int64, layout iter.Seq[*entry.Extent]) Range {
-	if createdAt > p.Until || info.ModifiedAt < p.Since {
-		return Range{}
+// Check refuses a period that ends before it begins.
+func (p Period) Check() error {
+	if p.Since > p.Until {
+		return fmt.Errorf("%w: since is later than until", ErrInvalid)
 	}
-	span := Range{0, info.Size}
-	begun := createdAt >= p.Since // The parts of an upload are older than the file that they become.
-	for x := range layout {
-		if info.RewriteVersion == 0 && x.Chunk.Staged && x.WrittenAt > p.Until {
-			span.To = x.Offset
-			break
+	return nil
+}
+
+func (p Period) query() *catalog.FileQuery {
+	query := Whole.query()
+	query.Period = p.seconds()
+	return query
+}
+
+func (p Period) seconds() *catalog.Period {
+	if p == Always {
+		return nil
+	}
+	first := timeindex.Second(p.Since)
+	return &catalog.Period{FirstSecond: first, LastSecond: max(timeindex.Second(p.Until-1), first)}
+}
+
+// periodInWhole is a period whose version has the layout of the whole file.
+type periodInWhole struct{ Period }
+
+func (periodInWhole) query() *catalog.FileQuery { return Whole.query() }
+
+// Locate describes a file's current version, and says where a period lies in it.
+func (s *Service) Locate(ctx context.Context, name string, period Period) (info *catalog.Info, _ Range, _ error) {
+	if err := s.checkName(ctx, name); err != nil {
+		return nil, Range{}, err
+	}
+	located, err := restarting(func() (Range, error) {
+		v, located, err := s.fetcher.locate(ctx, &catalog.Target{Name: name}, period, s.finder.ask)
+		if err == nil {
+			info = v.first.Result.Info
+			v.close()
 		}
-		if begun = begun || x.WrittenAt >= p.Since; !begun {
-			span.From = x.End()
+		return located, err
+	})
+	return info, located, err
+}
+
+// locate finds a version, and the range of it that a selection means.
+func (f *fetcher) locate(ctx context.Context, target *catalog.Target, part Selection, ask asker) (*version, Range, error) {
+	query := part.query()
+	query.Target = target
+	v, err := f.finder.find(ctx, query, ask)
+	if err != nil {
+		return nil, Range{}, err
+	}
+	located := Range{v.first.From, max(v.first.To, v.first.From)}
+	if seconds := part.seconds(); seconds != nil {
+		if located, err = f.narrow(ctx, v, seconds, located); err != nil {
+			v.close()
+			return nil, Range{}, err
 		}
 	}
-	return span
+	return v, located, nil
+}
+
+// narrow cuts the range that a shard has found down to a period. It reads the time indexes of only those chunks in which that begins or ends.
+func (f *fetcher) narrow(ctx context.Context, v *version, p *catalog.Period, about Range) (Range, error) {
+	hasAnEnd := func(x *entry.Extent) bool {
+		hull := x.Hull()
+		return hull.First < p.FirstSecond && p.FirstSecond <= hull.Last || hull.First <= p.LastSecond && p.LastSecond < hull.Last
+	}
+	exact := Range{about.To, about.From}
+	err := f.eachDated(ctx, v, hasAnEnd, func(x *entry.Extent, indexes entry.TimeIndexes) {
+		offset := x.Offset
+		for r := range indexes.Runs(x) {
+			if !r.Hole && r.Last >= p.FirstSecond {
+				exact.From = min(exact.From, offset)
+			}
+			if offset += r.Length; !r.Hole && r.First <= p.LastSecond {
+				exact.To = offset
+			}
+		}
+	})
+	if p.FirstSecond == 0 { // A hole at either end belongs to no second.
+		exact.From = 0
+	}
+	if p.LastSecond >= timeindex.Second(v.first.Result.Info.ModifiedAt) {
+		exact.To = about.To
+	}
+	return Range{exact.From, max(exact.From, exact.To)}, err
 }

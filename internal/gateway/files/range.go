@@ -2,10 +2,25 @@ package files
 
 import (
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // Range is the bytes [From, To) of a file. A negative From counts from its end.
 type Range struct{ From, To int64 }
+
+// Selection is a part of a file: a Range or a Period.
+type Selection interface {
+	// query asks for the part's layout. It lacks its target.
+	query() *catalog.FileQuery
+	// seconds is nil unless the part is a period.
+	seconds() *catalog.Period
+}
+
+func (Range) seconds() *catalog.Period { return nil }
+
+func (r Range) query() *catalog.FileQuery {
+	return &catalog.FileQuery{Limit: catalog.MaxPage, From: r.From, To: r.To}
+}
 
 // Whole is all of a file.
 var Whole = Range{0, entry.MaxSize}

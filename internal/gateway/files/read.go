@@ -63,29 +63,35 @@ type Reader struct {
 }
 
 // Open starts a read. When it returns, the first bytes are at hand.
-func (s *Service) Open(ctx context.Context, name string, part Range) (*Reader, error) {
+func (s *Service) Open(ctx context.Context, name string, part Selection) (*Reader, error) {
 	if err := s.checkName(ctx, name); err != nil {
 		return nil, err
 	}
 	return s.fetcher.open(ctx, &catalog.Target{Name: name}, part, s.finder.ask)
 }
 
-func (f *fetcher) open(ctx context.Context, target *catalog.Target, part Range, ask asker) (*Reader, error) {
-	for attempt := 0; ; attempt++ {
-		v, err := f.finder.find(ctx, &catalog.FileQuery{Target: target, Limit: catalog.MaxPage, From: part.From, To: part.To}, ask)
+func (f *fetcher) open(ctx context.Context, target *catalog.Target, part Selection, ask asker) (*Reader, error) {
+	return restarting(func() (*Reader, error) {
+		v, located, err := f.locate(ctx, target, part, ask)
 		if err != nil {
 			return nil, err
 		}
-		r := &Reader{Info: v.first.Result.Info, fetcher: f, version: v, nextPage: v.pages(), offset: v.first.From}
-		r.Range = Range{v.first.From, max(v.first.To, v.first.From)}
+		r := &Reader{Info: v.first.Result.Info, Range: located, fetcher: f, version: v, nextPage: v.pages(), offset: located.From}
 		r.ctx, r.cancel = context.WithCancel(ctx)
 		r.borrowed = f.readAheadMemory.Claim(flowKeyOf(ctx))
-		if err = r.start(); err == nil {
-			return r, nil
-		}
-		r.Close()
-		if !errors.Is(err, chunks.ErrGone) || attempt == maxRestarts {
+		if err := r.start(); err != nil {
+			r.Close()
 			return nil, err
+		}
+		return r, nil
+	})
+}
+
+// restarting begins a read again if its version was reclaimed before it had anything to send.
+func restarting[T any](begin func() (T, error)) (T, error) {
+	for attempt := 0; ; attempt++ {
+		if begun, err := begin(); !errors.Is(err, chunks.ErrGone) || attempt == maxRestarts {
+			return begun, err
 		}
 	}
 }

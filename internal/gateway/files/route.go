@@ -83,7 +83,7 @@ func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result
 		adopt := &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: ro.meta.Roster().RuleSet}}
 		_, err := ro.meta.Do(ctx, ro.shardOf(r.target), adopt)
 		return err
-	case catalog.Outcome_OUTCOME_BUSY:
+	case catalog.Outcome_OUTCOME_BUSY, catalog.Outcome_OUTCOME_TIMES_WANTED:
 		return nil
 	case catalog.Outcome_OUTCOME_EDIT_PENDING:
 		return ro.meta.FinishEdit(ctx, result.Editing, r.deadline)

@@ -14,7 +14,7 @@ import (
 // Snapshot is one version of a file, of which many sections can be read at once. It must be closed.
 type Snapshot struct {
 	Info *catalog.Info
-	// Span has all the bytes that were appended in the period that was asked for.
+	// Span is the bytes of the period that was asked for.
 	Span Range
 
 	fetcher *fetcher
@@ -24,34 +24,28 @@ type Snapshot struct {
 	mu       sync.Mutex
 }
 
-// Snapshot fetches the layout of a file's current version.
+// Snapshot fetches the whole layout of a file's current version, as a line may reach beyond the period.
 func (s *Service) Snapshot(ctx context.Context, name string, period Period) (*Snapshot, error) {
 	if err := s.checkName(ctx, name); err != nil {
 		return nil, err
 	}
-	query := &catalog.FileQuery{Target: &catalog.Target{Name: name}, Limit: catalog.MaxPage, To: entry.MaxSize, Detail: period != Always}
-	v, err := s.finder.find(ctx, query, s.finder.ask)
-	if err != nil {
-		return nil, err
-	}
-	snapshot := &Snapshot{Info: v.first.Result.Info, fetcher: s.fetcher, version: v}
-	snapshot.Span = period.span(snapshot.Info, v.first.Entry.GetCreatedAt(), func(yield func(*entry.Extent) bool) {
-		var page *catalog.Answer
-		for nextPage, wanted := v.pages(), true; ; {
-			if page, err = nextPage(); len(page.GetExtents()) == 0 {
-				return
+	return restarting(func() (*Snapshot, error) {
+		v, span, err := s.fetcher.locate(ctx, &catalog.Target{Name: name}, periodInWhole{period}, s.finder.ask)
+		if err != nil {
+			return nil, err
+		}
+		snapshot := &Snapshot{Info: v.first.Result.Info, Span: span, fetcher: s.fetcher, version: v}
+		for nextPage := v.pages(); ; {
+			page, err := nextPage()
+			if err != nil {
+				v.close()
+				return nil, err
+			} else if len(page.GetExtents()) == 0 {
+				return snapshot, nil
 			}
 			snapshot.pageEnds = append(snapshot.pageEnds, page.Extents[len(page.Extents)-1].End())
-			for _, x := range page.Extents {
-				wanted = wanted && yield(x)
-			}
 		}
 	})
-	if err != nil {
-		v.close()
-		return nil, err
-	}
-	return snapshot, nil
 }
 
 // Close lets the version's slabs go.

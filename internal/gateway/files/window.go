@@ -57,7 +57,7 @@ func (r *Reader) fetchAhead() error {
 		}
 		wait := reserve(f.rt.Elapsed(), len(data))
 		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(f.rt, func() ([]byte, error) {
-			return data, r.judgeLoss(Range{from, from + int64(len(data))}, f.fetch(r.ctx, parts, len(data), wait))
+			return data, f.judgeLoss(r.ctx, r.Info.File, Range{from, from + int64(len(data))}, f.fetch(r.ctx, parts, len(data), wait))
 		})})
 	}
 	return nil
@@ -86,6 +86,10 @@ func (r *Reader) nextWindow(data []byte) (_ []byte, parts []chunks.Part, err err
 				return nil, nil, err
 			}
 			r.extents = page.GetExtents()
+		}
+		if len(r.extents) > 0 && r.extents[0].End() <= r.offset { // A period may begin behind the first extents of its layout.
+			r.extents = r.extents[1:]
+			continue
 		}
 		if len(r.extents) == 0 || r.extents[0].Offset >= to {
 			clear(data[r.offset-from:])

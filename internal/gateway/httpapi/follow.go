@@ -4,16 +4,18 @@ import (
 	"cmp"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 func (x *exchange) follow() error {
-	from, err := x.number("from", 0)
+	part, err := x.followed()
 	if err != nil {
 		return err
 	}
@@ -24,11 +26,12 @@ func (x *exchange) follow() error {
 		defer func() { framed.end(reason) }()
 		contentType, out = framesType, framed
 	}
-	end, err := x.Files.Follow(ctx, x.name, min(from, entry.MaxSize), func(info *catalog.Info) error {
+	end, err := x.Files.FollowFrom(ctx, x.name, part, func(info *catalog.Info, from int64) error {
 		if err := x.admitRead(info); err != nil {
 			return err
 		}
 		header.Set("Content-Type", contentType)
+		header.Set("Quarry-Offset", strconv.FormatInt(from, 10))
 		httpheader.ForbidScript(header)
 		forbidBuffering(header)
 		header.Set("Trailer", "Quarry-Follow-End")
@@ -45,6 +48,14 @@ func (x *exchange) follow() error {
 		header.Set("Quarry-Follow-End", reason)
 	}
 	return err
+}
+
+func (x *exchange) followed() (files.Selection, error) {
+	if x.query.Has("since") {
+		return x.period()
+	}
+	from, err := x.number("from", 0)
+	return files.Range{From: min(from, entry.MaxSize), To: entry.MaxSize}, err
 }
 
 // forbidBuffering is for a stream. A proxy that stores, compresses or buffers it would hold its last bytes back.

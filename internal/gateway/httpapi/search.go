@@ -4,10 +4,7 @@ import (
 	"errors"
 	"math"
 	"strings"
-	"time"
 
-	"fernhill.example/quarry/internal/base/input"
-	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/gateway/search"
@@ -64,24 +61,9 @@ func (x *exchange) searchQuery() (q search.Query, err error) {
 	if q.LimitPerFile, err = x.number("limit-per-file", math.MaxInt64); err != nil {
 		return q, err
 	}
-	if q.Period.Since, err = x.moment("since", files.Always.Since); err != nil {
-		return q, err
-	}
-	if q.Period.Until, err = x.moment("until", files.Always.Until); err != nil {
+	if q.Period, err = x.period(); err != nil {
 		return q, err
 	}
 	q.After, err = search.ParseCursor(x.query.Get("after"))
 	return q, err
-}
-
-// moment returns a parameter that is a time, in nanoseconds since 1970, or otherwise if it is absent or empty.
-func (x *exchange) moment(parameter string, otherwise int64) (int64, error) {
-	if x.query.Get(parameter) == "" {
-		return otherwise, nil
-	}
-	moment, err := input.Time(x.query.Get(parameter))
-	if err != nil {
-		return 0, invalid("%s: %v", parameter, err)
-	}
-	return int64(max(moment.Sub(time.Unix(0, 0)), 0)), nil // Unlike UnixNano, Sub does not wrap around.
 }

@@ -125,8 +125,8 @@ func (s *Service) Search(ctx context.Context, q Query, sink Sink) (done bool, er
 	switch {
 	case min(q.Limit, q.LimitPerFile) < 1:
 		return false, fmt.Errorf("%w: a limit is at least 1", files.ErrInvalid)
-	case q.Period.Since > q.Period.Until:
-		return false, fmt.Errorf("%w: since is later than until", files.ErrInvalid)
+	case q.Period.Check() != nil:
+		return false, q.Period.Check()
 	case q.After != Cursor{} && !strings.HasPrefix(q.After.key, q.Prefix):
 		return false, errCursor
 	}

@@ -39,8 +39,10 @@ type swap struct {
 	// slabWriter, if set, takes its output, whatever class that has.
 	slabWriter *chunks.SlabWriter
 	// data lies in buffer, which is lent for one round, or in that of the swap that this was narrowed from.
-	data    []byte
-	buffer  *[]byte
+	data   []byte
+	buffer *[]byte
+	// indexes has the times of those extents that a repack has made.
+	indexes entry.TimeIndexes
 	outputs []*output
 	written []chunks.Written
 	// result is nil until a shard has refused or made the swap. It stays nil if

@@ -206,7 +206,7 @@ func (w Window) large(x *entry.Extent) bool { return x.Length >= w.largeExtent()
 // mustMove leaves a cold file's stripes alone that are wider than new ones could be.
 func (w Window) mustMove(x *entry.Extent) bool {
 	thawed := x.Chunk.Code.Striped() && w.Entry.GetTier() == entry.Tier_TIER_HOT
-	return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] || x.Chunk.Code < w.Code || thawed || w.wouldShrink(x)
+	return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] || x.Chunk.Code < w.Code || thawed || w.wouldShrink(x) || len(x.Times) > entry.LongestSettledTimes
 }
 
 // wouldShrink is true of an upload that looked compressible, and once of each extent

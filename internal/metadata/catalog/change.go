@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
 )
 
 // change carries out a user's request. Everything that can refuse it is checked
@@ -74,6 +75,12 @@ func (s *Shard) change(c *Change) *Result {
 	if s.exhausted() && s.raisesManyFor(e, c) {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_BUSY)
 	}
+	times, timesTo := s.timesFor(c, e)
+	if timesTo != 0 {
+		refused := s.receipts.issueRefusal(c, Outcome_OUTCOME_TIMES_WANTED)
+		refused.TimesFile, refused.TimesTo = e.Id, timesTo
+		return refused
+	}
 	if superseded != nil {
 		s.setBarrier(c.Timing, c.Target.Name, e.GetId())
 		return superseded
@@ -84,7 +91,7 @@ func (s *Shard) change(c *Change) *Result {
 		e.Attributes, e.ExpirySource = c.newAttributes(), c.expirySource()
 	}
 	s.noteChange(e, c)
-	offset := s.alter(e, c)
+	offset := s.alter(e, c, times)
 	s.entries.put(e.Id, e)
 	done := s.newSuccess()
 	info := s.fillInfo(done.Info, e, link).shownTo(c)
@@ -130,7 +137,7 @@ func (s *Shard) raiseVersion(e *entry.Entry) {
 }
 
 // alter makes the next version of a file, and returns the offset at which an append went.
-func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
+func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset int64) {
 	s.raiseVersion(e)
 	if c.FollowsRules {
 		e.SettleIfLinked(s.rules.current())
@@ -142,7 +149,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 			e.MarkIngested(s.rules.current())
 		}
 		s.keepReadable(e, c)
-		s.write(e, offset, c)
+		s.write(e, offset, c, nil)
 	case Verb_VERB_PUT:
 		s.layouts.empty(e)
 		e.CreatedAt, e.CreatedDoubt, e.Horizon, e.Ingested = s.summary.Now, s.doubt(), 0, false
@@ -151,17 +158,21 @@ func (s *Shard) alter(e *entry.Entry, c *Change) (offset int64) {
 			e.ComeUnder(s.rules.current())
 		}
 		markRewritten(e, 0)
-		s.write(e, 0, c)
+		s.write(e, 0, c, times)
 	case Verb_VERB_OVERWRITE:
 		markRewritten(e, min(c.Offset, e.Size))
 		if len(c.Chunks) == 0 && c.Offset > e.Size { // No bytes are written, but the gap before them is.
 			s.layouts.truncate(e, c.Offset)
 		}
-		s.write(e, c.Offset, c)
+		s.write(e, c.Offset, c, times)
 	case Verb_VERB_TRUNCATE:
 		markRewritten(e, min(c.Offset, e.Size))
-		s.layouts.truncate(e, c.Offset)
-		s.write(e, c.Offset, c)
+		if times != nil {
+			s.layouts.redate(e, c.Offset, times)
+		} else {
+			s.layouts.truncate(e, c.Offset)
+		}
+		s.write(e, c.Offset, c, nil)
 	case Verb_VERB_SET_EXPIRY:
 		e.SetExpiry(s.rules.expiryOf(c, c.Target.Name), c.expirySource())
 		s.coverExpiry(e)
@@ -197,7 +208,7 @@ func (c *Change) wellFormed() bool {
 	named := c.Target.GetPointer() == nil && c.Target.GetName() != ""
 	return known && len(c.Key) == KeyBytes && (named || c.Target.GetPointer().GetGeneration() != 0) &&
 		c.Offset >= 0 && c.Expiry.GetTtl() >= 0 && chunksWellFormed(c.Chunks) && (c.Past == nil || c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_TRUNCATE) &&
-		(len(c.Chunks) == 0 || c.Verb <= Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_PUT_PART) &&
+		(len(c.Chunks) == 0 || c.Verb <= Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_PUT_PART) && c.timesWellFormed() &&
 		(c.Verb != Verb_VERB_PUT_PART || entry.IsUpload(c.Target.Name) && c.Offset <= MaxParts)
 }
 
@@ -255,8 +266,8 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 	return e
 }
 
-// write records a change of content, and lays its chunks over what was there.
-func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
+// write records a change of content, and lays its chunks over what was there. Without times, its bytes are first written now.
+func (s *Shard) write(e *entry.Entry, offset int64, c *Change, times timeindex.Index) {
 	e.ContentVersion, e.ModifiedAt, e.ModifiedDoubt = e.Version, s.summary.Now, s.doubt()
 	if c.Verb != Verb_VERB_PUT_PART { // An upload's attributes describe the file that it will become.
 		e.Attributes = e.Attributes.AfterChange()
@@ -265,11 +276,12 @@ func (s *Shard) write(e *entry.Entry, offset int64, c *Change) {
 	s.coverExpiry(e)
 	if len(c.Chunks) > 0 {
 		end := offset + totalLength(c.Chunks)
-		if offset >= e.Size {
+		if offset >= e.Size && times == nil {
 			s.layouts.layBehind(e, offset, c)
 			s.layouts.resize(e, end)
 		} else {
 			laid := s.layouts.lay(e, offset, c.Writer, c.Chunks, s.summary.Now)
+			entry.Date(laid, times.Cursor(), offset)
 			s.layouts.resize(e, max(e.Size, end))
 			s.layouts.replace(e, offset, end, laid)
 		}

@@ -136,7 +136,9 @@ const (
 	// The sender's rule set is older than the shard's, and may have other settings for the bucket.
 	Outcome_OUTCOME_STALE_SETTINGS Outcome = 50
 	// A long body may have lost copies since its writer looked at them.
-	Outcome_OUTCOME_CHECK_COPIES   Outcome = 160
+	Outcome_OUTCOME_CHECK_COPIES Outcome = 160
+	// An overwrite must bring the times of the bytes that it replaces, as those lie on the stores or in too many extents.
+	Outcome_OUTCOME_TIMES_WANTED   Outcome = 230
 	Outcome_OUTCOME_INPUTS_CHANGED Outcome = 19
 	// Another repack swapped the range first. No user changed it.
 	Outcome_OUTCOME_OVERTAKEN   Outcome = 20
@@ -184,6 +186,7 @@ var (
 		26:  "OUTCOME_STALE_RULES",
 		50:  "OUTCOME_STALE_SETTINGS",
 		160: "OUTCOME_CHECK_COPIES",
+		230: "OUTCOME_TIMES_WANTED",
 		19:  "OUTCOME_INPUTS_CHANGED",
 		20:  "OUTCOME_OVERTAKEN",
 		21:  "OUTCOME_SHORT_LIVED",
@@ -220,6 +223,7 @@ var (
 		"OUTCOME_STALE_RULES":           26,
 		"OUTCOME_STALE_SETTINGS":        50,
 		"OUTCOME_CHECK_COPIES":          160,
+		"OUTCOME_TIMES_WANTED":          230,
 		"OUTCOME_INPUTS_CHANGED":        19,
 		"OUTCOME_OVERTAKEN":             20,
 		"OUTCOME_SHORT_LIVED":           21,
@@ -1422,7 +1426,9 @@ type Change struct {
 	// Unless it is zero, the shard's rule set must have a lower revision: the sender has chosen the name by a bucket's settings.
 	RulesBelow uint64 `protobuf:"varint,51,opt,name=rules_below,json=rulesBelow,proto3" json:"rules_below,omitempty"`
 	// A put that restores a file gives it these dates, and not the present.
-	Past          *entry.Past `protobuf:"bytes,200,opt,name=past,proto3" json:"past,omitempty"`
+	Past *entry.Past `protobuf:"bytes,200,opt,name=past,proto3" json:"past,omitempty"`
+	// An overwrite that has this keeps the times of the bytes that it replaces, and a restore sets these. Logs before format 12 lack it.
+	Times         *Times `protobuf:"bytes,230,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1677,6 +1683,13 @@ func (x *Change) GetRulesBelow() uint64 {
 func (x *Change) GetPast() *entry.Past {
 	if x != nil {
 		return x.Past
+	}
+	return nil
+}
+
+func (x *Change) GetTimes() *Times {
+	if x != nil {
+		return x.Times
 	}
 	return nil
 }
@@ -2617,7 +2630,9 @@ type Assembly struct {
 	// The parts are all of that file's content, in order, so its time of modification stays too.
 	Verbatim bool `protobuf:"varint,5,opt,name=verbatim,proto3" json:"verbatim,omitempty"`
 	// Present if that file is to stay, because it has other names too.
-	Kept          *Info `protobuf:"bytes,6,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept *Info `protobuf:"bytes,6,opt,name=kept,proto3" json:"kept,omitempty"`
+	// With verbatim, those of that file, and otherwise empty. Logs before format 12 lack this.
+	Times         *Times `protobuf:"bytes,230,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2690,6 +2705,13 @@ func (x *Assembly) GetVerbatim() bool {
 func (x *Assembly) GetKept() *Info {
 	if x != nil {
 		return x.Kept
+	}
+	return nil
+}
+
+func (x *Assembly) GetTimes() *Times {
+	if x != nil {
+		return x.Times
 	}
 	return nil
 }
@@ -3389,7 +3411,9 @@ type Renew struct {
 	// Present when the holder knows that it has no lease, and asks for a new one.
 	Ticket *uint64 `protobuf:"varint,2,opt,name=ticket,proto3,oneof" json:"ticket,omitempty"`
 	// The holder has heard of this suspension, and has since closed each slab whose record it did not find.
-	Lifts         uint64 `protobuf:"varint,90,opt,name=lifts,proto3" json:"lifts,omitempty"`
+	Lifts uint64 `protobuf:"varint,90,opt,name=lifts,proto3" json:"lifts,omitempty"`
+	// The holder's overwrites and swaps keep write times. Logs before format 12 lack this.
+	KeepsTimes    bool `protobuf:"varint,230,opt,name=keeps_times,json=keepsTimes,proto3" json:"keeps_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3443,6 +3467,13 @@ func (x *Renew) GetLifts() uint64 {
 		return x.Lifts
 	}
 	return 0
+}
+
+func (x *Renew) GetKeepsTimes() bool {
+	if x != nil {
+		return x.KeepsTimes
+	}
+	return false
 }
 
 type ExpireLease struct {
@@ -4373,7 +4404,10 @@ type Result struct {
 	// With CHECK_COPIES, for the next Change's checked_for.
 	DemandedCheck uint64 `protobuf:"varint,160,opt,name=demanded_check,json=demandedCheck,proto3" json:"demanded_check,omitempty"`
 	// With SUPERSEDED: the put may get through if it yields (see Timing).
-	MayYield      bool `protobuf:"varint,190,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
+	MayYield bool `protobuf:"varint,190,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
+	// With TIMES_WANTED: the file whose times to look up, and up to which offset.
+	TimesFile     uint64 `protobuf:"varint,230,opt,name=times_file,json=timesFile,proto3" json:"times_file,omitempty"`
+	TimesTo       int64  `protobuf:"varint,231,opt,name=times_to,json=timesTo,proto3" json:"times_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4569,6 +4603,20 @@ func (x *Result) GetMayYield() bool {
 	return false
 }
 
+func (x *Result) GetTimesFile() uint64 {
+	if x != nil {
+		return x.TimesFile
+	}
+	return 0
+}
+
+func (x *Result) GetTimesTo() int64 {
+	if x != nil {
+		return x.TimesTo
+	}
+	return 0
+}
+
 // Rival is the last write before a request that its group could not date.
 type Rival struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4638,6 +4686,69 @@ func (x *Rival) GetLatestMark() int64 {
 func (x *Rival) GetStamp() int64 {
 	if x != nil {
 		return x.Stamp
+	}
+	return 0
+}
+
+// Times says when some bytes were first written, from a change's first byte on.
+type Times struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A timeindex.Index.
+	Index []byte `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The version that it was read from, unless it comes from a backup.
+	File          uint64 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Times) Reset() {
+	*x = Times{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Times) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Times) ProtoMessage() {}
+
+func (x *Times) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Times.ProtoReflect.Descriptor instead.
+func (*Times) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Times) GetIndex() []byte {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+func (x *Times) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Times) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -4729,7 +4840,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xf2\b\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xa0\t\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -4772,7 +4883,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bingested\x182 \x01(\bR\bingested\x12\x1f\n" +
 	"\vrules_below\x183 \x01(\x04R\n" +
 	"rulesBelow\x12'\n" +
-	"\x04past\x18\xc8\x01 \x01(\v2\x12.quarry.entry.PastR\x04past\"_\n" +
+	"\x04past\x18\xc8\x01 \x01(\v2\x12.quarry.entry.PastR\x04past\x12,\n" +
+	"\x05times\x18\xe6\x01 \x01(\v2\x15.quarry.catalog.TimesR\x05times\"_\n" +
 	"\aAppends\x12,\n" +
 	"\x05first\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeR\x05first\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
@@ -4859,7 +4971,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"awaited_at\x18H \x01(\x03R\tawaitedAt\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12\x10\n" +
 	"\x03age\x18y \x01(\x03R\x03age\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x8d\x02\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xbb\x02\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x128\n" +
 	"\n" +
@@ -4868,7 +4980,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\acopy_of\x18\x03 \x01(\x04R\x06copyOf\x126\n" +
 	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\x12\x1a\n" +
 	"\bverbatim\x18\x05 \x01(\bR\bverbatim\x12(\n" +
-	"\x04kept\x18\x06 \x01(\v2\x14.quarry.catalog.InfoR\x04kept\"\xba\x03\n" +
+	"\x04kept\x18\x06 \x01(\v2\x14.quarry.catalog.InfoR\x04kept\x12,\n" +
+	"\x05times\x18\xe6\x01 \x01(\v2\x15.quarry.catalog.TimesR\x05times\"\xba\x03\n" +
 	"\bLifespan\x12,\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
 	"\n" +
@@ -4931,11 +5044,13 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"incomplete\x18\n" +
 	" \x01(\bR\n" +
 	"incomplete\x12&\n" +
-	"\x04code\x18\v \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"r\n" +
+	"\x04code\x18\v \x01(\x0e2\x12.quarry.entry.CodeR\x04code\"\x94\x01\n" +
 	"\x05Renew\x12+\n" +
 	"\x05lease\x18\x01 \x01(\v2\x15.quarry.catalog.LeaseR\x05lease\x12\x1b\n" +
 	"\x06ticket\x18\x02 \x01(\x04H\x00R\x06ticket\x88\x01\x01\x12\x14\n" +
-	"\x05lifts\x18Z \x01(\x04R\x05liftsB\t\n" +
+	"\x05lifts\x18Z \x01(\x04R\x05lifts\x12 \n" +
+	"\vkeeps_times\x18\xe6\x01 \x01(\bR\n" +
+	"keepsTimesB\t\n" +
 	"\a_ticket\"D\n" +
 	"\vExpireLease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1d\n" +
@@ -4995,7 +5110,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xa3\a\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xdf\a\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -5024,13 +5139,20 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06writes\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x12+\n" +
 	"\x05rival\x18x \x01(\v2\x15.quarry.catalog.RivalR\x05rival\x12&\n" +
 	"\x0edemanded_check\x18\xa0\x01 \x01(\x04R\rdemandedCheck\x12\x1c\n" +
-	"\tmay_yield\x18\xbe\x01 \x01(\bR\bmayYield\"d\n" +
+	"\tmay_yield\x18\xbe\x01 \x01(\bR\bmayYield\x12\x1e\n" +
+	"\n" +
+	"times_file\x18\xe6\x01 \x01(\x04R\ttimesFile\x12\x1a\n" +
+	"\btimes_to\x18\xe7\x01 \x01(\x03R\atimesTo\"d\n" +
 	"\x05Rival\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x03R\x04mark\x12\x1f\n" +
 	"\vlatest_mark\x18\x03 \x01(\x03R\n" +
 	"latestMark\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x03R\x05stamp*\xd1\x01\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\"K\n" +
+	"\x05Times\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\fR\x05index\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion*\xd1\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vVERB_APPEND\x10\x00\x12\f\n" +
 	"\bVERB_PUT\x10\x01\x12\x12\n" +
@@ -5043,7 +5165,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
-	"*\xc7\x06\n" +
+	"*\xe2\x06\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -5068,7 +5190,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x14OUTCOME_STALE_ROSTER\x10\x12\x12\x17\n" +
 	"\x13OUTCOME_STALE_RULES\x10\x1a\x12\x1a\n" +
 	"\x16OUTCOME_STALE_SETTINGS\x102\x12\x19\n" +
-	"\x14OUTCOME_CHECK_COPIES\x10\xa0\x01\x12\x1a\n" +
+	"\x14OUTCOME_CHECK_COPIES\x10\xa0\x01\x12\x19\n" +
+	"\x14OUTCOME_TIMES_WANTED\x10\xe6\x01\x12\x1a\n" +
 	"\x16OUTCOME_INPUTS_CHANGED\x10\x13\x12\x15\n" +
 	"\x11OUTCOME_OVERTAKEN\x10\x14\x12\x17\n" +
 	"\x13OUTCOME_SHORT_LIVED\x10\x15\x12\x12\n" +
@@ -5094,7 +5217,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                // 0: quarry.catalog.Verb
 	(Outcome)(0),             // 1: quarry.catalog.Outcome
@@ -5140,27 +5263,28 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Blocker)(nil),          // 41: quarry.catalog.Blocker
 	(*Result)(nil),           // 42: quarry.catalog.Result
 	(*Rival)(nil),            // 43: quarry.catalog.Rival
-	(entry.Code)(0),          // 44: quarry.entry.Code
-	(*Slab)(nil),             // 45: quarry.catalog.Slab
-	(*CordonedStores)(nil),   // 46: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),    // 47: quarry.entry.RuleSet
-	(*Pointer)(nil),          // 48: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),   // 49: quarry.entry.Arrivals
-	(*Conditions)(nil),       // 50: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 51: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 52: quarry.entry.Expiry
-	(entry.Tier)(0),          // 53: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 54: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 55: quarry.entry.Field
-	(*entry.Past)(nil),       // 56: quarry.entry.Past
-	(*Info)(nil),             // 57: quarry.catalog.Info
-	(entry.ExpirySource)(0),  // 58: quarry.entry.ExpirySource
-	(*Relabel)(nil),          // 59: quarry.catalog.Relabel
-	(*Lease)(nil),            // 60: quarry.catalog.Lease
-	(*Binding)(nil),          // 61: quarry.catalog.Binding
-	(*Transaction)(nil),      // 62: quarry.catalog.Transaction
-	(*Hold)(nil),             // 63: quarry.catalog.Hold
-	(*Receipt)(nil),          // 64: quarry.catalog.Receipt
+	(*Times)(nil),            // 44: quarry.catalog.Times
+	(entry.Code)(0),          // 45: quarry.entry.Code
+	(*Slab)(nil),             // 46: quarry.catalog.Slab
+	(*CordonedStores)(nil),   // 47: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),    // 48: quarry.entry.RuleSet
+	(*Pointer)(nil),          // 49: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),   // 50: quarry.entry.Arrivals
+	(*Conditions)(nil),       // 51: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 52: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 53: quarry.entry.Expiry
+	(entry.Tier)(0),          // 54: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 55: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 56: quarry.entry.Field
+	(*entry.Past)(nil),       // 57: quarry.entry.Past
+	(*Info)(nil),             // 58: quarry.catalog.Info
+	(entry.ExpirySource)(0),  // 59: quarry.entry.ExpirySource
+	(*Relabel)(nil),          // 60: quarry.catalog.Relabel
+	(*Lease)(nil),            // 61: quarry.catalog.Lease
+	(*Binding)(nil),          // 62: quarry.catalog.Binding
+	(*Transaction)(nil),      // 63: quarry.catalog.Transaction
+	(*Hold)(nil),             // 64: quarry.catalog.Hold
+	(*Receipt)(nil),          // 65: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -5180,13 +5304,13 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	23, // 14: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
 	24, // 15: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
 	25, // 16: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	44, // 17: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	45, // 17: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
 	13, // 18: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
 	26, // 19: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
 	27, // 20: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
 	28, // 21: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
 	29, // 22: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	45, // 23: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	46, // 23: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
 	30, // 24: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
 	31, // 25: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
 	32, // 26: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
@@ -5197,65 +5321,67 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	36, // 31: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
 	36, // 32: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
 	36, // 33: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	46, // 34: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	47, // 34: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
 	38, // 35: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	47, // 36: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	48, // 36: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
 	39, // 37: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
 	4,  // 38: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
-	48, // 39: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	49, // 40: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	49, // 39: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	50, // 40: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
 	0,  // 41: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
 	5,  // 42: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	50, // 43: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	51, // 44: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	52, // 45: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	53, // 46: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	54, // 47: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	55, // 48: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	51, // 43: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	52, // 44: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	53, // 45: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	54, // 46: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	55, // 47: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	56, // 48: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
 	8,  // 49: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	56, // 50: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	6,  // 51: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
-	8,  // 52: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	8,  // 53: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	8,  // 54: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	48, // 55: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	50, // 56: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	8,  // 57: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	48, // 58: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	17, // 59: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	8,  // 60: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	19, // 61: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	54, // 62: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	18, // 63: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	57, // 64: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	52, // 65: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	58, // 66: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	48, // 67: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	59, // 68: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	49, // 69: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	51, // 70: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	44, // 71: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	60, // 72: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	45, // 73: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 74: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	48, // 75: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 76: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	57, // 77: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	48, // 78: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	41, // 79: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	61, // 80: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	62, // 81: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	45, // 82: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	63, // 83: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	18, // 84: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	64, // 85: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	49, // 86: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	43, // 87: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	57, // 50: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	44, // 51: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
+	6,  // 52: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
+	8,  // 53: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	8,  // 54: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	8,  // 55: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	49, // 56: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	51, // 57: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	8,  // 58: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	49, // 59: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	17, // 60: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	8,  // 61: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	19, // 62: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	55, // 63: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	18, // 64: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	58, // 65: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	44, // 66: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	53, // 67: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	59, // 68: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	49, // 69: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	60, // 70: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	50, // 71: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	52, // 72: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	45, // 73: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	61, // 74: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	46, // 75: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 76: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	49, // 77: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 78: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	58, // 79: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	49, // 80: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	41, // 81: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	62, // 82: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	63, // 83: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	46, // 84: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	64, // 85: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	18, // 86: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	65, // 87: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	50, // 88: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	43, // 89: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -5325,7 +5451,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

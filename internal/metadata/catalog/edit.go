@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
 )
 
 // An overwrite, a truncation or the completion of an upload may touch any number of extents. Its
@@ -53,9 +54,9 @@ func (l *layoutEditor) advance(e *entry.Entry, edit *Edit) {
 		l.splice(e, w, nil)
 		edit.ClearFrom = w.to
 	}
-	for len(edit.Moves) > 0 && !l.exhausted() {
+	for times := timeindex.Index(edit.Times).Cursor(); len(edit.Moves) > 0 && !l.exhausted(); {
 		move := edit.Moves[0]
-		if l.move(e, move); move.From == move.To {
+		if l.move(e, move, times); move.From == move.To {
 			edit.Moves = edit.Moves[1:]
 		}
 	}
@@ -69,7 +70,7 @@ func (l *layoutEditor) advance(e *entry.Entry, edit *Edit) {
 }
 
 // move makes as much of a move as the log entry can afford, and leaves the rest in it.
-func (l *layoutEditor) move(e *entry.Entry, m *Move) {
+func (l *layoutEditor) move(e *entry.Entry, m *Move, times *timeindex.Cursor) {
 	// moveCost stands for the pages that are rewritten on both sides, however few extents move.
 	const moveCost = 16
 	source := detached(e.Id, *e.EditSource)
@@ -80,6 +81,7 @@ func (l *layoutEditor) move(e *entry.Entry, m *Move) {
 	for _, x := range moved {
 		x.Offset += m.Offset - m.From
 	}
+	entry.Date(moved, times, 0)
 	l.splice(e, l.chargedWindow(e, m.Offset, end), moved)
 	l.charge(moveCost)
 	m.From, m.Offset = w.to, end

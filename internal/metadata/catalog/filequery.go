@@ -24,7 +24,7 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 	if limit > 0 {
 		v.pages.scanExtents(e, a.From, a.To, func(x *entry.Extent) bool {
 			if a.More = len(a.Extents) == limit || bytes <= 0; !a.More {
-				a.Extents, bytes = append(a.Extents, x), bytes-x.SizeVT()
+				a.Extents, bytes = append(a.Extents, v.widened(e, x)), bytes-x.SizeVT()
 			}
 			return !a.More
 		})
@@ -82,6 +82,10 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 		a.From = e.Progress.DirtyFrom
 	case q.From < 0:
 		a.From = max(e.Size+q.From, 0)
+	}
+	if q.Period != nil {
+		from, to := v.rangeOf(e, q.Period)
+		a.From, a.To = max(a.From, from), min(a.To, to)
 	}
 	return a, e
 }

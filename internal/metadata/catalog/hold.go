@@ -27,15 +27,15 @@ func (t *holdTable) take(writer uint64, c *NewChunk, e *entry.Entry, fileOffset 
 		t.w.Delete(deadQueue.key(chunk.Slab))
 	}
 	hold.LiveBytes += chunk.PlainLength()
-	hold.SavedBytes += chunk.PlainLength() - chunk.Length
-	t.summary.SavedBytes += chunk.PlainLength() - chunk.Length
-	hold.WrittenBytes += chunk.Length
+	hold.SavedBytes += chunk.PlainLength() - chunk.DataLength()
+	t.summary.SavedBytes += chunk.PlainLength() - chunk.DataLength()
+	hold.WrittenBytes += chunk.DataLength() // A time index counts as framing.
 	hold.StoredBytes += c.End - chunk.Offset
 	hold.End = max(hold.End, c.End)
 	hold.Until = max(hold.Until, heldUntil(e))
 	hold.Staged, hold.Code = chunk.Staged, chunk.Code
 	if hold.Code.Striped() {
-		t.summary.StripedBytes += chunk.Length
+		t.summary.StripedBytes += chunk.DataLength()
 	}
 	t.records.put(chunk.Slab, hold)
 	if !chunk.Staged {

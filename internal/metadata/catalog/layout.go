@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
 )
 
 // layoutEditor changes which extents a file consists of, and keeps the holds on their slabs in step.
@@ -29,7 +30,10 @@ func chunksWellFormed(chunks []*NewChunk) bool {
 		if length := c.GetChunk().GetLength(); length <= 0 || length > longestChunk || c.Chunk.Offset < 0 || !c.Chunk.Code.Known() {
 			return false
 		}
-		if blocks := c.Chunk.Compression; blocks != nil && (!blocks.Describes(c.Chunk.Length) || c.Chunk.PlainLength() > longestChunk) {
+		if t := c.Chunk.Times; t != nil && (c.Chunk.DataLength() <= 0 || t.IndexLength > timeindex.MaxBytes || t.FirstSecond < 0) {
+			return false
+		}
+		if blocks := c.Chunk.Compression; blocks != nil && (!blocks.Describes(c.Chunk.DataLength()) || c.Chunk.PlainLength() > longestChunk) {
 			return false
 		}
 	}

@@ -60,6 +60,9 @@ func (t *leaseTable) renew(c *Renew) *Result {
 	if lease.RenewedAt, lease.Suspension = t.index, old.GetSuspension(); c.Lifts == lease.Suspension {
 		lease.Suspension = 0
 	}
+	if c.KeepsTimes {
+		t.beginKeepingTimes()
+	}
 	lease.DemandedCheck, lease.CheckBelow = old.GetDemandedCheck(), old.GetCheckBelow()
 	slices.Sort(lease.OpenSerials)
 	slices.Sort(lease.Pins)

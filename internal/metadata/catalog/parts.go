@@ -55,7 +55,7 @@ func (s *Shard) putPart(e *entry.Entry, c *Change) {
 	part := &Part{Number: c.Offset, Offset: e.Size, Length: totalLength(c.Chunks), WrittenAt: s.summary.Now, Attributes: c.Attributes}
 	part.Writes = s.arrival(c.BeganAt, c.Age, c.Timing).With(load[Part](s.r, partKey(e, c.Offset)).GetWrites())
 	old := s.parts.put(e, part)
-	s.write(e, part.Offset, c)
+	s.write(e, part.Offset, c, nil)
 	if old != nil {
 		markRewritten(e, old.Offset)
 	}
@@ -87,7 +87,7 @@ func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string
 		e.ExpirySource, e.RuledAs = a.Inherited.ExpirySource, a.Inherited.RuledAs
 	}
 	markRewritten(e, 0)
-	s.write(e, e.Size, &Change{})
+	s.write(e, e.Size, &Change{}, nil)
 	if e.Attributes = a.Attributes; a.Inherited != nil {
 		if e.TierSetAt = s.summary.Now; a.Verbatim {
 			e.ModifiedAt, e.ModifiedDoubt = a.Inherited.ModifiedAt, a.Inherited.ModifiedDoubt
@@ -95,6 +95,7 @@ func (s *Shard) assemble(e *entry.Entry, parts []*Part, a *Assembly, name string
 		s.coverExpiry(e)
 	}
 	s.layouts.resize(e, size)
+	e.CutVersion, edit.Times = e.Version, s.timesOfAssembly(a, size)
 	s.layouts.beginEdit(e, s.layouts.detach(e), edit)
 }
 

@@ -459,7 +459,9 @@ type FileQuery struct {
 	// The target's name, or without one that prefix, must be public.
 	Public bool `protobuf:"varint,40,opt,name=public,proto3" json:"public,omitempty"`
 	// Add the file's description.
-	Describe      bool `protobuf:"varint,200,opt,name=describe,proto3" json:"describe,omitempty"`
+	Describe bool `protobuf:"varint,200,opt,name=describe,proto3" json:"describe,omitempty"`
+	// If set, the range is cut down to about the bytes that were first written then.
+	Period        *Period `protobuf:"bytes,230,opt,name=period,proto3" json:"period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +566,66 @@ func (x *FileQuery) GetDescribe() bool {
 	return false
 }
 
+func (x *FileQuery) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+// Period is some seconds since 1970, the first and the last included.
+type Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstSecond   int64                  `protobuf:"varint,1,opt,name=first_second,json=firstSecond,proto3" json:"first_second,omitempty"`
+	LastSecond    int64                  `protobuf:"varint,2,opt,name=last_second,json=lastSecond,proto3" json:"last_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Period) GetFirstSecond() int64 {
+	if x != nil {
+		return x.FirstSecond
+	}
+	return 0
+}
+
+func (x *Period) GetLastSecond() int64 {
+	if x != nil {
+		return x.LastSecond
+	}
+	return 0
+}
+
 // List asks for names in order. Those that are the same up to the first delimiter
 // after the prefix are a group, which the answer names once.
 type List struct {
@@ -582,7 +644,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +656,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +669,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *List) GetPrefix() string {
@@ -664,7 +726,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +738,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +751,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListParts) GetName() string {
@@ -722,7 +784,7 @@ type SlabIDs struct {
 
 func (x *SlabIDs) Reset() {
 	*x = SlabIDs{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +796,7 @@ func (x *SlabIDs) String() string {
 func (*SlabIDs) ProtoMessage() {}
 
 func (x *SlabIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +809,7 @@ func (x *SlabIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlabIDs.ProtoReflect.Descriptor instead.
 func (*SlabIDs) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SlabIDs) GetIds() []uint64 {
@@ -772,7 +834,7 @@ type SlabsOn struct {
 
 func (x *SlabsOn) Reset() {
 	*x = SlabsOn{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +846,7 @@ func (x *SlabsOn) String() string {
 func (*SlabsOn) ProtoMessage() {}
 
 func (x *SlabsOn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +859,7 @@ func (x *SlabsOn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlabsOn.ProtoReflect.Descriptor instead.
 func (*SlabsOn) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlabsOn) GetStore() string {
@@ -834,7 +896,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +908,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +921,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Page) GetAfter() uint64 {
@@ -895,7 +957,7 @@ type Residents struct {
 
 func (x *Residents) Reset() {
 	*x = Residents{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +969,7 @@ func (x *Residents) String() string {
 func (*Residents) ProtoMessage() {}
 
 func (x *Residents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +982,7 @@ func (x *Residents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Residents.ProtoReflect.Descriptor instead.
 func (*Residents) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Residents) GetSlab() uint64 {
@@ -952,7 +1014,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1026,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1039,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Audit) GetFile() uint64 {
@@ -1020,7 +1082,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1094,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1107,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Owner) GetFile() uint64 {
@@ -1124,7 +1186,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1198,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1211,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answer) GetResult() *Result {
@@ -1405,7 +1467,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1479,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1492,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Counted) GetFile() uint64 {
@@ -1479,7 +1541,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1553,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1566,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Listed) GetName() string {
@@ -1543,7 +1605,7 @@ type PendingGC struct {
 
 func (x *PendingGC) Reset() {
 	*x = PendingGC{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1617,7 @@ func (x *PendingGC) String() string {
 func (*PendingGC) ProtoMessage() {}
 
 func (x *PendingGC) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1630,7 @@ func (x *PendingGC) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingGC.ProtoReflect.Descriptor instead.
 func (*PendingGC) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PendingGC) GetSweep() bool {
@@ -1648,7 +1710,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1722,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1735,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Use) GetSlab() uint64 {
@@ -1738,7 +1800,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\toccupants\x18o \x01(\v2\x15.quarry.catalog.AuditH\x00R\toccupants\x129\n" +
 	"\fremote_links\x18\x18 \x01(\v2\x14.quarry.catalog.PageH\x00R\vremoteLinks\x12/\n" +
 	"\x06census\x18\xc8\x01 \x01(\v2\x14.quarry.catalog.PageH\x00R\x06censusB\x06\n" +
-	"\x04kind\"\x93\x02\n" +
+	"\x04kind\"\xc4\x02\n" +
 	"\tFileQuery\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x04R\x06reader\x12\x14\n" +
@@ -1750,7 +1812,12 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\vconfined_to\x18\b \x01(\tR\n" +
 	"confinedTo\x12\x16\n" +
 	"\x06public\x18( \x01(\bR\x06public\x12\x1b\n" +
-	"\bdescribe\x18\xc8\x01 \x01(\bR\bdescribe\"\xa9\x01\n" +
+	"\bdescribe\x18\xc8\x01 \x01(\bR\bdescribe\x12/\n" +
+	"\x06period\x18\xe6\x01 \x01(\v2\x16.quarry.catalog.PeriodR\x06period\"L\n" +
+	"\x06Period\x12!\n" +
+	"\ffirst_second\x18\x01 \x01(\x03R\vfirstSecond\x12\x1f\n" +
+	"\vlast_second\x18\x02 \x01(\x03R\n" +
+	"lastSecond\"\xa9\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -1866,92 +1933,94 @@ func file_internal_metadata_catalog_queries_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_catalog_queries_proto_rawDescData
 }
 
-var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_metadata_catalog_queries_proto_goTypes = []any{
 	(*Query)(nil),             // 0: quarry.catalog.Query
 	(*FileQuery)(nil),         // 1: quarry.catalog.FileQuery
-	(*List)(nil),              // 2: quarry.catalog.List
-	(*ListParts)(nil),         // 3: quarry.catalog.ListParts
-	(*SlabIDs)(nil),           // 4: quarry.catalog.SlabIDs
-	(*SlabsOn)(nil),           // 5: quarry.catalog.SlabsOn
-	(*Page)(nil),              // 6: quarry.catalog.Page
-	(*Residents)(nil),         // 7: quarry.catalog.Residents
-	(*Audit)(nil),             // 8: quarry.catalog.Audit
-	(*Owner)(nil),             // 9: quarry.catalog.Owner
-	(*Answer)(nil),            // 10: quarry.catalog.Answer
-	(*Counted)(nil),           // 11: quarry.catalog.Counted
-	(*Listed)(nil),            // 12: quarry.catalog.Listed
-	(*PendingGC)(nil),         // 13: quarry.catalog.PendingGC
-	(*Use)(nil),               // 14: quarry.catalog.Use
-	(*Swap)(nil),              // 15: quarry.catalog.Swap
-	(*Target)(nil),            // 16: quarry.catalog.Target
-	(*entry.Extent)(nil),      // 17: quarry.entry.Extent
-	(*Result)(nil),            // 18: quarry.catalog.Result
-	(*entry.Entry)(nil),       // 19: quarry.entry.Entry
-	(*Ending)(nil),            // 20: quarry.catalog.Ending
-	(*Hold)(nil),              // 21: quarry.catalog.Hold
-	(*Slab)(nil),              // 22: quarry.catalog.Slab
-	(*BackRef)(nil),           // 23: quarry.catalog.BackRef
-	(*Summary)(nil),           // 24: quarry.catalog.Summary
-	(*Part)(nil),              // 25: quarry.catalog.Part
-	(*InventoryDigest)(nil),   // 26: quarry.catalog.InventoryDigest
-	(*entry.Description)(nil), // 27: quarry.entry.Description
-	(*Info)(nil),              // 28: quarry.catalog.Info
-	(*Lease)(nil),             // 29: quarry.catalog.Lease
-	(*OutboxMessage)(nil),     // 30: quarry.catalog.OutboxMessage
-	(entry.Code)(0),           // 31: quarry.entry.Code
+	(*Period)(nil),            // 2: quarry.catalog.Period
+	(*List)(nil),              // 3: quarry.catalog.List
+	(*ListParts)(nil),         // 4: quarry.catalog.ListParts
+	(*SlabIDs)(nil),           // 5: quarry.catalog.SlabIDs
+	(*SlabsOn)(nil),           // 6: quarry.catalog.SlabsOn
+	(*Page)(nil),              // 7: quarry.catalog.Page
+	(*Residents)(nil),         // 8: quarry.catalog.Residents
+	(*Audit)(nil),             // 9: quarry.catalog.Audit
+	(*Owner)(nil),             // 10: quarry.catalog.Owner
+	(*Answer)(nil),            // 11: quarry.catalog.Answer
+	(*Counted)(nil),           // 12: quarry.catalog.Counted
+	(*Listed)(nil),            // 13: quarry.catalog.Listed
+	(*PendingGC)(nil),         // 14: quarry.catalog.PendingGC
+	(*Use)(nil),               // 15: quarry.catalog.Use
+	(*Swap)(nil),              // 16: quarry.catalog.Swap
+	(*Target)(nil),            // 17: quarry.catalog.Target
+	(*entry.Extent)(nil),      // 18: quarry.entry.Extent
+	(*Result)(nil),            // 19: quarry.catalog.Result
+	(*entry.Entry)(nil),       // 20: quarry.entry.Entry
+	(*Ending)(nil),            // 21: quarry.catalog.Ending
+	(*Hold)(nil),              // 22: quarry.catalog.Hold
+	(*Slab)(nil),              // 23: quarry.catalog.Slab
+	(*BackRef)(nil),           // 24: quarry.catalog.BackRef
+	(*Summary)(nil),           // 25: quarry.catalog.Summary
+	(*Part)(nil),              // 26: quarry.catalog.Part
+	(*InventoryDigest)(nil),   // 27: quarry.catalog.InventoryDigest
+	(*entry.Description)(nil), // 28: quarry.entry.Description
+	(*Info)(nil),              // 29: quarry.catalog.Info
+	(*Lease)(nil),             // 30: quarry.catalog.Lease
+	(*OutboxMessage)(nil),     // 31: quarry.catalog.OutboxMessage
+	(entry.Code)(0),           // 32: quarry.entry.Code
 }
 var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	1,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
-	2,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
-	15, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
-	4,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
-	4,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
-	6,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
-	6,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
-	6,  // 7: quarry.catalog.Query.keeping:type_name -> quarry.catalog.Page
-	6,  // 8: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
-	8,  // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
-	6,  // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
-	6,  // 11: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
-	3,  // 12: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
-	5,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
-	6,  // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
-	6,  // 15: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
-	7,  // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
-	6,  // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
-	8,  // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
-	6,  // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
-	6,  // 20: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
-	16, // 21: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	17, // 22: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
-	18, // 23: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	17, // 24: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	19, // 25: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	20, // 26: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	21, // 27: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	22, // 28: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	23, // 29: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	8,  // 30: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	12, // 31: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	13, // 32: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	14, // 33: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	9,  // 34: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
-	24, // 35: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	25, // 36: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	16, // 37: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
-	26, // 38: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	27, // 39: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
-	11, // 40: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
-	28, // 41: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	29, // 42: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	30, // 43: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	31, // 44: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	3,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
+	16, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
+	5,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
+	5,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
+	7,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
+	7,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
+	7,  // 7: quarry.catalog.Query.keeping:type_name -> quarry.catalog.Page
+	7,  // 8: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
+	9,  // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
+	7,  // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
+	7,  // 11: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
+	4,  // 12: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
+	6,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
+	7,  // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
+	7,  // 15: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
+	8,  // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
+	7,  // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
+	9,  // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
+	7,  // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
+	7,  // 20: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
+	17, // 21: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	2,  // 22: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
+	18, // 23: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
+	19, // 24: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	18, // 25: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	20, // 26: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	21, // 27: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	22, // 28: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	23, // 29: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	24, // 30: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	9,  // 31: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	13, // 32: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	14, // 33: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	15, // 34: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	10, // 35: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
+	25, // 36: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	26, // 37: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	17, // 38: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
+	27, // 39: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	28, // 40: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
+	12, // 41: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
+	29, // 42: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	30, // 43: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	31, // 44: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	32, // 45: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -1991,7 +2060,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_queries_proto_rawDesc), len(file_internal_metadata_catalog_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

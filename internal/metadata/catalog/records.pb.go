@@ -192,8 +192,10 @@ type Summary struct {
 	Backups []*Backup `protobuf:"bytes,210,rep,name=backups,proto3" json:"backups,omitempty"`
 	// The version of the cluster that the shard has adopted. Zero is the first.
 	ClusterVersion uint32 `protobuf:"varint,200,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The written_at of an earlier extent may be later than its bytes' first writing. While this is zero, that holds for all.
+	TimesKeptFrom int64 `protobuf:"varint,230,opt,name=times_kept_from,json=timesKeptFrom,proto3" json:"times_kept_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -460,6 +462,13 @@ func (x *Summary) GetBackups() []*Backup {
 func (x *Summary) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Summary) GetTimesKeptFrom() int64 {
+	if x != nil {
+		return x.TimesKeptFrom
 	}
 	return 0
 }
@@ -1273,10 +1282,12 @@ func (x *ExtentPage) GetExtents() []*entry.Extent {
 
 // Edit is what remains to be done to a file's layout. First a range is cleared, and then the moves are made.
 type Edit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClearFrom     int64                  `protobuf:"varint,1,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`
-	ClearTo       int64                  `protobuf:"varint,2,opt,name=clear_to,json=clearTo,proto3" json:"clear_to,omitempty"`
-	Moves         []*Move                `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClearFrom int64                  `protobuf:"varint,1,opt,name=clear_from,json=clearFrom,proto3" json:"clear_from,omitempty"`
+	ClearTo   int64                  `protobuf:"varint,2,opt,name=clear_to,json=clearTo,proto3" json:"clear_to,omitempty"`
+	Moves     []*Move                `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
+	// If set, a timeindex.Index of the whole file, from which the moved extents take their times.
+	Times         []byte `protobuf:"bytes,4,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1339,13 @@ func (x *Edit) GetClearTo() int64 {
 func (x *Edit) GetMoves() []*Move {
 	if x != nil {
 		return x.Moves
+	}
+	return nil
+}
+
+func (x *Edit) GetTimes() []byte {
+	if x != nil {
+		return x.Times
 	}
 	return nil
 }
@@ -2732,7 +2750,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\x80\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xa9\n" +
 	"\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
@@ -2771,7 +2789,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\bset_back\x18x \x01(\v2\x17.quarry.catalog.SetBackR\asetBack\x123\n" +
 	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\x121\n" +
 	"\abackups\x18\xd2\x01 \x03(\v2\x16.quarry.catalog.BackupR\abackups\x12(\n" +
-	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\"o\n" +
+	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\x12'\n" +
+	"\x0ftimes_kept_from\x18\xe6\x01 \x01(\x03R\rtimesKeptFrom\"o\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x18\n" +
@@ -2846,12 +2865,13 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"<\n" +
 	"\n" +
 	"ExtentPage\x12.\n" +
-	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"l\n" +
+	"\aextents\x18\x01 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\x82\x01\n" +
 	"\x04Edit\x12\x1d\n" +
 	"\n" +
 	"clear_from\x18\x01 \x01(\x03R\tclearFrom\x12\x19\n" +
 	"\bclear_to\x18\x02 \x01(\x03R\aclearTo\x12*\n" +
-	"\x05moves\x18\x03 \x03(\v2\x14.quarry.catalog.MoveR\x05moves\"B\n" +
+	"\x05moves\x18\x03 \x03(\v2\x14.quarry.catalog.MoveR\x05moves\x12\x14\n" +
+	"\x05times\x18\x04 \x01(\fR\x05times\"B\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x16\n" +

@@ -54,7 +54,7 @@ func (c *Change) differsByRow(o *Change) bool {
 	return c.Offset == o.Offset && c.Writer == o.Writer && c.Tier == o.Tier && c.Destination == o.Destination &&
 		c.Confined == o.Confined && c.MayBeMissing == o.MayBeMissing && c.Decoded == o.Decoded && c.SizedEtag == o.SizedEtag &&
 		c.Patience == o.Patience && c.CheckedFor == o.CheckedFor && c.OwnExpiry == o.OwnExpiry && c.FollowsRules == o.FollowsRules &&
-		c.Ingested == o.Ingested && c.RulesBelow == o.RulesBelow && c.Past.EqualVT(o.Past) &&
+		c.Ingested == o.Ingested && c.RulesBelow == o.RulesBelow && c.Past.EqualVT(o.Past) && c.Times.EqualVT(o.Times) &&
 		c.Conditions.EqualVT(o.Conditions) && c.Expiry.EqualVT(o.Expiry) && c.Attributes.EqualVT(o.Attributes) &&
 		slices.EqualFunc(c.Fields, o.Fields, (*entry.Field).EqualVT) && slices.Equal(c.OtherFingerprints, o.OtherFingerprints) &&
 		c.Target.differsByRow(o.Target) && c.Timing.differsByRow(o.Timing) && c.Chunks[0].differsByRow(o.Chunks[0])
@@ -73,7 +73,7 @@ func (c *NewChunk) differsByRow(o *NewChunk) bool {
 	a, b := c.Chunk, o.Chunk
 	return c.Serial == o.Serial && slices.Equal(c.ExcludedShards, o.ExcludedShards) && a.Slab == b.Slab && a.Staged == b.Staged &&
 		a.Code == b.Code && a.Compressible == b.Compressible && a.Cold == b.Cold && a.AllEmptiedAt == b.AllEmptiedAt &&
-		a.Compression.EqualVT(b.Compression)
+		a.Compression.EqualVT(b.Compression) && a.Times.EqualVT(b.Times)
 }
 
 // packRows takes commands that alikeAppends has counted.

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
 )
 
 // empty leaves a file without content.
@@ -33,6 +34,9 @@ func (s *Summary) SumOfSizes() int64 {
 // move to a new layout, and the old one is left to sweeps.
 func (l *layoutEditor) truncate(e *entry.Entry, size int64) {
 	shrinks := size < e.Size
+	if shrinks {
+		e.CutVersion = e.Version
+	}
 	l.resize(e, size)
 	switch {
 	case size == 0 && l.hasMany(e):
@@ -45,6 +49,13 @@ func (l *layoutEditor) truncate(e *entry.Entry, size int64) {
 		l.replace(e, size, entry.MaxSize, nil)
 		readyLastPage(e)
 	}
+}
+
+// redate sets a file's size, and the times of all its bytes. For that each extent moves to a new layout.
+func (l *layoutEditor) redate(e *entry.Entry, size int64, times timeindex.Index) {
+	e.CutVersion = e.Version
+	l.resize(e, size)
+	l.beginEdit(e, l.detach(e), &Edit{Moves: []*Move{{To: size}}, Times: times})
 }
 
 // fewStay reports whether a truncation removes many extents, and leaves fewer.

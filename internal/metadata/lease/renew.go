@@ -67,7 +67,7 @@ func (s *Session) sendWanted(ctx context.Context) {
 	for shard := uint32(1); int(shard) < len(s.shards); shard++ {
 		l := &s.shards[shard]
 		if try, ok := l.beginTry(); ok {
-			command := &catalog.Command{Kind: &catalog.Command_Renew{Renew: &catalog.Renew{Lease: s.describe(l, try.ticket), Ticket: try.ticket, Lifts: try.lifts}}}
+			command := &catalog.Command{Kind: &catalog.Command_Renew{Renew: &catalog.Renew{Lease: s.describe(l, try.ticket), Ticket: try.ticket, Lifts: try.lifts, KeepsTimes: true}}}
 			all = append(all, meta.ShardCommands{Shard: shard, Commands: []*catalog.Command{command}})
 		}
 	}

@@ -46,15 +46,10 @@ type ReadError struct {
 	Cause error
 	// chunks holds the ranges of their stored bytes that were not filled. hopeless holds the slabs that
 	// failed for another reason than damage, which would keep a further read waiting in vain.
-	chunks   map[chunkPlace][]slab.Span
+	chunks   map[entry.ChunkPlace][]slab.Span
 	hopeless map[uint64]bool
 	// mayReturn holds the slabs that failed for another reason than a certain loss.
 	mayReturn map[uint64]bool
-}
-
-type chunkPlace struct {
-	slab   uint64
-	offset int64
 }
 
 func (e *ReadError) Error() string { return e.Cause.Error() }
@@ -71,7 +66,7 @@ func (e *ReadError) MayReturn(chunk *entry.Chunk) bool {
 }
 
 func (e *ReadError) missedStored(chunk *entry.Chunk, from, to int64) bool {
-	return slices.ContainsFunc(e.chunks[chunkPlace{chunk.Slab, chunk.Offset}], func(s slab.Span) bool { return s.Offset < to && from < s.End() })
+	return slices.ContainsFunc(e.chunks[chunk.Place()], func(s slab.Span) bool { return s.Offset < to && from < s.End() })
 }
 
 // Filled returns the runs of an extent that were filled. If its chunk was missed for another
@@ -100,6 +95,12 @@ func (e *ReadError) Filled(x *entry.Extent) (runs []*entry.Extent) {
 	return runs
 }
 
+// FilledAll reports whether no byte of an extent was missed.
+func (e *ReadError) FilledAll(x *entry.Extent) bool {
+	runs := e.Filled(x)
+	return len(runs) == 1 && runs[0].Length == x.Length
+}
+
 // pieceAt returns the least of a chunk that can be read by itself: a compressed block, or else a frame.
 func pieceAt(chunk *entry.Chunk, position int64) entry.Block {
 	if hasBlocks(chunk) {
@@ -114,12 +115,12 @@ func pieceAt(chunk *entry.Chunk, position int64) entry.Block {
 
 func (e *ReadError) add(chunk *entry.Chunk, from, length int64, cause error) {
 	if e.Cause == nil {
-		e.Cause, e.chunks, e.hopeless, e.mayReturn = cause, map[chunkPlace][]slab.Span{}, map[uint64]bool{}, map[uint64]bool{}
+		e.Cause, e.chunks, e.hopeless, e.mayReturn = cause, map[entry.ChunkPlace][]slab.Span{}, map[uint64]bool{}, map[uint64]bool{}
 	}
 	if !slices.Contains(e.Slabs, chunk.Slab) {
 		e.Slabs = append(e.Slabs, chunk.Slab)
 	}
-	place := chunkPlace{chunk.Slab, chunk.Offset}
+	place := chunk.Place()
 	e.chunks[place] = append(e.chunks[place], slab.Span{Offset: from, Length: length})
 	e.hopeless[chunk.Slab] = e.hopeless[chunk.Slab] || !errors.Is(cause, store.ErrDamaged) && !errors.Is(cause, ErrLost)
 	e.mayReturn[chunk.Slab] = e.mayReturn[chunk.Slab] || !errors.Is(cause, ErrLost)

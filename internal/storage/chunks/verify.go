@@ -37,10 +37,7 @@ func (c *Client) TrueCopies(ctx context.Context, extents []*entry.Extent, copies
 		}
 		var failure ReadError
 		if c.readStored(ctx, slices.Clone(parts), &failure); failure.Cause != nil {
-			return nil, slices.ContainsFunc(extents, func(x *entry.Extent) bool {
-				runs := failure.Filled(x)
-				return len(runs) != 1 || runs[0].Length != x.Length
-			})
+			return nil, slices.ContainsFunc(extents, func(x *entry.Extent) bool { return !failure.FilledAll(x) })
 		}
 		copies = c.copiesWith(ctx, parts, copies)
 	}

@@ -1,0 +1,112 @@
+package files
+
+import (
+	"context"
+	"errors"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+// eachDated visits a version's extents in order, with the time indexes of those that are wanted exactly.
+func (f *fetcher) eachDated(ctx context.Context, v *version, wanted func(*entry.Extent) bool, visit func(*entry.Extent, entry.TimeIndexes)) error {
+	const indexBytesAtOnce = 1 << 20
+	for nextPage := v.pages(); ; {
+		page, err := nextPage()
+		if page == nil || err != nil {
+			return err
+		}
+		for extents := page.Extents; len(extents) > 0; {
+			var indexed []*entry.Extent
+			count, bytes := 0, int64(0)
+			for ; count < len(extents) && bytes < indexBytesAtOnce; count++ {
+				if x := extents[count]; x.HasTimeIndex() && wanted(x) && (indexed == nil || indexed[len(indexed)-1].Chunk.Place() != x.Chunk.Place()) {
+					indexed, bytes = append(indexed, x), bytes+int64(x.Chunk.Times.IndexLength)
+				}
+			}
+			if err := f.withIndexes(ctx, v, indexed, bytes, func(indexes entry.TimeIndexes) {
+				for _, x := range extents[:count] {
+					visit(x, indexes)
+				}
+			}); err != nil {
+				return err
+			}
+			extents = extents[count:]
+		}
+	}
+}
+
+// withIndexes lends the time indexes of some extents, which take so many bytes, to use.
+func (f *fetcher) withIndexes(ctx context.Context, v *version, extents []*entry.Extent, bytes int64, use func(entry.TimeIndexes)) error {
+	if len(extents) == 0 {
+		use(nil)
+		return nil
+	}
+	if err := v.memory.Grow(ctx, bytes); err != nil {
+		return err
+	}
+	defer v.memory.Shrink(bytes)
+	permit, err := f.fetches.Acquire(ctx, flowKeyOf(ctx), fetchWeight(len(extents), int(bytes)))
+	if err != nil {
+		return err
+	}
+	indexes, err := f.chunks.ReadTimeIndexes(ctx, extents)
+	if permit.Release(); err == nil {
+		use(indexes)
+	}
+	return f.judgeLoss(ctx, v.first.Result.Info.File, Range{extents[0].Offset, extents[len(extents)-1].End()}, err)
+}
+
+// timesOf returns the times of a version's range, as far as extents reach.
+func (f *fetcher) timesOf(ctx context.Context, v *version, part Range) (*timeindex.Builder, error) {
+	times := new(timeindex.Builder)
+	return times, f.eachDated(ctx, v, func(*entry.Extent) bool { return true }, func(x *entry.Extent, indexes entry.TimeIndexes) {
+		indexes.Extend(times, part.From, x.Clip(part.From, part.To))
+	})
+}
+
+// lookUpTimes returns the times that a write is to keep. They are empty if the file has gone.
+func (f *fetcher) lookUpTimes(ctx context.Context, file uint64, part Range) (*catalog.Times, error) {
+	unconfined := func(ctx context.Context, shard uint32, query *catalog.FileQuery) (*catalog.Answer, error) {
+		query.ConfinedTo = "" // The times go only to the shard, which judges the write's rights.
+		return f.finder.ask(ctx, shard, query)
+	}
+	return restarting(func() (*catalog.Times, error) {
+		v, located, err := f.locate(ctx, &catalog.Target{Pointer: &catalog.Pointer{File: file}}, part, unconfined)
+		if errors.Is(err, ErrNotFound) {
+			return &catalog.Times{}, nil
+		} else if err != nil {
+			return nil, err
+		}
+		defer v.close()
+		times, err := f.timesOf(ctx, v, located)
+		return &catalog.Times{Index: times.Index(), File: file, Version: v.first.Result.Info.Version}, err
+	})
+}
+
+// bringTimes meets a shard's demand for the times of the bytes that an overwrite replaces.
+func (c *committer) bringTimes(ctx context.Context, w *write, demand *catalog.Result) (err error) {
+	w.times, err = c.fetcher.lookUpTimes(ctx, demand.TimesFile, Range{w.request.Offset, demand.TimesTo})
+	return err
+}
+
+// timesToSend is nil for a write whose bytes are all new.
+func (w *write) timesToSend() *catalog.Times {
+	switch r := w.request; {
+	case w.times != nil:
+		return w.times
+	case r.Verb == catalog.Verb_VERB_OVERWRITE || r.Times != nil:
+		return &catalog.Times{Index: r.Times}
+	}
+	return nil
+}
+
+// Times returns when the bytes of the reader's range were first written.
+func (r *Reader) Times() (timeindex.Index, error) {
+	times, err := r.fetcher.timesOf(r.ctx, r.version, r.Range)
+	hole := timeindex.Between(r.Range.To-r.Range.From-times.Length(), r.Info.ModifiedAt, r.Info.ModifiedAt)
+	hole.Hole = true
+	times.Add(hole)
+	return times.Index(), err
+}

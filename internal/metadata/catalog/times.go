@@ -1,0 +1,139 @@
+package catalog
+
+import (
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
+)
+
+// A byte has the time at which its file first grew past it, so a period of time is one range of the file.
+// base/entry/times.go says where the times are stored. This file keeps them through users' changes, and finds a period's range.
+
+// beginKeepingTimes follows a renewal. Every writer needs a lease, so no earlier program writes after it.
+func (c *core) beginKeepingTimes() {
+	if c.summary.TimesKeptFrom == 0 && c.summary.Files == 0 {
+		c.summary.TimesKeptFrom = 1
+	} else if c.summary.TimesKeptFrom == 0 {
+		c.summary.TimesKeptFrom = c.summary.Now + 1
+	}
+}
+
+// widened gives an extent from before times were kept all the times since its file's creation, as an overwrite or a repack may have raised its own.
+func (c *core) widened(e *entry.Entry, x *entry.Extent) *entry.Extent {
+	kept := c.summary.TimesKeptFrom != 0 && x.WrittenAt >= c.summary.TimesKeptFrom
+	appended := x.Chunk.Staged && e.RewriteVersion == 0
+	if !kept && !appended && len(x.Times) == 0 && x.Chunk.Times == nil {
+		x.Times = timeindex.Of(timeindex.Between(x.Length, e.CreatedAt, x.WrittenAt))
+	}
+	return x
+}
+
+// timesFor returns the times that a change gives its bytes, or nil for the present. If the shard
+// cannot tell them, it returns up to where the sender must look the file's times up.
+func (s *Shard) timesFor(c *Change, e *entry.Entry) (_ timeindex.Index, wantedTo int64) {
+	switch {
+	case c.Times == nil:
+		return nil, 0
+	case c.Past != nil:
+		return noLaterThan(c.Times.Index, min(c.Past.ModifiedAt, s.summary.Now)), 0
+	case len(c.Chunks) == 0 || c.Offset >= e.Size:
+		return nil, 0
+	}
+	var kept timeindex.Builder
+	length, seen, most := totalLength(c.Chunks), 0, s.allowance()
+	if c.Times.File == e.Id && c.Times.Version >= e.CutVersion && c.Times.Version <= e.Version {
+		kept.Inherit(timeindex.Index(c.Times.Index).Runs(), 0, length)
+	}
+	if kept.Length() < length {
+		s.pages.scanExtents(e, c.Offset+kept.Length(), e.Size, func(x *entry.Extent) bool {
+			if seen++; x.HasTimeIndex() || seen > most {
+				wantedTo = max(c.Offset+length, x.Offset+1)
+				return false
+			}
+			seen += timesCost(x.Times)
+			kept.Inherit(entry.TimeIndexes(nil).Runs(s.widened(e, x)), x.Offset-c.Offset, length)
+			return kept.Length() < length
+		})
+	}
+	if s.charge(seen); wantedTo != 0 {
+		return nil, wantedTo
+	}
+	kept.Add(timeindex.Between(length-kept.Length(), s.summary.Now, s.summary.Now))
+	return kept.Index(), 0
+}
+
+// timesCost is what decoding an index counts in a log entry's budget.
+func timesCost(index timeindex.Index) int { return len(index) / 256 }
+
+// noLaterThan keeps the times of a file's next appends from falling behind those that it brings along.
+func noLaterThan(index timeindex.Index, latest int64) timeindex.Index {
+	var b timeindex.Builder
+	for r := range index.Runs() {
+		r.First, r.Last = min(r.First, timeindex.Second(latest)), min(r.Last, timeindex.Second(latest))
+		b.Add(r)
+	}
+	return b.Index()
+}
+
+// timesWellFormed is true if only an overwrite has times, or a restore those of all its bytes.
+func (c *Change) timesWellFormed() bool {
+	switch index := timeindex.Index(c.Times.GetIndex()); {
+	case c.Times == nil:
+		return true
+	case c.Past == nil:
+		return c.Verb == Verb_VERB_OVERWRITE && index.Describes(index.Hull().Length)
+	case c.Verb == Verb_VERB_TRUNCATE:
+		return index.Describes(c.Offset)
+	default:
+		return index.Describes(totalLength(c.Chunks))
+	}
+}
+
+// timesOfAssembly returns those of a completed upload. Its bytes commit now, unless they only stand in for the same bytes of its original.
+func (s *Shard) timesOfAssembly(a *Assembly, size int64) timeindex.Index {
+	switch index := timeindex.Index(a.Times.GetIndex()); {
+	case a.Times == nil:
+		return nil
+	case a.Inherited == nil || !a.Verbatim:
+		return timeindex.Of(timeindex.Between(size, s.summary.Now, s.summary.Now))
+	case a.Times.File == a.CopyOf && index.Describes(size):
+		return noLaterThan(index, s.summary.Now)
+	default:
+		return noLaterThan(timeindex.Of(timeindex.Between(size, a.Inherited.CreatedAt, a.Inherited.ModifiedAt)), s.summary.Now)
+	}
+}
+
+// rangeOf returns a range that has all bytes which were first written in a period. It is only as exact as the metadata.
+func (v *View) rangeOf(e *entry.Entry, p *Period) (from, to int64) {
+	created, modified := timeindex.Second(e.CreatedAt), timeindex.Second(e.ModifiedAt)
+	switch {
+	case p.FirstSecond > modified:
+		return e.Size, e.Size
+	case p.LastSecond < created:
+		return 0, 0
+	}
+	if p.FirstSecond > created {
+		from = v.bisect(e, func(r timeindex.Run) bool { return r.Last < p.FirstSecond })
+	}
+	if p.LastSecond >= modified {
+		return from, e.Size
+	}
+	return from, max(from, v.bisect(e, func(r timeindex.Run) bool { return r.First <= p.LastSecond }))
+}
+
+// bisect returns an offset at which an extent that lies before some moment ends, and after which the next does not.
+func (v *View) bisect(e *entry.Entry, liesBefore func(timeindex.Run) bool) (low int64) {
+	for high := e.Size; low < high; {
+		middle, before := low+(high-low)/2, false
+		v.pages.scanExtents(e, middle, high, func(x *entry.Extent) bool {
+			if before = liesBefore(v.widened(e, x).Hull()); before {
+				low = x.End()
+			}
+			middle = min(middle, x.Offset)
+			return false
+		})
+		if !before {
+			high = middle
+		}
+	}
+	return low
+}
