@@ -37,13 +37,24 @@ func (b *benchVerbs) mergeCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&stretch.From, "from", stretch.From, "where the stretch to judge begins, after the first driver's start")
 	cmd.Flags().DurationVar(&stretch.To, "to", stretch.To, "where it ends")
 	cmd.Flags().BoolVar(&stretch.Together, "together", false, "judge only the time in which all drivers offered their load")
-	moment := func(value *time.Time) func(string) error {
-		return func(text string) (err error) {
-			*value, err = input.Time(text)
-			return err
-		}
-	}
-	cmd.Flags().Func("before", "judge only what came before a fault at this `time`", moment(&stretch.Before))
-	cmd.Flags().Func("fault", "judge how the cluster bore the loss of machines at this `time`, and their repair", moment(&stretch.Fault))
+	cmd.Flags().Var((*momentFlag)(&stretch.Before), "before", "judge only what came before a fault at this time")
+	cmd.Flags().Var((*momentFlag)(&stretch.Fault), "fault", "judge how the cluster bore the loss of machines at this time, and their repair")
 	return cmd
+}
+
+type momentFlag time.Time
+
+func (f *momentFlag) Type() string { return "time" }
+
+func (f *momentFlag) String() string {
+	if time.Time(*f).IsZero() {
+		return ""
+	}
+	return time.Time(*f).Format(time.RFC3339)
+}
+
+func (f *momentFlag) Set(text string) error {
+	moment, err := input.Time(text)
+	*f = momentFlag(moment)
+	return err
 }

@@ -8,7 +8,9 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 )
@@ -30,32 +32,29 @@ type Fsck struct {
 	Unreadable *Unreadable `json:"unreadable,omitempty"`
 }
 
-// check is one run of fsck. It keeps a number for each slab in use, and nothing
-// for each file.
+// check is one run of fsck. Beside the pages in hand, it keeps something only for each suspect.
 type check struct {
 	Inspector
 	mu     sync.Mutex
 	result Fsck
-	// extents counts the live extents in each slab whose record has not been met yet.
-	extents map[uint64]int64
+	// lacking has the slabs whose records were met with too few copies, of which so many can be read and so many cannot.
+	lacking                        slabFilter
+	readableSlabs, unreadableSlabs int64
 	// damaged holds the suspects that were read, and found to have a damaged copy.
 	damaged map[uint64]damage
-	// readable counts, in the slabs that have lost a frame, the extents that do not need it.
-	readable map[uint64]int64
-	// troubled holds the slabs whose files may be unreadable.
-	troubled map[uint64]trouble
+	// reported holds the suspects that are still open, and so have no shape by which to survey them.
+	reported map[uint64]bool
+	// troubled says that some file may be unreadable.
+	troubled bool
 	coder    *slab.ErasureCoder
 }
 
-// Fsck walks all extents, all slab records and all stores, while the cluster runs.
+// Fsck walks all slab records, all extents and all stores, while the cluster runs.
 func (in Inspector) Fsck(ctx context.Context) (Fsck, error) { return in.FsckAfter(ctx, 0) }
 
 // FsckAfter is Fsck with the page of unreadable files that follows a file.
 func (in Inspector) FsckAfter(ctx context.Context, file uint64) (Fsck, error) {
-	c := &check{
-		Inspector: in, extents: map[uint64]int64{}, damaged: map[uint64]damage{}, readable: map[uint64]int64{},
-		troubled: map[uint64]trouble{}, coder: slab.NewErasureCoder(),
-	}
+	c := &check{Inspector: in, lacking: slabFilter{}, damaged: map[uint64]damage{}, reported: map[uint64]bool{}, coder: slab.NewErasureCoder()}
 	if _, err := in.Meta.RefreshRoster(ctx); err != nil {
 		return Fsck{}, err
 	}
@@ -64,88 +63,71 @@ func (in Inspector) FsckAfter(ctx context.Context, file uint64) (Fsck, error) {
 	}); err != nil {
 		return Fsck{}, err
 	}
-	torn := c.tornSlabs()
-	if err := in.Meta.EachShard(func(shard uint32) error { return c.audit(ctx, shard, torn) }); err != nil {
-		return Fsck{}, err
-	}
-	if err := in.Meta.EachShard(func(shard uint32) error {
-		return in.EachPage(ctx, shard, func(slabs []*catalog.Slab) error { return c.compare(ctx, slabs) })
+	if err := c.inTurns(in.Meta.Shards(), func(i int) error {
+		return in.EachPage(ctx, uint32(i+1), func(slabs []*catalog.Slab) error { return c.compare(ctx, slabs) })
 	}); err != nil {
 		return Fsck{}, err
 	}
-	stores := in.Meta.Roster().WithRole(config.Store)
-	errs := make([]error, len(stores))
-	task.Each(in.Runtime, len(stores), 16, func(i int) {
-		if stores[i].Serving() {
-			errs[i] = c.findOrphans(ctx, stores[i].Target())
-		}
-	})
-	err := errors.Join(append(errs, c.findUnrecorded(ctx))...)
+	torn := c.tornSlabs()
+	if err := c.inTurns(in.Meta.Shards(), func(i int) error { return c.audit(ctx, uint32(i+1), torn) }); err != nil {
+		return Fsck{}, err
+	}
+	// A slab that is needed counts even if no extent of it was met.
+	c.result.MissingChunks = max(c.result.MissingChunks, c.unreadableSlabs)
+	c.result.UnderReplicatedChunks = max(c.result.UnderReplicatedChunks, c.readableSlabs)
+	stores := slices.DeleteFunc(slices.Clone(in.Meta.Roster().WithRole(config.Store)), func(n *roster.Node) bool { return !n.Serving() })
+	err := c.inTurns(len(stores), func(i int) error { return c.findOrphans(ctx, stores[i].Target()) })
 	if err == nil {
 		c.result.Unreadable, err = c.nameUnreadable(ctx, file)
 	}
 	return c.result, err
 }
 
-func (c *check) audit(ctx context.Context, shard uint32, torn []uint64) error {
-	for cursor := (&catalog.Audit{}); ; {
-		cursor.Slabs = torn
-		answer, err := c.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Audit{Audit: cursor}})
-		if err != nil {
-			return err
-		}
-		c.countReadable(ctx, answer.Extents)
-		c.mu.Lock()
-		for _, use := range answer.Uses {
-			c.extents[use.Slab] += use.Extents
-			c.result.ShortLivedChunks += use.ShortLived
-		}
-		if cursor.File == 0 {
-			c.result.Files += answer.Summary.Files
-		}
-		c.mu.Unlock()
-		if cursor = answer.NextAudit; !answer.More {
-			return nil
-		}
-	}
+// inTurns bounds the pages in hand, however many shards or stores there are.
+func (c *check) inTurns(count int, work func(i int) error) error {
+	const atOnce = 16
+	errs := make([]error, count)
+	task.Each(c.Runtime, count, atOnce, func(i int) { errs[i] = work(i) })
+	return errors.Join(errs...)
 }
 
 // compare checks a page of slabs. Those that seem to lack copies are looked at a
 // second time, as they may just have been moved or deleted.
 func (c *check) compare(ctx context.Context, slabs []*catalog.Slab) error {
 	var doubtful []uint64
-	if err := c.countComplete(ctx, slabs, func(slab *catalog.Slab, _ int) { doubtful = append(doubtful, slab.Id) }); err != nil {
+	if err := c.sortOut(ctx, slabs, c.countWaste, func(slab *catalog.Slab, _ trouble) { doubtful = append(doubtful, slab.Id) }); err != nil {
 		return err
 	}
-	records, err := c.Meta.Slabs(ctx, doubtful)
+	again, _, err := c.lookUp(ctx, doubtful)
 	if err != nil {
 		return err
 	}
-	var again []*catalog.Slab
-	for _, id := range doubtful {
-		if record := records.Found[id]; record != nil {
-			again = append(again, record)
+	return c.sortOut(ctx, again, c.countWaste, func(slab *catalog.Slab, why trouble) {
+		if c.lacking.add(slab.Id); why == tooFewCopies {
+			c.unreadableSlabs++
+		} else if why == underReplicated {
+			c.readableSlabs++
 		}
-	}
-	return c.countComplete(ctx, again, func(slab *catalog.Slab, copies int) {
-		id := slab.Id
-		if copies < slab.Code.Needed() {
-			c.troubled[id] = tooFewCopies
-			readable := c.readable[id]
-			if !slices.EqualFunc(c.damaged[id].copies, slab.Copies, (*catalog.Copy).EqualVT) {
-				readable = 0
-			}
-			c.result.MissingChunks += max(c.extents[id], 1) - readable
-			c.result.UnderReplicatedChunks += readable
-		} else {
-			c.result.UnderReplicatedChunks += max(c.extents[id], 1)
-		}
-		delete(c.extents, id)
 	})
 }
 
-// countComplete counts the slabs that have all their copies, and hands the others to lacking.
-func (c *check) countComplete(ctx context.Context, slabs []*catalog.Slab, lacking func(slab *catalog.Slab, copies int)) error {
+// lookUp returns the records of some slabs, and the slabs that have none.
+func (c *check) lookUp(ctx context.Context, ids []uint64) (found []*catalog.Slab, others []uint64, _ error) {
+	records, err := c.Meta.Slabs(ctx, ids)
+	for _, id := range ids {
+		if record := records.Found[id]; record != nil {
+			found = append(found, record)
+		} else {
+			others = append(others, id)
+		}
+	}
+	return found, others, err
+}
+
+// sortOut tells the slabs that have all the copies they need from those that do not. It calls back under the lock.
+func (c *check) sortOut(ctx context.Context, slabs []*catalog.Slab,
+	complete func(*catalog.Slab, inventory.Holding, []*store.CopyInfo), lacking func(*catalog.Slab, trouble),
+) error {
 	holdings, err := c.Holdings(ctx, slabs)
 	if err != nil {
 		return err
@@ -158,16 +140,20 @@ func (c *check) countComplete(ctx context.Context, slabs []*catalog.Slab, lackin
 		present := slices.DeleteFunc(copies[i], func(info *store.CopyInfo) bool {
 			return !info.GetPresent() || held.LiveBytes > 0 && info.SizeBytes < held.End
 		})
-		usable := len(present)
+		usable, unreadable := len(present), tooFewCopies
 		if found, damaged := c.damaged[slab.Id]; damaged && slices.EqualFunc(found.copies, slab.Copies, (*catalog.Copy).EqualVT) {
-			usable = found.usable
+			if usable = found.usable; found.torn() {
+				unreadable = tornFrame
+			}
 		}
-		if held.LiveBytes > 0 && usable < len(slab.Copies) {
-			lacking(slab, usable)
-			continue
+		switch {
+		case held.LiveBytes <= 0 || usable >= len(slab.Copies):
+			complete(slab, held, present)
+		case usable >= slab.Code.Needed():
+			lacking(slab, underReplicated)
+		default:
+			lacking(slab, unreadable)
 		}
-		delete(c.extents, slab.Id)
-		c.countWaste(slab, held, present)
 	}
 	return nil
 }

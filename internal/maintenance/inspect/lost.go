@@ -2,7 +2,6 @@ package inspect
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -83,20 +82,4 @@ func (in Inspector) stillNeeded(ctx context.Context, ids []uint64) ([]uint64, er
 	}
 	holdings, err := in.Holdings(ctx, slabs)
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return holdings[id].LiveBytes == 0 }), err
-}
-
-// findUnrecorded counts extents that are still live in a slab without a record.
-func (c *check) findUnrecorded(ctx context.Context) error {
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(c.extents)), inventoryPage) {
-		lost, err := c.stillNeeded(ctx, ids)
-		if err != nil {
-			return err
-		}
-		for _, id := range lost {
-			c.result.MissingChunks += c.extents[id]
-			c.troubled[id] = unrecorded
-			c.Chunks.NoteGone(id) // So the status knows of it too.
-		}
-	}
-	return nil
 }

@@ -19,12 +19,17 @@ type damage struct {
 	request *store.FetchRequest
 }
 
+func (d damage) torn() bool {
+	needed := d.request.Code.Needed()
+	return d.usable < needed && len(d.request.Sources) >= needed
+}
+
 // survey reads slabs of which a reader or the scrub has reported a copy. Sizes tell nothing about those.
 func (c *check) survey(ctx context.Context, slabs []*catalog.Slab) error {
 	for _, slab := range slabs {
 		if !slab.Final() {
 			c.mu.Lock()
-			c.troubled[slab.Id] = reported
+			c.reported[slab.Id], c.troubled = true, true
 			c.mu.Unlock()
 			continue
 		}
@@ -51,26 +56,15 @@ func (c *check) survey(ctx context.Context, slabs []*catalog.Slab) error {
 	return nil
 }
 
-// tornSlabs returns, in order, the slabs that have enough copies to be read in part, but lack a frame in all of them.
+// tornSlabs returns, in order, the slabs with a tornFrame.
 func (c *check) tornSlabs() (ids []uint64) {
 	for id, found := range c.damaged {
-		if needed := found.request.Code.Needed(); found.usable < needed && len(found.request.Sources) >= needed {
+		if found.torn() {
 			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids)
 	return ids
-}
-
-// countReadable reads extents of such slabs.
-func (c *check) countReadable(ctx context.Context, extents []*entry.Extent) {
-	for _, x := range extents {
-		if c.isReadable(ctx, x) {
-			c.mu.Lock()
-			c.readable[x.Chunk.Slab]++
-			c.mu.Unlock()
-		}
-	}
 }
 
 func (c *check) isReadable(ctx context.Context, x *entry.Extent) bool {

@@ -52,27 +52,19 @@ func (f *UnreadableFile) add(x *entry.Extent) {
 	}
 }
 
-// trouble is why the files in a slab are looked at.
-type trouble int
-
-const (
-	// reported is an open slab that someone could not read. It has no shape yet by which to survey it.
-	reported trouble = 1 + iota
-	tooFewCopies
-	unrecorded
-)
-
 // naming is a second walk over the extents, which finds the files of the troubled slabs.
 type naming struct {
 	*check
 	page      Unreadable
 	nameBytes int
-	inquests  map[uint64]*chunks.Inquest
+	// troubles has those of the page in hand.
+	troubles map[uint64]trouble
+	inquests map[uint64]*chunks.Inquest
 }
 
 // nameUnreadable goes through the files after one, shard by shard. It returns nil if all of them can be read.
 func (c *check) nameUnreadable(ctx context.Context, after uint64) (*Unreadable, error) {
-	if len(c.troubled) == 0 {
+	if !c.troubled {
 		return nil, nil
 	}
 	n := &naming{check: c, inquests: map[uint64]*chunks.Inquest{}}
@@ -94,14 +86,26 @@ func (c *check) nameUnreadable(ctx context.Context, after uint64) (*Unreadable, 
 // visitPage asks again for a page that uses troubled slabs, as all of those may be too many for one query.
 func (n *naming) visitPage(ctx context.Context, shard uint32, cursor *catalog.Audit) (next *catalog.Audit, _ error) {
 	answer, err := n.Meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Audit{Audit: cursor}})
+	if err == nil {
+		n.troubles, err = n.troublesOf(ctx, answer.Uses)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(n.inquests) > inventoryPage {
+		clear(n.inquests)
+	}
 	again := &catalog.Audit{File: cursor.File, Offset: cursor.Offset, WithOwners: true}
 	for _, use := range answer.GetUses() {
-		if n.troubled[use.Slab] != 0 {
+		if n.reported[use.Slab] {
+			n.troubles[use.Slab] = max(n.troubles[use.Slab], reported)
+		}
+		if n.troubles[use.Slab] >= reported {
 			again.Slabs = append(again.Slabs, use.Slab)
 		}
 	}
 	if slices.Sort(again.Slabs); len(again.Slabs) == 0 {
-		return answer.GetNextAudit(), err
+		return answer.GetNextAudit(), nil
 	}
 	owners := &catalog.Query{Kind: &catalog.Query_Audit{Audit: again}}
 	answer, err = n.Meta.Ask(ctx, shard, owners)
@@ -154,8 +158,8 @@ func (n *naming) name(owner *catalog.Owner, x *entry.Extent, fate chunks.Fate) {
 
 func (n *naming) fateOf(ctx context.Context, x *entry.Extent) chunks.Fate {
 	id := x.GetChunk().GetSlab()
-	why := n.troubled[id]
-	if why == 0 {
+	why := n.troubles[id]
+	if why < reported {
 		return chunks.Intact
 	}
 	inquest, held := n.inquests[id]
