@@ -7,21 +7,34 @@ import (
 	"fernhill.example/quarry/client"
 )
 
-// changes finds what a backup lacks. A feed of changes can take the place of scan, which visits every file.
+// changes finds what a backup lacks.
 type changes interface {
 	// files returns the files that differ from those of the state, and those that are gone.
 	files(ctx context.Context, s *state) (changed []client.Counted, gone []uint64, err error)
-	// names visits at least those names that may have gone to another file since files began, with their files.
+	// names visits at least those names that may have gone to another file since files began, with their files or anyFile.
 	names(ctx context.Context, visit func(name string, file uint64)) error
+}
+
+// anyFile stands for a file that is not known.
+const anyFile = 0
+
+func (s *state) differsFrom(c client.Counted) bool {
+	f := s.files[c.FileID]
+	return f.names() == nil || f.rewrite != c.RewriteVersion || f.Size != c.Size || f.Stamp != c.Stamp || !f.Modified.Equal(c.Modified)
 }
 
 // scan takes a census, and lists all buckets. An unchanged file costs a line in each, and no request.
 //
 // It needs both. The census misses no file, but it misses a name that goes to a file in a shard
 // that it has passed. A listing misses no name, but it misses a file that gets a name which it has passed.
-type scan struct{ client *client.Client }
+type scan struct {
+	client *client.Client
+	// taken is set once it has begun a census.
+	taken *bool
+}
 
 func (sc scan) files(ctx context.Context, s *state) (changed []client.Counted, gone []uint64, _ error) {
+	*sc.taken = true
 	counted := make(map[uint64]struct{}, len(s.files))
 	for page := (client.CensusPage{}); ; {
 		var err error
@@ -30,8 +43,7 @@ func (sc scan) files(ctx context.Context, s *state) (changed []client.Counted, g
 		}
 		for _, c := range page.Files {
 			counted[c.FileID] = struct{}{}
-			f := s.files[c.FileID]
-			if f.names() == nil || f.rewrite != c.RewriteVersion || f.Size != c.Size || f.Stamp != c.Stamp || !f.Modified.Equal(c.Modified) {
+			if s.differsFrom(c) {
 				changed = append(changed, c)
 			}
 		}

@@ -45,6 +45,8 @@ type Summary struct {
 	ChangedFiles int64 `json:"changed_files"`
 	ReadBytes    int64 `json:"read_bytes"`
 	SentBytes    int64 `json:"sent_bytes"`
+	// Scanned is set if the round had to look at every file to find those.
+	Scanned bool `json:"scanned"`
 	// Unread are the files whose bytes the cluster has lost. The backup keeps their last good versions.
 	Unread []string `json:"unread,omitempty"`
 }
@@ -65,7 +67,7 @@ func (j *Job) Round(ctx context.Context) (Summary, error) {
 				return Summary{}, err
 			}
 		}
-		r := &round{Job: j, changes: scan{j.Client}, unread: map[client.Wanted]bool{}, free: map[string]bool{}}
+		r := &round{Job: j, unread: map[client.Wanted]bool{}, free: map[string]bool{}}
 		summary, err := r.run(ctx)
 		if errors.Is(err, errStartOver) {
 			if j.chain = nil; attempt < attempts {
@@ -82,7 +84,7 @@ func (j *Job) Round(ctx context.Context) (Summary, error) {
 
 type round struct {
 	*Job
-	changes changes
+	scanned bool
 
 	changed, read atomic.Int64
 
@@ -116,7 +118,16 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	if err := r.checkCluster(ctx); err != nil {
 		return Summary{}, err
 	}
-	changed, gone, err := r.changes.files(ctx, c.state)
+	mark, err := r.Client.MarkChanges(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	all := scan{r.Client, &r.scanned}
+	var source changes = all
+	if c.state.Mark != "" {
+		source = feed{all, c.state.Mark, mark}
+	}
+	changed, gone, err := source.files(ctx, c.state)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -136,16 +147,22 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 			return Summary{}, err
 		}
 	}
-	listed, err := r.settleNames(ctx)
+	listed, err := r.settleNames(ctx, source)
+	if err == nil && len(r.unread) > 0 {
+		// The feed has no names for those files, and would not bring them up again.
+		if mark = ""; source != changes(all) {
+			listed, err = r.settleNames(ctx, all)
+		}
+	}
 	if err != nil {
 		return Summary{}, err
 	}
-	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Unread: r.unreadNames(listed)}
+	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Unread: r.unreadNames(listed), Mark: mark}
 	if h.Buckets, err = r.buckets(ctx); err == nil {
 		err = r.checkCluster(ctx)
 	}
 	if err == nil && r.SkipIdle && c.head.kind == pointKind && len(c.pending.text) == 0 && h.sameAs(c.state.header) {
-		err = c.check(ctx, c.head)
+		c.state.Mark, err = mark, c.check(ctx, c.head)
 	} else if err == nil {
 		if err = c.save(ctx, pointKind, h); err == nil {
 			if err := c.summarize(ctx); err != nil && ctx.Err() == nil {
@@ -154,7 +171,7 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 		}
 	}
 	return Summary{
-		Point: c.head.id.time(), Began: h.Began, Files: int64(len(c.state.files)), Unread: h.Unread,
+		Point: c.head.id.time(), Began: h.Began, Files: int64(len(c.state.files)), Unread: h.Unread, Scanned: r.scanned,
 		ChangedFiles: r.changed.Load() + int64(len(gone)), ReadBytes: r.read.Load(), SentBytes: c.sent,
 	}, err
 }
@@ -175,10 +192,10 @@ func (r *round) checkCluster(ctx context.Context) error {
 
 // settleNames looks at those files again that were renamed or replaced while the round went on: until
 // each name that is listed has a file or has been found free, and no name has two. It returns the listing.
-func (r *round) settleNames(ctx context.Context) (listed map[string]uint64, _ error) {
+func (r *round) settleNames(ctx context.Context, source changes) (listed map[string]uint64, _ error) {
 	const looks = 6
-	listed = make(map[string]uint64, len(r.chain.state.files))
-	if err := r.changes.names(ctx, func(name string, file uint64) { listed[name] = file }); err != nil {
+	listed = map[string]uint64{}
+	if err := source.names(ctx, func(name string, file uint64) { listed[name] = file }); err != nil {
 		return nil, err
 	}
 	for look := range looks {
@@ -186,12 +203,15 @@ func (r *round) settleNames(ctx context.Context) (listed map[string]uint64, _ er
 		var byName []want
 		for name, file := range listed {
 			switch _, owned := owners[name]; {
-			case owners[name] == file || r.free[name] || r.isUnread(name, file):
-			case look == 0:
+			case owned && (file == anyFile || file == owners[name]), r.free[name], r.isUnread(name, file):
+			case look == 0 && file != anyFile:
 				disputed[file] = true
 			case !owned:
 				byName = append(byName, want{Wanted: client.Wanted{Name: name}})
 			}
+		}
+		if look > 0 {
+			byName = append(byName, r.sharedNames(owners, disputed)...)
 		}
 		var byID []want
 		for _, id := range slices.Sorted(maps.Keys(disputed)) {
@@ -214,6 +234,18 @@ func (r *round) settleNames(ctx context.Context) (listed map[string]uint64, _ er
 		}
 	}
 	return listed, nil
+}
+
+// sharedNames returns the names that two files have. A rename whose gateway has died leaves them so, until somebody asks for the name.
+func (r *round) sharedNames(owners map[string]uint64, disputed map[uint64]bool) (byName []want) {
+	for id := range disputed {
+		for _, name := range r.chain.state.files[id].names() {
+			if owners[name] != id {
+				byName = append(byName, want{Wanted: client.Wanted{Name: name}})
+			}
+		}
+	}
+	return byName
 }
 
 func (r *round) isUnread(name string, file uint64) bool {

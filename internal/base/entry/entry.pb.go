@@ -1176,7 +1176,9 @@ type Entry struct {
 	CreatedDoubt  int64 `protobuf:"varint,120,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
 	ModifiedDoubt int64 `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
 	// The version at which the file last became shorter. Only that can give an offset another time.
-	CutVersion    uint64 `protobuf:"varint,230,opt,name=cut_version,json=cutVersion,proto3" json:"cut_version,omitempty"`
+	CutVersion uint64 `protobuf:"varint,230,opt,name=cut_version,json=cutVersion,proto3" json:"cut_version,omitempty"`
+	// The mark behind which the shard's feed of changes has the file already.
+	NotedSince    uint64 `protobuf:"varint,220,opt,name=noted_since,json=notedSince,proto3" json:"noted_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1480,6 +1482,13 @@ func (x *Entry) GetModifiedDoubt() int64 {
 func (x *Entry) GetCutVersion() uint64 {
 	if x != nil {
 		return x.CutVersion
+	}
+	return 0
+}
+
+func (x *Entry) GetNotedSince() uint64 {
+	if x != nil {
+		return x.NotedSince
 	}
 	return 0
 }
@@ -2287,7 +2296,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\aContent\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12'\n" +
 	"\x0fcontent_version\x18\x02 \x01(\x04R\x0econtentVersion\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xd5\f\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xf7\f\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -2335,7 +2344,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\rcreated_doubt\x18x \x01(\x03R\fcreatedDoubt\x12%\n" +
 	"\x0emodified_doubt\x18y \x01(\x03R\rmodifiedDoubt\x12 \n" +
 	"\vcut_version\x18\xe6\x01 \x01(\x04R\n" +
-	"cutVersionB\x0e\n" +
+	"cutVersion\x12 \n" +
+	"\vnoted_since\x18\xdc\x01 \x01(\x04R\n" +
+	"notedSinceB\x0e\n" +
 	"\f_edit_source\"l\n" +
 	"\bArrivals\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x10R\x06latest\x12\x18\n" +

@@ -328,6 +328,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.CreatedDoubt = m.CreatedDoubt
 	r.ModifiedDoubt = m.ModifiedDoubt
 	r.CutVersion = m.CutVersion
+	r.NotedSince = m.NotedSince
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -1117,6 +1118,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if this.ModifiedDoubt != that.ModifiedDoubt {
+		return false
+	}
+	if this.NotedSince != that.NotedSince {
 		return false
 	}
 	if this.CutVersion != that.CutVersion {
@@ -2273,6 +2277,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.NotedSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotedSince))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ModifiedDoubt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedDoubt))
@@ -3688,6 +3699,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.ModifiedDoubt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModifiedDoubt))
+	}
+	if m.NotedSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotedSince))
 	}
 	if m.CutVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutVersion))
@@ -6851,6 +6865,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ModifiedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedSince", wireType)
+			}
+			m.NotedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotedSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11447,6 +11480,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ModifiedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedSince", wireType)
+			}
+			m.NotedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotedSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

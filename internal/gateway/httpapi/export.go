@@ -33,15 +33,20 @@ func (x *exchange) census() error {
 	if err != nil {
 		return err
 	}
-	page := client.CensusPage{Files: make([]client.Counted, len(census.Files))}
-	for i, f := range census.Files {
-		content := client.Content{FileID: f.File, RewriteVersion: f.RewriteVersion, Size: f.Size}
-		page.Files[i] = client.Counted{Content: content, Modified: time.Unix(0, f.ModifiedAt).UTC(), Stamp: f.Stamp}
-	}
+	page := client.CensusPage{Files: countedFiles(census.Files)}
 	if census.Next != 0 {
 		page.Next = strconv.FormatUint(census.Next, 10)
 	}
 	return x.answerReport(page)
+}
+
+func countedFiles(counted []*catalog.Counted) []client.Counted {
+	all := make([]client.Counted, len(counted))
+	for i, f := range counted {
+		content := client.Content{FileID: f.File, RewriteVersion: f.RewriteVersion, Size: f.Size}
+		all[i] = client.Counted{Content: content, Modified: time.Unix(0, f.ModifiedAt).UTC(), Stamp: f.Stamp}
+	}
+	return all
 }
 
 func (x *exchange) clusterID() error {

@@ -57,6 +57,11 @@ var routes = map[string][]route{
 	},
 	"/v1/imports": {{"import_batch", "POST", "", nil, runsTheCluster, (*exchange).importBatch}},
 	"/v1/exports": {{"export", "POST", "", nil, runsTheCluster, whileAwaited((*exchange).export)}},
+	"/v1/changes": {
+		{"changes", "POST", "", nil, runsTheCluster, (*exchange).changedFiles},
+		{"changes", "POST", "takeovers", nil, runsTheCluster, (*exchange).takeovers},
+		{"changes", "POST", "mark", nil, runsTheCluster, (*exchange).markChanges},
+	},
 	"/v1/census": {
 		{"census", "GET", "", []string{"after"}, runsTheCluster, (*exchange).census},
 		{"census", "GET", "cluster", nil, runsTheCluster, (*exchange).clusterID},

@@ -11,20 +11,41 @@ import (
 
 // census returns a page of the shard's files by id. Unlike a listing by name, its pages miss no file that is renamed between them.
 func (v *View) census(q *Page) *Answer {
-	a, visited, bytes := &Answer{}, 0, 0
+	page := censusPage{View: v, answer: &Answer{}}
 	v.scanEntries(q.GetAfter()+1, func(e *entry.Entry) bool {
-		if a.More = visited >= MaxListPage || bytes >= maxLayoutBytes || visited > 0 && v.rules.followedEnough(); a.More {
+		if !page.hasRoom() {
 			return false
 		}
-		a.LastId, visited, bytes = e.Id, visited+len(e.Links), bytes+e.SizeVT()
-		if e.ExpiresAt() > v.summary.Now && !entry.IsUpload(e.Links[0].Name) {
-			a.Counted = append(a.Counted, &Counted{
-				File: e.Id, RewriteVersion: v.rewriteVersion(e), Size: e.Size, ModifiedAt: e.ModifiedAt, Stamp: StampOf(v.description(e)),
-			})
-		}
+		page.answer.LastId = e.Id
+		page.count(e)
 		return true
 	})
-	return a
+	return page.answer
+}
+
+// censusPage gathers an answer about files, for a bounded amount of work.
+type censusPage struct {
+	*View
+	answer         *Answer
+	visited, bytes int
+}
+
+// hasRoom is asked before each file. If there is none, the answer says that there is more.
+func (p *censusPage) hasRoom() bool {
+	p.answer.More = p.visited >= MaxListPage || p.bytes >= maxLayoutBytes || p.visited > 0 && p.rules.followedEnough()
+	return !p.answer.More
+}
+
+// count adds a file, and reports false if it is nil, or none that a backup keeps.
+func (p *censusPage) count(e *entry.Entry) bool {
+	p.visited, p.bytes = p.visited+max(len(e.GetLinks()), 1), p.bytes+e.SizeVT()
+	if e == nil || e.ExpiresAt() <= p.summary.Now || entry.IsUpload(e.Links[0].Name) {
+		return false
+	}
+	p.answer.Counted = append(p.answer.Counted, &Counted{
+		File: e.Id, RewriteVersion: p.rewriteVersion(e), Size: e.Size, ModifiedAt: e.ModifiedAt, Stamp: StampOf(p.description(e)),
+	})
+	return true
 }
 
 // CensusQuery asks for the files behind one.

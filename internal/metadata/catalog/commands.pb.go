@@ -366,6 +366,7 @@ type Command struct {
 	//	*Command_GiveUpRules
 	//	*Command_ContinueEdit
 	//	*Command_NoteBackup
+	//	*Command_MarkFeed
 	//	*Command_AdoptVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -859,6 +860,15 @@ func (x *Command) GetNoteBackup() *NoteBackup {
 	return nil
 }
 
+func (x *Command) GetMarkFeed() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_MarkFeed); ok {
+			return x.MarkFeed
+		}
+	}
+	return false
+}
+
 func (x *Command) GetAdoptVersion() uint32 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AdoptVersion); ok {
@@ -1086,6 +1096,11 @@ type Command_NoteBackup struct {
 	NoteBackup *NoteBackup `protobuf:"bytes,210,opt,name=note_backup,json=noteBackup,proto3,oneof"`
 }
 
+type Command_MarkFeed struct {
+	// Sets a mark in the feed of changes (feed.go).
+	MarkFeed bool `protobuf:"varint,220,opt,name=mark_feed,json=markFeed,proto3,oneof"`
+}
+
 type Command_AdoptVersion struct {
 	// The cluster has moved to this version (version.go).
 	AdoptVersion uint32 `protobuf:"varint,200,opt,name=adopt_version,json=adoptVersion,proto3,oneof"`
@@ -1190,6 +1205,8 @@ func (*Command_GiveUpRules) isCommand_Kind() {}
 func (*Command_ContinueEdit) isCommand_Kind() {}
 
 func (*Command_NoteBackup) isCommand_Kind() {}
+
+func (*Command_MarkFeed) isCommand_Kind() {}
 
 func (*Command_AdoptVersion) isCommand_Kind() {}
 
@@ -4406,8 +4423,10 @@ type Result struct {
 	// With SUPERSEDED: the put may get through if it yields (see Timing).
 	MayYield bool `protobuf:"varint,190,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
 	// With TIMES_WANTED: the file whose times to look up, and up to which offset.
-	TimesFile     uint64 `protobuf:"varint,230,opt,name=times_file,json=timesFile,proto3" json:"times_file,omitempty"`
-	TimesTo       int64  `protobuf:"varint,231,opt,name=times_to,json=timesTo,proto3" json:"times_to,omitempty"`
+	TimesFile uint64 `protobuf:"varint,230,opt,name=times_file,json=timesFile,proto3" json:"times_file,omitempty"`
+	TimesTo   int64  `protobuf:"varint,231,opt,name=times_to,json=timesTo,proto3" json:"times_to,omitempty"`
+	// To mark_feed.
+	FeedMark      uint64 `protobuf:"varint,220,opt,name=feed_mark,json=feedMark,proto3" json:"feed_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4617,6 +4636,13 @@ func (x *Result) GetTimesTo() int64 {
 	return 0
 }
 
+func (x *Result) GetFeedMark() uint64 {
+	if x != nil {
+		return x.FeedMark
+	}
+	return 0
+}
+
 // Rival is the last write before a request that its group could not date.
 type Rival struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4759,7 +4785,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\x98\x15\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xb8\x15\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x123\n" +
 	"\aappends\x18= \x01(\v2\x17.quarry.catalog.AppendsH\x00R\aappends\x120\n" +
@@ -4823,7 +4849,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rgive_up_rules\x18x \x01(\x04H\x00R\vgiveUpRules\x12%\n" +
 	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEdit\x12>\n" +
 	"\vnote_backup\x18\xd2\x01 \x01(\v2\x1a.quarry.catalog.NoteBackupH\x00R\n" +
-	"noteBackup\x12&\n" +
+	"noteBackup\x12\x1e\n" +
+	"\tmark_feed\x18\xdc\x01 \x01(\bH\x00R\bmarkFeed\x12&\n" +
 	"\radopt_version\x18\xc8\x01 \x01(\rH\x00R\fadoptVersionB\x06\n" +
 	"\x04kind\"k\n" +
 	"\n" +
@@ -5110,7 +5137,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xdf\a\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xfd\a\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -5142,7 +5169,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\tmay_yield\x18\xbe\x01 \x01(\bR\bmayYield\x12\x1e\n" +
 	"\n" +
 	"times_file\x18\xe6\x01 \x01(\x04R\ttimesFile\x12\x1a\n" +
-	"\btimes_to\x18\xe7\x01 \x01(\x03R\atimesTo\"d\n" +
+	"\btimes_to\x18\xe7\x01 \x01(\x03R\atimesTo\x12\x1c\n" +
+	"\tfeed_mark\x18\xdc\x01 \x01(\x04R\bfeedMark\"d\n" +
 	"\x05Rival\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x03R\x04mark\x12\x1f\n" +
@@ -5441,6 +5469,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_GiveUpRules)(nil),
 		(*Command_ContinueEdit)(nil),
 		(*Command_NoteBackup)(nil),
+		(*Command_MarkFeed)(nil),
 		(*Command_AdoptVersion)(nil),
 	}
 	file_internal_metadata_catalog_commands_proto_msgTypes[24].OneofWrappers = []any{}

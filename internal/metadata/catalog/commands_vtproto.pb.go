@@ -521,6 +521,15 @@ func (m *Command_NoteBackup) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_MarkFeed) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_MarkFeed)(nil)
+	}
+	r := new(Command_MarkFeed)
+	r.MarkFeed = m.MarkFeed
+	return r
+}
+
 func (m *Command_AdoptVersion) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_AdoptVersion)(nil)
@@ -1501,6 +1510,7 @@ func (m *Result) CloneVT() *Result {
 	r.MayYield = m.MayYield
 	r.TimesFile = m.TimesFile
 	r.TimesTo = m.TimesTo
+	r.FeedMark = m.FeedMark
 	if rhs := m.Writes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Arrivals }); ok {
 			r.Writes = vtpb.CloneVT()
@@ -2784,6 +2794,23 @@ func (this *Command_NoteBackup) EqualVT(thatIface isCommand_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_MarkFeed) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_MarkFeed)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.MarkFeed != that.MarkFeed {
+		return false
 	}
 	return true
 }
@@ -4217,6 +4244,9 @@ func (this *Result) EqualVT(that *Result) bool {
 	if this.MayYield != that.MayYield {
 		return false
 	}
+	if this.FeedMark != that.FeedMark {
+		return false
+	}
 	if this.TimesFile != that.TimesFile {
 		return false
 	}
@@ -5529,6 +5559,25 @@ func (m *Command_NoteBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_MarkFeed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_MarkFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.MarkFeed {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0xd
+	i--
+	dAtA[i] = 0xe0
 	return len(dAtA) - i, nil
 }
 func (m *NoteBackup) MarshalVT() (dAtA []byte, err error) {
@@ -8537,6 +8586,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.FeedMark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedMark))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.MayYield {
 		i--
 		if m.MayYield {
@@ -9578,6 +9634,15 @@ func (m *Command_NoteBackup) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Command_MarkFeed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *NoteBackup) SizeVT() (n int) {
@@ -10807,6 +10872,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.MayYield {
 		n += 3
+	}
+	if m.FeedMark != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedMark))
 	}
 	if m.TimesFile != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimesFile))
@@ -12788,6 +12856,27 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_NoteBackup{NoteBackup: v}
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkFeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Command_MarkFeed{MarkFeed: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20493,6 +20582,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayYield = bool(v != 0)
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedMark", wireType)
+			}
+			m.FeedMark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedMark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 230:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimesFile", wireType)
@@ -22731,6 +22839,27 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_NoteBackup{NoteBackup: v}
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkFeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Command_MarkFeed{MarkFeed: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30472,6 +30601,25 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayYield = bool(v != 0)
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedMark", wireType)
+			}
+			m.FeedMark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedMark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 230:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimesFile", wireType)

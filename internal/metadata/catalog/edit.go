@@ -101,7 +101,7 @@ func (s *Shard) continueEdit(file uint64) *Result {
 	e := s.entries.get(file)
 	if e.EditPending() && !s.exhausted() {
 		s.layouts.resumeEdit(e)
-		s.entries.put(file, e)
+		s.entries.putUnseen(e)
 	}
 	if e.EditPending() {
 		return ended(Outcome_OUTCOME_EDIT_PENDING).about(e)

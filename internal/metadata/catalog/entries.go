@@ -20,7 +20,7 @@ func (t *entryTable) get(file uint64) *entry.Entry {
 	e := t.records.get(t.r, file)
 	if t.behindRules(e) {
 		t.rules.follow(e)
-		t.put(file, e) // Otherwise only those replicas would store it that have yet to flush an earlier change.
+		t.putUnseen(e) // Otherwise only those replicas would store it that have yet to flush an earlier change.
 	}
 	return e
 }
@@ -57,7 +57,16 @@ func (v *View) scanEntries(from uint64, visit func(*entry.Entry) bool) {
 }
 
 // put notes a new or changed entry; nil deletes it.
-func (t *entryTable) put(file uint64, e *entry.Entry) { t.records.put(file, e) }
+func (t *entryTable) put(file uint64, e *entry.Entry) {
+	if feed := (changeFeed{t.core}); feed.running() {
+		before, _ := t.records.lookUp(file) // Only a new file has not been read.
+		feed.noteFile(file, before.record, e)
+	}
+	t.records.put(file, e)
+}
+
+// putUnseen is put for a change that no reader can see, such as a repack's. It stays out of the feed.
+func (t *entryTable) putUnseen(e *entry.Entry) { t.records.put(e.Id, e) }
 
 // live returns a file that exists and has not expired by the log's time.
 func (t *entryTable) live(file uint64) *entry.Entry {

@@ -189,7 +189,7 @@ func (s *Shard) evict(slab uint64, backRef *BackRef) {
 	if e.Progress.Due == 0 {
 		s.repacks.schedule(e, s.summary.Now) // At once: the sampling has already made it wait.
 	}
-	s.entries.put(e.Id, e)
+	s.entries.putUnseen(e)
 }
 
 // mayBeIn reports whether a back-reference's range may still have an extent in its slab. Where overwrites

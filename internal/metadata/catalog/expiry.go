@@ -43,7 +43,7 @@ func (s *Shard) checkExpiry(file uint64) {
 	e := s.entries.get(file)
 	if expiry := e.ExpiresAt(); expiry > s.summary.Now {
 		s.entries.scheduleExpiry(e, expiry)
-		s.entries.put(file, e)
+		s.entries.putUnseen(e)
 		return
 	}
 	for len(e.Links) > 0 {

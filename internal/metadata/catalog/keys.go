@@ -19,6 +19,9 @@ const (
 	entrySpace     space = 'e' // file                   → Entry
 	expiryQueue    space = 'E' // time, file
 	manyNamesSpace space = 'L' // file                     files whose names count against the budget
+	// changeFeed.
+	changedFileSpace space = 'f' // place                  → file
+	takeoverSpace    space = 'o' // place                  → name
 	// pageTable and layoutEditor.
 	pageSpace    space = 'x' // file, layout, end      → ExtentPage
 	editQueue    space = 'G' // file                   → Edit

@@ -49,6 +49,7 @@ type Query struct {
 	//	*Query_Occupants
 	//	*Query_RemoteLinks
 	//	*Query_Census
+	//	*Query_Changes
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -289,6 +290,15 @@ func (x *Query) GetCensus() *Page {
 	return nil
 }
 
+func (x *Query) GetChanges() *Changes {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Changes); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -396,6 +406,10 @@ type Query_Census struct {
 	Census *Page `protobuf:"bytes,200,opt,name=census,proto3,oneof"`
 }
 
+type Query_Changes struct {
+	Changes *Changes `protobuf:"bytes,220,opt,name=changes,proto3,oneof"`
+}
+
 func (*Query_FileQuery) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -440,6 +454,70 @@ func (*Query_RemoteLinks) isQuery_Kind() {}
 
 func (*Query_Census) isQuery_Kind() {}
 
+func (*Query_Changes) isQuery_Kind() {}
+
+// Changes asks the feed for a page of the files that were noted in [from, to). They come as counted, or as deleted.
+type Changes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Ask instead for the names that files have lost to others, up to the feed's end. They come as listed.
+	Takeovers     bool `protobuf:"varint,3,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Changes) Reset() {
+	*x = Changes{}
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Changes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Changes) ProtoMessage() {}
+
+func (x *Changes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Changes.ProtoReflect.Descriptor instead.
+func (*Changes) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Changes) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Changes) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Changes) GetTakeovers() bool {
+	if x != nil {
+		return x.Takeovers
+	}
+	return false
+}
+
 // FileQuery asks for a file's info and, if limit is set, for the extents of a range.
 type FileQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -468,7 +546,7 @@ type FileQuery struct {
 
 func (x *FileQuery) Reset() {
 	*x = FileQuery{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +558,7 @@ func (x *FileQuery) String() string {
 func (*FileQuery) ProtoMessage() {}
 
 func (x *FileQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +571,7 @@ func (x *FileQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileQuery.ProtoReflect.Descriptor instead.
 func (*FileQuery) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FileQuery) GetTarget() *Target {
@@ -584,7 +662,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +674,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +687,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Period) GetFirstSecond() int64 {
@@ -644,7 +722,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +734,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +747,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *List) GetPrefix() string {
@@ -726,7 +804,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +816,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +829,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListParts) GetName() string {
@@ -784,7 +862,7 @@ type SlabIDs struct {
 
 func (x *SlabIDs) Reset() {
 	*x = SlabIDs{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +874,7 @@ func (x *SlabIDs) String() string {
 func (*SlabIDs) ProtoMessage() {}
 
 func (x *SlabIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +887,7 @@ func (x *SlabIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlabIDs.ProtoReflect.Descriptor instead.
 func (*SlabIDs) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlabIDs) GetIds() []uint64 {
@@ -834,7 +912,7 @@ type SlabsOn struct {
 
 func (x *SlabsOn) Reset() {
 	*x = SlabsOn{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +924,7 @@ func (x *SlabsOn) String() string {
 func (*SlabsOn) ProtoMessage() {}
 
 func (x *SlabsOn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +937,7 @@ func (x *SlabsOn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlabsOn.ProtoReflect.Descriptor instead.
 func (*SlabsOn) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SlabsOn) GetStore() string {
@@ -896,7 +974,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +986,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +999,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Page) GetAfter() uint64 {
@@ -957,7 +1035,7 @@ type Residents struct {
 
 func (x *Residents) Reset() {
 	*x = Residents{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1047,7 @@ func (x *Residents) String() string {
 func (*Residents) ProtoMessage() {}
 
 func (x *Residents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1060,7 @@ func (x *Residents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Residents.ProtoReflect.Descriptor instead.
 func (*Residents) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Residents) GetSlab() uint64 {
@@ -1014,7 +1092,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1104,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1117,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Audit) GetFile() uint64 {
@@ -1082,7 +1160,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1172,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1185,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Owner) GetFile() uint64 {
@@ -1178,15 +1256,17 @@ type Answer struct {
 	InventoryDigest *InventoryDigest   `protobuf:"bytes,30,opt,name=inventory_digest,json=inventoryDigest,proto3" json:"inventory_digest,omitempty"`
 	Description     *entry.Description `protobuf:"bytes,200,opt,name=description,proto3" json:"description,omitempty"`
 	// To a census. The founding tells this shard from that of any other cluster, whose files have the same ids.
-	Counted       []*Counted `protobuf:"bytes,201,rep,name=counted,proto3" json:"counted,omitempty"`
-	Founding      uint64     `protobuf:"fixed64,202,opt,name=founding,proto3" json:"founding,omitempty"`
+	Counted  []*Counted `protobuf:"bytes,201,rep,name=counted,proto3" json:"counted,omitempty"`
+	Founding uint64     `protobuf:"fixed64,202,opt,name=founding,proto3" json:"founding,omitempty"`
+	// To Changes: the feed does not have those places.
+	StaleMark     bool `protobuf:"varint,220,opt,name=stale_mark,json=staleMark,proto3" json:"stale_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1278,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1291,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetResult() *Result {
@@ -1452,6 +1532,13 @@ func (x *Answer) GetFounding() uint64 {
 	return 0
 }
 
+func (x *Answer) GetStaleMark() bool {
+	if x != nil {
+		return x.StaleMark
+	}
+	return false
+}
+
 // Counted is enough of a file to tell whether a backup has it as it is.
 type Counted struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1467,7 +1554,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1566,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1579,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Counted) GetFile() uint64 {
@@ -1541,7 +1628,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1640,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1653,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Listed) GetName() string {
@@ -1605,7 +1692,7 @@ type PendingGC struct {
 
 func (x *PendingGC) Reset() {
 	*x = PendingGC{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1704,7 @@ func (x *PendingGC) String() string {
 func (*PendingGC) ProtoMessage() {}
 
 func (x *PendingGC) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1717,7 @@ func (x *PendingGC) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingGC.ProtoReflect.Descriptor instead.
 func (*PendingGC) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PendingGC) GetSweep() bool {
@@ -1710,7 +1797,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1809,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1822,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Use) GetSlab() uint64 {
@@ -1770,7 +1857,7 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\x94\t\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xca\t\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
 	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryH\x00R\tfileQuery\x12*\n" +
@@ -1799,8 +1886,13 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x0fdependent_holds\x18n \x01(\v2\x14.quarry.catalog.PageH\x00R\x0edependentHolds\x125\n" +
 	"\toccupants\x18o \x01(\v2\x15.quarry.catalog.AuditH\x00R\toccupants\x129\n" +
 	"\fremote_links\x18\x18 \x01(\v2\x14.quarry.catalog.PageH\x00R\vremoteLinks\x12/\n" +
-	"\x06census\x18\xc8\x01 \x01(\v2\x14.quarry.catalog.PageH\x00R\x06censusB\x06\n" +
-	"\x04kind\"\xc4\x02\n" +
+	"\x06census\x18\xc8\x01 \x01(\v2\x14.quarry.catalog.PageH\x00R\x06census\x124\n" +
+	"\achanges\x18\xdc\x01 \x01(\v2\x17.quarry.catalog.ChangesH\x00R\achangesB\x06\n" +
+	"\x04kind\"K\n" +
+	"\aChanges\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1c\n" +
+	"\ttakeovers\x18\x03 \x01(\bR\ttakeovers\"\xc4\x02\n" +
 	"\tFileQuery\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x04R\x06reader\x12\x14\n" +
@@ -1852,7 +1944,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
-	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\xb0\n" +
+	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\xd0\n" +
 	"\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
@@ -1892,7 +1984,9 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x10inventory_digest\x18\x1e \x01(\v2\x1f.quarry.catalog.InventoryDigestR\x0finventoryDigest\x12<\n" +
 	"\vdescription\x18\xc8\x01 \x01(\v2\x19.quarry.entry.DescriptionR\vdescription\x122\n" +
 	"\acounted\x18\xc9\x01 \x03(\v2\x17.quarry.catalog.CountedR\acounted\x12\x1b\n" +
-	"\bfounding\x18\xca\x01 \x01(\x06R\bfounding\"\x91\x01\n" +
+	"\bfounding\x18\xca\x01 \x01(\x06R\bfounding\x12\x1e\n" +
+	"\n" +
+	"stale_mark\x18\xdc\x01 \x01(\bR\tstaleMark\"\x91\x01\n" +
 	"\aCounted\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x12\n" +
@@ -1933,94 +2027,96 @@ func file_internal_metadata_catalog_queries_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_catalog_queries_proto_rawDescData
 }
 
-var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_metadata_catalog_queries_proto_goTypes = []any{
 	(*Query)(nil),             // 0: quarry.catalog.Query
-	(*FileQuery)(nil),         // 1: quarry.catalog.FileQuery
-	(*Period)(nil),            // 2: quarry.catalog.Period
-	(*List)(nil),              // 3: quarry.catalog.List
-	(*ListParts)(nil),         // 4: quarry.catalog.ListParts
-	(*SlabIDs)(nil),           // 5: quarry.catalog.SlabIDs
-	(*SlabsOn)(nil),           // 6: quarry.catalog.SlabsOn
-	(*Page)(nil),              // 7: quarry.catalog.Page
-	(*Residents)(nil),         // 8: quarry.catalog.Residents
-	(*Audit)(nil),             // 9: quarry.catalog.Audit
-	(*Owner)(nil),             // 10: quarry.catalog.Owner
-	(*Answer)(nil),            // 11: quarry.catalog.Answer
-	(*Counted)(nil),           // 12: quarry.catalog.Counted
-	(*Listed)(nil),            // 13: quarry.catalog.Listed
-	(*PendingGC)(nil),         // 14: quarry.catalog.PendingGC
-	(*Use)(nil),               // 15: quarry.catalog.Use
-	(*Swap)(nil),              // 16: quarry.catalog.Swap
-	(*Target)(nil),            // 17: quarry.catalog.Target
-	(*entry.Extent)(nil),      // 18: quarry.entry.Extent
-	(*Result)(nil),            // 19: quarry.catalog.Result
-	(*entry.Entry)(nil),       // 20: quarry.entry.Entry
-	(*Ending)(nil),            // 21: quarry.catalog.Ending
-	(*Hold)(nil),              // 22: quarry.catalog.Hold
-	(*Slab)(nil),              // 23: quarry.catalog.Slab
-	(*BackRef)(nil),           // 24: quarry.catalog.BackRef
-	(*Summary)(nil),           // 25: quarry.catalog.Summary
-	(*Part)(nil),              // 26: quarry.catalog.Part
-	(*InventoryDigest)(nil),   // 27: quarry.catalog.InventoryDigest
-	(*entry.Description)(nil), // 28: quarry.entry.Description
-	(*Info)(nil),              // 29: quarry.catalog.Info
-	(*Lease)(nil),             // 30: quarry.catalog.Lease
-	(*OutboxMessage)(nil),     // 31: quarry.catalog.OutboxMessage
-	(entry.Code)(0),           // 32: quarry.entry.Code
+	(*Changes)(nil),           // 1: quarry.catalog.Changes
+	(*FileQuery)(nil),         // 2: quarry.catalog.FileQuery
+	(*Period)(nil),            // 3: quarry.catalog.Period
+	(*List)(nil),              // 4: quarry.catalog.List
+	(*ListParts)(nil),         // 5: quarry.catalog.ListParts
+	(*SlabIDs)(nil),           // 6: quarry.catalog.SlabIDs
+	(*SlabsOn)(nil),           // 7: quarry.catalog.SlabsOn
+	(*Page)(nil),              // 8: quarry.catalog.Page
+	(*Residents)(nil),         // 9: quarry.catalog.Residents
+	(*Audit)(nil),             // 10: quarry.catalog.Audit
+	(*Owner)(nil),             // 11: quarry.catalog.Owner
+	(*Answer)(nil),            // 12: quarry.catalog.Answer
+	(*Counted)(nil),           // 13: quarry.catalog.Counted
+	(*Listed)(nil),            // 14: quarry.catalog.Listed
+	(*PendingGC)(nil),         // 15: quarry.catalog.PendingGC
+	(*Use)(nil),               // 16: quarry.catalog.Use
+	(*Swap)(nil),              // 17: quarry.catalog.Swap
+	(*Target)(nil),            // 18: quarry.catalog.Target
+	(*entry.Extent)(nil),      // 19: quarry.entry.Extent
+	(*Result)(nil),            // 20: quarry.catalog.Result
+	(*entry.Entry)(nil),       // 21: quarry.entry.Entry
+	(*Ending)(nil),            // 22: quarry.catalog.Ending
+	(*Hold)(nil),              // 23: quarry.catalog.Hold
+	(*Slab)(nil),              // 24: quarry.catalog.Slab
+	(*BackRef)(nil),           // 25: quarry.catalog.BackRef
+	(*Summary)(nil),           // 26: quarry.catalog.Summary
+	(*Part)(nil),              // 27: quarry.catalog.Part
+	(*InventoryDigest)(nil),   // 28: quarry.catalog.InventoryDigest
+	(*entry.Description)(nil), // 29: quarry.entry.Description
+	(*Info)(nil),              // 30: quarry.catalog.Info
+	(*Lease)(nil),             // 31: quarry.catalog.Lease
+	(*OutboxMessage)(nil),     // 32: quarry.catalog.OutboxMessage
+	(entry.Code)(0),           // 33: quarry.entry.Code
 }
 var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
-	1,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
-	3,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
-	16, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
-	5,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
-	5,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
-	7,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
-	7,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
-	7,  // 7: quarry.catalog.Query.keeping:type_name -> quarry.catalog.Page
-	7,  // 8: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
-	9,  // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
-	7,  // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
-	7,  // 11: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
-	4,  // 12: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
-	6,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
-	7,  // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
-	7,  // 15: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
-	8,  // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
-	7,  // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
-	9,  // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
-	7,  // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
-	7,  // 20: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
-	17, // 21: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	2,  // 22: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
-	18, // 23: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
-	19, // 24: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	18, // 25: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	20, // 26: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	21, // 27: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	22, // 28: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	23, // 29: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	24, // 30: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	9,  // 31: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	13, // 32: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	14, // 33: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	15, // 34: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	10, // 35: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
-	25, // 36: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	26, // 37: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	17, // 38: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
-	27, // 39: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	28, // 40: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
-	12, // 41: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
-	29, // 42: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	30, // 43: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	31, // 44: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	32, // 45: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	2,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
+	4,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
+	17, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
+	6,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
+	6,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
+	8,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
+	8,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
+	8,  // 7: quarry.catalog.Query.keeping:type_name -> quarry.catalog.Page
+	8,  // 8: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
+	10, // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
+	8,  // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
+	8,  // 11: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
+	5,  // 12: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
+	7,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
+	8,  // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
+	8,  // 15: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
+	9,  // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
+	8,  // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
+	10, // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
+	8,  // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
+	8,  // 20: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
+	1,  // 21: quarry.catalog.Query.changes:type_name -> quarry.catalog.Changes
+	18, // 22: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	3,  // 23: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
+	19, // 24: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
+	20, // 25: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	19, // 26: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	21, // 27: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	22, // 28: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	23, // 29: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	24, // 30: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	25, // 31: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	10, // 32: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	14, // 33: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	15, // 34: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	16, // 35: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	11, // 36: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
+	26, // 37: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	27, // 38: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	18, // 39: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
+	28, // 40: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	29, // 41: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
+	13, // 42: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
+	30, // 43: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	31, // 44: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	32, // 45: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	33, // 46: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -2053,6 +2149,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_Occupants)(nil),
 		(*Query_RemoteLinks)(nil),
 		(*Query_Census)(nil),
+		(*Query_Changes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2060,7 +2157,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_queries_proto_rawDesc), len(file_internal_metadata_catalog_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -194,6 +194,7 @@ type Summary struct {
 	ClusterVersion uint32 `protobuf:"varint,200,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The written_at of an earlier extent may be later than its bytes' first writing. While this is zero, that holds for all.
 	TimesKeptFrom int64 `protobuf:"varint,230,opt,name=times_kept_from,json=timesKeptFrom,proto3" json:"times_kept_from,omitempty"`
+	Feed          *Feed `protobuf:"bytes,220,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +474,76 @@ func (x *Summary) GetTimesKeptFrom() int64 {
 	return 0
 }
 
+func (x *Summary) GetFeed() *Feed {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
+}
+
+// Feed says where the shard's feed of changes stands (feed.go).
+type Feed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its notes have the places in [first, next).
+	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Next  uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The latest mark. While it is zero, nothing is noted.
+	Mark          uint64 `protobuf:"varint,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Feed) Reset() {
+	*x = Feed{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feed) ProtoMessage() {}
+
+func (x *Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
+func (*Feed) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Feed) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Feed) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *Feed) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
 // Backup is a backup's last report.
 type Backup struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -487,7 +558,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +570,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +583,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Backup) GetId() string {
@@ -563,7 +634,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +646,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +659,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Barrier) GetName() string {
@@ -656,7 +727,7 @@ type RuleWalk struct {
 
 func (x *RuleWalk) Reset() {
 	*x = RuleWalk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +739,7 @@ func (x *RuleWalk) String() string {
 func (*RuleWalk) ProtoMessage() {}
 
 func (x *RuleWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +752,7 @@ func (x *RuleWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleWalk.ProtoReflect.Descriptor instead.
 func (*RuleWalk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RuleWalk) GetPass() uint64 {
@@ -723,7 +794,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +806,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +819,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pointer) GetFile() uint64 {
@@ -777,7 +848,7 @@ type PreviousShard struct {
 
 func (x *PreviousShard) Reset() {
 	*x = PreviousShard{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +860,7 @@ func (x *PreviousShard) String() string {
 func (*PreviousShard) ProtoMessage() {}
 
 func (x *PreviousShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +873,7 @@ func (x *PreviousShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousShard.ProtoReflect.Descriptor instead.
 func (*PreviousShard) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PreviousShard) GetShard() uint32 {
@@ -833,7 +904,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +916,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +929,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Binding) GetPointer() *Pointer {
@@ -925,7 +996,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1008,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1021,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Info) GetFile() uint64 {
@@ -1093,7 +1164,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1176,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1189,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ending) GetSize() int64 {
@@ -1165,7 +1236,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1248,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1261,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -1245,7 +1316,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1328,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1341,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -1294,7 +1365,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1377,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1390,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -1362,7 +1433,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1445,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1458,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -1426,7 +1497,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1509,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1522,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -1498,7 +1569,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1581,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1594,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -1588,7 +1659,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1671,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1684,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -1729,7 +1800,7 @@ type Relabel struct {
 
 func (x *Relabel) Reset() {
 	*x = Relabel{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1812,7 @@ func (x *Relabel) String() string {
 func (*Relabel) ProtoMessage() {}
 
 func (x *Relabel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1825,7 @@ func (x *Relabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
 func (*Relabel) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Relabel) GetVersion() uint64 {
@@ -1811,7 +1882,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1894,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1907,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -1942,7 +2013,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2025,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2038,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -2086,7 +2157,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2169,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2182,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -2142,7 +2213,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2225,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2238,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -2208,7 +2279,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2291,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2304,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Copy) GetStore() string {
@@ -2261,7 +2332,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2344,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2357,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -2341,7 +2412,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2424,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2437,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -2514,7 +2585,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2597,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2610,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -2572,7 +2643,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2655,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2668,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -2641,7 +2712,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2724,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2737,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -2697,7 +2768,7 @@ type SetBack struct {
 
 func (x *SetBack) Reset() {
 	*x = SetBack{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2780,7 @@ func (x *SetBack) String() string {
 func (*SetBack) ProtoMessage() {}
 
 func (x *SetBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2793,7 @@ func (x *SetBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
 func (*SetBack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetBack) GetFrom() int64 {
@@ -2750,7 +2821,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xa9\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xd4\n" +
 	"\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
@@ -2790,7 +2861,12 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\x121\n" +
 	"\abackups\x18\xd2\x01 \x03(\v2\x16.quarry.catalog.BackupR\abackups\x12(\n" +
 	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\x12'\n" +
-	"\x0ftimes_kept_from\x18\xe6\x01 \x01(\x03R\rtimesKeptFrom\"o\n" +
+	"\x0ftimes_kept_from\x18\xe6\x01 \x01(\x03R\rtimesKeptFrom\x12)\n" +
+	"\x04feed\x18\xdc\x01 \x01(\v2\x14.quarry.catalog.FeedR\x04feed\"D\n" +
+	"\x04Feed\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
+	"\x04mark\x18\x03 \x01(\x04R\x04mark\"o\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x18\n" +
@@ -3032,84 +3108,86 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
 	(*Summary)(nil),          // 2: quarry.catalog.Summary
-	(*Backup)(nil),           // 3: quarry.catalog.Backup
-	(*Barrier)(nil),          // 4: quarry.catalog.Barrier
-	(*RuleWalk)(nil),         // 5: quarry.catalog.RuleWalk
-	(*Pointer)(nil),          // 6: quarry.catalog.Pointer
-	(*PreviousShard)(nil),    // 7: quarry.catalog.PreviousShard
-	(*Binding)(nil),          // 8: quarry.catalog.Binding
-	(*Info)(nil),             // 9: quarry.catalog.Info
-	(*Ending)(nil),           // 10: quarry.catalog.Ending
-	(*Part)(nil),             // 11: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 12: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 13: quarry.catalog.Edit
-	(*Move)(nil),             // 14: quarry.catalog.Move
-	(*Receipt)(nil),          // 15: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 16: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 17: quarry.catalog.Transaction
-	(*Relabel)(nil),          // 18: quarry.catalog.Relabel
-	(*Lease)(nil),            // 19: quarry.catalog.Lease
-	(*Hold)(nil),             // 20: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 21: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 22: quarry.catalog.BackRef
-	(*Copy)(nil),             // 23: quarry.catalog.Copy
-	(*Gap)(nil),              // 24: quarry.catalog.Gap
-	(*Slab)(nil),             // 25: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 26: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 27: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 28: quarry.catalog.CordonedStores
-	(*SetBack)(nil),          // 29: quarry.catalog.SetBack
-	(*entry.Arrivals)(nil),   // 30: quarry.entry.Arrivals
-	(entry.Tier)(0),          // 31: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 32: quarry.entry.Attributes
-	(*entry.Content)(nil),    // 33: quarry.entry.Content
-	(*entry.Extent)(nil),     // 34: quarry.entry.Extent
-	(entry.Code)(0),          // 35: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 36: quarry.entry.Chunk
+	(*Feed)(nil),             // 3: quarry.catalog.Feed
+	(*Backup)(nil),           // 4: quarry.catalog.Backup
+	(*Barrier)(nil),          // 5: quarry.catalog.Barrier
+	(*RuleWalk)(nil),         // 6: quarry.catalog.RuleWalk
+	(*Pointer)(nil),          // 7: quarry.catalog.Pointer
+	(*PreviousShard)(nil),    // 8: quarry.catalog.PreviousShard
+	(*Binding)(nil),          // 9: quarry.catalog.Binding
+	(*Info)(nil),             // 10: quarry.catalog.Info
+	(*Ending)(nil),           // 11: quarry.catalog.Ending
+	(*Part)(nil),             // 12: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 13: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 14: quarry.catalog.Edit
+	(*Move)(nil),             // 15: quarry.catalog.Move
+	(*Receipt)(nil),          // 16: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 17: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 18: quarry.catalog.Transaction
+	(*Relabel)(nil),          // 19: quarry.catalog.Relabel
+	(*Lease)(nil),            // 20: quarry.catalog.Lease
+	(*Hold)(nil),             // 21: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 22: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 23: quarry.catalog.BackRef
+	(*Copy)(nil),             // 24: quarry.catalog.Copy
+	(*Gap)(nil),              // 25: quarry.catalog.Gap
+	(*Slab)(nil),             // 26: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 27: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 28: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 29: quarry.catalog.CordonedStores
+	(*SetBack)(nil),          // 30: quarry.catalog.SetBack
+	(*entry.Arrivals)(nil),   // 31: quarry.entry.Arrivals
+	(entry.Tier)(0),          // 32: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 33: quarry.entry.Attributes
+	(*entry.Content)(nil),    // 34: quarry.entry.Content
+	(*entry.Extent)(nil),     // 35: quarry.entry.Extent
+	(entry.Code)(0),          // 36: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 37: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
-	5,  // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
-	30, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
-	29, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
-	4,  // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
-	3,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
-	6,  // 5: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
-	7,  // 6: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	31, // 7: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	32, // 8: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	33, // 9: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
-	32, // 10: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	30, // 11: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
-	34, // 12: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	14, // 13: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	9,  // 14: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	6,  // 15: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	16, // 16: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	6,  // 17: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	18, // 18: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	32, // 19: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	31, // 20: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	30, // 21: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	35, // 22: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	21, // 23: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 24: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 25: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	23, // 26: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	23, // 27: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	24, // 28: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	35, // 29: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	23, // 30: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	36, // 31: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	6,  // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
+	31, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
+	30, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	5,  // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
+	4,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
+	3,  // 5: quarry.catalog.Summary.feed:type_name -> quarry.catalog.Feed
+	7,  // 6: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
+	8,  // 7: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
+	32, // 8: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	33, // 9: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	34, // 10: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
+	33, // 11: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	31, // 12: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	35, // 13: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	15, // 14: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	10, // 15: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	7,  // 16: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	17, // 17: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	7,  // 18: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	19, // 19: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	33, // 20: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	32, // 21: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	31, // 22: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	36, // 23: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	22, // 24: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 25: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 26: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	24, // 27: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	24, // 28: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	25, // 29: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	36, // 30: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	24, // 31: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	37, // 32: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -3117,15 +3195,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

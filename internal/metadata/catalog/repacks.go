@@ -90,7 +90,7 @@ func (s *Shard) applyRepackReport(c *RepackReport) {
 		s.checkExpiry(e.Id) // Sweeps may be minutes behind, and it would block the queue's head until then.
 	case c.Round == e.Progress.Round:
 		s.repacks.endRound(e, c)
-		s.entries.put(e.Id, e)
+		s.entries.putUnseen(e)
 	}
 }
 

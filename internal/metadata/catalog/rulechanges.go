@@ -55,6 +55,7 @@ func (t *ruleTable) record(changes []*entry.LifetimeChange) {
 	if len(changes) == 0 || t.summary.Files == 0 {
 		return
 	}
+	changeFeed{t.core}.end()
 	t.summary.RuleChanges++
 	t.summary.RuleWalk = cmp.Or(t.summary.RuleWalk, &RuleWalk{Pass: t.summary.RuleChanges})
 	walk := t.summary.RuleWalk

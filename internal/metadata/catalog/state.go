@@ -22,6 +22,7 @@ type state struct {
 	transactions transactionTable // Links and renames that are under way.
 	rules        ruleTable        // The buckets' rules.
 	repacks      repackScheduler  // Which file is repacked when.
+	feed         changeFeed       // Which files have changed lately.
 
 	// What keeps a slab from being deleted, whichever shard is its home.
 	leases   leaseTable   // Who may still commit to it, or read it.
@@ -57,7 +58,7 @@ func (s *state) open(settings Settings, r kv.Reader) {
 	s.entries.core, s.entries.rules, s.entries.records.appendKey = c, &s.rules, entrySpace.appendKey
 	s.leases.core, s.leases.records.appendKey = c, leaseSpace.appendKey
 	s.pages.core, s.parts.core, s.transactions.core, s.rules.core = c, c, c, c
-	s.repacks.core, s.backRefs.core, s.inventories.core = c, c, c
+	s.repacks.core, s.backRefs.core, s.inventories.core, s.feed.core = c, c, c, c
 	s.holds = holdTable{core: c, leases: &s.leases, backRefs: &s.backRefs}
 	s.holds.records.appendKey = holdSpace.appendKey
 	s.layouts = layoutEditor{core: c, pages: &s.pages, holds: &s.holds, repacks: &s.repacks}

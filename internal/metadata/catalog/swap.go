@@ -79,7 +79,7 @@ func (s *Shard) swap(c *Swap) *Result {
 	}
 	s.layouts.splice(e, w, s.layouts.lay(e, c.From, c.Writer, c.Chunks, writtenAt))
 	s.repacks.noteCode(e, c.Chunks[0].Chunk.Code)
-	s.entries.put(e.Id, e)
+	s.entries.putUnseen(e)
 	s.summary.Swaps++
 	s.summary.RepackedBytes += c.To - c.From
 	return &Result{}

@@ -46,7 +46,7 @@ func (s *Shard) offerCode(code entry.Code) {
 	for _, key := range firstKeys(s.r, codeQueue.key(), codeQueue.key(uint64(code)+1), s.rules.filesAllowed(sweepLimit)) {
 		e := s.entries.get(number(key, 1))
 		s.repacks.setTier(e, e.Tier)
-		s.entries.put(e.Id, e)
+		s.entries.putUnseen(e)
 	}
 }
 

@@ -78,6 +78,8 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.remoteLinks(q.RemoteLinks)
 	case *Query_Census:
 		return v.census(q.Census)
+	case *Query_Changes:
+		return v.changes(q.Changes)
 	case *Query_PendingGc:
 		return v.pendingGC(q.PendingGc)
 	case *Query_Audit:

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+)
+
+// ChangesPage is a part of the feed of changes. A file or a name may come more than once.
+type ChangesPage struct {
+	// Files are as they are now, which may be as they were at the first mark.
+	Files []Counted `json:"files,omitempty"`
+	Gone  []Gone    `json:"gone,omitempty"`
+	// Names have the form bucket/key.
+	Names []string `json:"names,omitempty"`
+	// Next takes the place of the first mark for the following page. It is "" at the end.
+	Next string `json:"next"`
+	// Stale means that the feed no longer reaches back to the mark. Only a [Client.Census] can then tell what has changed.
+	Stale bool `json:"stale,omitempty"`
+}
+
+// Gone is a file that has been deleted, or has expired.
+type Gone struct {
+	FileID uint64 `json:"file_id,string"`
+}
+
+// MarkChanges returns a mark in the feed of changes, behind all that has been committed. It needs the admin token, as does reading the feed.
+func (c *Client) MarkChanges(ctx context.Context) (string, error) {
+	r := c.adminRequest(http.MethodPost, "/v1/changes")
+	r.query = "mark"
+	answer, err := decode[struct{ Mark string }](ctx, c, r)
+	return answer.Mark, err
+}
+
+// Changes returns a page of the files of all buckets that have changed or gone between two marks.
+func (c *Client) Changes(ctx context.Context, from, to string) (ChangesPage, error) {
+	return c.readChanges(ctx, "", map[string]string{"from": from, "to": to})
+}
+
+// Takeovers returns a page of the names that have passed from one file to another since a mark, as by a rename.
+func (c *Client) Takeovers(ctx context.Context, from string) (ChangesPage, error) {
+	return c.readChanges(ctx, "takeovers", map[string]string{"from": from})
+}
+
+func (c *Client) readChanges(ctx context.Context, query string, marks map[string]string) (ChangesPage, error) {
+	body, err := json.Marshal(marks)
+	if err != nil {
+		return ChangesPage{}, err
+	}
+	r := c.adminRequest(http.MethodPost, "/v1/changes")
+	r.query, r.body = query, bytesPayload(body)
+	return decode[ChangesPage](ctx, c, r)
+}
