@@ -78,6 +78,13 @@ func Start[T any](rt Runtime, work func() (T, error)) *Future[T] {
 	return f
 }
 
+// Finished returns a Future whose work is over already.
+func Finished[T any](rt Runtime, value T, err error) *Future[T] {
+	f := &Future[T]{rt: rt, done: make(chan struct{}), value: value, err: err}
+	close(f.done)
+	return f
+}
+
 // Result waits for the work, which must end by itself.
 func (f *Future[T]) Result() (T, error) {
 	f.rt.Wait(context.Background(), f.done, Forever)

@@ -61,15 +61,21 @@ type Wanted struct {
 	SkipBytes            bool
 }
 
-// Export reads what a caller lacks of a file's current version, and describes that version.
-func (s *Service) Export(ctx context.Context, w Wanted) (*Reader, *entry.Description, error) {
+// Exported is what a caller lacks of a file's current version, with the description of that version.
+type Exported struct {
+	*Reader
+	Description *entry.Description
+}
+
+// export opens no more than the longest range.
+func (s *Service) export(ctx context.Context, w Wanted, longest int64, open func(context.Context, *catalog.Target, Selection, asker) (*Reader, error)) (Exported, error) {
 	shard := entry.ShardOf(w.File)
 	if w.Size < 0 || w.Name == "" && (shard == 0 || int(shard) > s.meta.Shards()) {
-		return nil, nil, fmt.Errorf("%w: give a name or a file's id, and no negative size", ErrInvalid)
+		return Exported{}, fmt.Errorf("%w: give a name or a file's id, and no negative size", ErrInvalid)
 	}
 	if w.Name != "" {
 		if err := s.checkName(ctx, w.Name); err != nil {
-			return nil, nil, err
+			return Exported{}, err
 		}
 	}
 	describing := func(ctx context.Context, shard uint32, query *catalog.FileQuery) (*catalog.Answer, error) {
@@ -84,12 +90,12 @@ func (s *Service) Export(ctx context.Context, w Wanted) (*Reader, *entry.Descrip
 		if w.Name == "" {
 			target.Pointer = &catalog.Pointer{File: w.File}
 		}
-		r, err := s.fetcher.open(ctx, target, Range{From: from, To: entry.MaxSize}, describing)
+		r, err := open(ctx, target, Range{From: from, To: min(from, entry.MaxSize-longest) + longest}, describing)
 		if err != nil {
-			return nil, nil, err
+			return Exported{}, err
 		}
 		if from == 0 || w.SkipBytes || r.Info.File == w.File && r.Info.RewriteVersion == w.RewriteVersion && r.Info.Size >= from {
-			return r, r.version.first.Description, nil
+			return Exported{r, r.version.first.Description}, nil
 		}
 		r.Close()
 	}

@@ -70,15 +70,24 @@ func (s *Service) Open(ctx context.Context, name string, part Selection) (*Reade
 	return s.fetcher.open(ctx, &catalog.Target{Name: name}, part, s.finder.ask)
 }
 
+// find returns a reader that has fetched nothing yet.
+func (f *fetcher) find(ctx context.Context, target *catalog.Target, part Selection, ask asker) (*Reader, error) {
+	v, located, err := f.locate(ctx, target, part, ask)
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{Info: v.first.Result.Info, Range: located, fetcher: f, version: v, nextPage: v.pages(), offset: located.From}
+	r.ctx, r.cancel = context.WithCancel(ctx)
+	r.borrowed = f.readAheadMemory.Claim(flowKeyOf(ctx))
+	return r, nil
+}
+
 func (f *fetcher) open(ctx context.Context, target *catalog.Target, part Selection, ask asker) (*Reader, error) {
 	return restarting(func() (*Reader, error) {
-		v, located, err := f.locate(ctx, target, part, ask)
+		r, err := f.find(ctx, target, part, ask)
 		if err != nil {
 			return nil, err
 		}
-		r := &Reader{Info: v.first.Result.Info, Range: located, fetcher: f, version: v, nextPage: v.pages(), offset: located.From}
-		r.ctx, r.cancel = context.WithCancel(ctx)
-		r.borrowed = f.readAheadMemory.Claim(flowKeyOf(ctx))
 		if err := r.start(); err != nil {
 			r.Close()
 			return nil, err

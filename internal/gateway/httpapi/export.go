@@ -11,18 +11,12 @@ import (
 	"time"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-const (
-	// maxExportBytes has room for the most files with the longest names.
-	maxExportBytes = 8 << 20
-	// exportsAhead is how many files an export opens before their turn, so that their lookups and first reads overlap.
-	exportsAhead = 32
-)
+// maxExportBytes has room for the most files with the longest names.
+const maxExportBytes = 8 << 20
 
 func (x *exchange) census() error {
 	after, err := strconv.ParseUint(x.query.Get("after"), 10, 64)
@@ -57,11 +51,6 @@ func (x *exchange) clusterID() error {
 	return x.answerJSON(http.StatusOK, map[string]string{"cluster": fmt.Sprintf("%016x", founding)})
 }
 
-type openedExport struct {
-	reader      *files.Reader
-	description *entry.Description
-}
-
 func (x *exchange) export() error {
 	var request struct {
 		Files []client.Wanted `json:"files"`
@@ -71,34 +60,19 @@ func (x *exchange) export() error {
 	} else if len(request.Files) > client.MaxExported {
 		return fmt.Errorf("%w: an export has at most %d files", files.ErrTooLarge, client.MaxExported)
 	}
-	ctx, cancel := context.WithCancel(x.ctx)
-	var opening []*task.Future[openedExport]
-	defer func() {
-		cancel()
-		for _, left := range opening {
-			if file, err := left.Result(); err == nil {
-				file.reader.Close()
-			}
-		}
-	}()
+	wanted := make([]files.Wanted, len(request.Files))
+	for i, w := range request.Files {
+		wanted[i] = files.Wanted{Name: w.Name, File: w.FileID, RewriteVersion: w.RewriteVersion, Size: w.Size, SkipBytes: w.SkipBytes}
+	}
 	x.w.Header().Set("Content-Type", defaultType)
 	x.w.WriteHeader(http.StatusOK)
 	x.answering = true
 	out := bufio.NewWriterSize(x.w, 64<<10)
-	for wanted := request.Files; len(wanted)+len(opening) > 0; {
-		for ; len(wanted) > 0 && len(opening) < exportsAhead; wanted = wanted[1:] {
-			next := wanted[0]
-			w := files.Wanted{Name: next.Name, File: next.FileID, RewriteVersion: next.RewriteVersion, Size: next.Size, SkipBytes: next.SkipBytes}
-			opening = append(opening, task.Start(task.System(), func() (file openedExport, err error) {
-				file.reader, file.description, err = x.Files.Export(ctx, w)
-				return file, err
-			}))
-		}
-		file, err := opening[0].Result()
-		if opening = opening[1:]; err != nil {
+	for file, err := range x.Files.ExportAll(x.ctx, wanted) {
+		if err != nil {
 			err = json.NewEncoder(out).Encode(map[string]*client.Error{"error": refusalOf(err)})
 		} else {
-			err = file.send(ctx, out)
+			err = sendExported(x.ctx, file, out)
 		}
 		if err != nil {
 			_ = out.Flush() // The client can then tell at which file it broke.
@@ -109,16 +83,15 @@ func (x *exchange) export() error {
 	return out.Flush()
 }
 
-func (file openedExport) send(ctx context.Context, out *bufio.Writer) error {
-	defer file.reader.Close()
-	holes, snapshot, err := file.reader.Holes()
+func sendExported(ctx context.Context, file files.Exported, out *bufio.Writer) error {
+	holes, snapshot, err := file.Holes()
 	if err != nil {
 		return err
 	}
-	info := file.reader.Info
+	info := file.Info
 	exported := client.Exported{
-		Content: client.Content{FileID: info.File, RewriteVersion: info.RewriteVersion, Size: info.Size}, Stamp: catalog.StampOf(file.description),
-		From: min(file.reader.Range.From, info.Size), Description: exportedDescription(file.description),
+		Content: client.Content{FileID: info.File, RewriteVersion: info.RewriteVersion, Size: info.Size}, Stamp: catalog.StampOf(file.Description),
+		From: min(file.Range.From, info.Size), Description: exportedDescription(file.Description),
 	}
 	for _, hole := range holes {
 		exported.Holes = append(exported.Holes, client.ByteRange{Offset: hole.From, Length: hole.To - hole.From})
@@ -126,7 +99,7 @@ func (file openedExport) send(ctx context.Context, out *bufio.Writer) error {
 	if err := json.NewEncoder(out).Encode(exported); err != nil {
 		return err
 	} else if len(holes) == 0 {
-		_, err := file.reader.WriteTo(out)
+		_, err := file.WriteTo(out)
 		return err
 	}
 	buffer := make([]byte, 256<<10)
