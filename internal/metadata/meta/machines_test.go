@@ -14,6 +14,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
@@ -166,8 +167,9 @@ func usedCPU() time.Duration {
 }
 
 // BenchmarkApply tells what one replica pays for an append and its repack, Pebble's background work and
-// the collector included, and how much a collection costs afterwards. Run it with -benchtime 1x.
+// the collector included, and how much a collection costs afterwards. Run it with CGO_ENABLED=0 and -benchtime 1x.
 func BenchmarkApply(b *testing.B) {
+	task.PreferHugePages(3 << 30) // As a meta node does.
 	logs, logged := recordLoad(b), 0
 	for _, log := range logs {
 		for _, command := range log {
