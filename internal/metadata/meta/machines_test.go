@@ -27,6 +27,7 @@ const (
 	roundLength   = 5 * time.Millisecond
 	roundAppends  = 300
 	repackRounds  = 20
+	swapExtents   = 1000
 	slabRounds    = 200
 	loadWriter    = 1
 	appendedBytes = 1000
@@ -94,18 +95,22 @@ func (r *replica) repacks(round int) (commands []*catalog.Command) {
 	view := catalog.NewView(r.settings, kv.ReaderWithin(snapshot, r.prefix), timeOfRound(round), timeOfRound(round))
 	view.Due(func(file, _ uint64) bool {
 		target := &catalog.Target{Pointer: &catalog.Pointer{File: file}}
-		fileQuery := &catalog.FileQuery{Target: target, To: entry.MaxSize, Resume: true, Limit: catalog.MaxPage, Reader: loadWriter, Detail: true}
-		answer := view.Ask(fileQuery.Query())
-		e, from, to := answer.Entry, answer.From, answer.To
-		chunk := &entry.Chunk{Slab: entry.NewID(r.settings.Shard, 1<<30), Offset: int64(round*loadFiles + len(commands)), Length: to - from}
-		commands = append(commands,
-			&catalog.Command{Kind: &catalog.Command_Swap{Swap: &catalog.Swap{
+		fileQuery := &catalog.FileQuery{Target: target, To: entry.MaxSize, Resume: true, Limit: swapExtents, Reader: loadWriter, Detail: true}
+		for {
+			answer := view.Ask(fileQuery.Query())
+			e, from, to := answer.Entry, answer.From, answer.Extents[len(answer.Extents)-1].End()
+			chunk := &entry.Chunk{Slab: entry.NewID(r.settings.Shard, 1<<30), Offset: int64(round*loadFiles + len(commands)), Length: to - from}
+			commands = append(commands, &catalog.Command{Kind: &catalog.Command_Swap{Swap: &catalog.Swap{
 				File: file, From: from, To: to, Digest: entry.DigestOf(e, to, answer.Extents), Until: e.Horizon,
 				Writer: loadWriter, Chunks: []*catalog.NewChunk{{Chunk: chunk, End: chunk.Offset + chunk.Length}},
-			}}},
-			&catalog.Command{Kind: &catalog.Command_RepackReport{RepackReport: &catalog.RepackReport{
-				File: file, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion, Tail: to,
 			}}})
+			if fileQuery.From, fileQuery.Resume = to, false; !answer.More {
+				commands = append(commands, &catalog.Command{Kind: &catalog.Command_RepackReport{RepackReport: &catalog.RepackReport{
+					File: file, Round: e.Progress.Round, Marks: e.Progress.Marks, ContentVersion: e.ContentVersion, Tail: to,
+				}}})
+				break
+			}
+		}
 		return true
 	})
 	return commands
@@ -132,6 +137,10 @@ func appendTo(file uint64, round, n int, random *rand.Rand) *catalog.Command {
 	}}}
 }
 
+func openLease() *catalog.Command {
+	return &catalog.Command{Kind: &catalog.Command_Renew{Renew: &catalog.Renew{Lease: &catalog.Lease{Holder: loadWriter}, Ticket: new(uint64(0))}}}
+}
+
 // recordLoad returns each shard's log.
 func recordLoad(b *testing.B) (logs [loadShards][][]byte) {
 	replicas, store := openReplicas(b)
@@ -142,8 +151,7 @@ func recordLoad(b *testing.B) (logs [loadShards][][]byte) {
 		var batches [loadShards]catalog.Batch
 		for i, r := range replicas {
 			if round == 0 {
-				renew := &catalog.Renew{Lease: &catalog.Lease{Holder: loadWriter}, Ticket: new(uint64(0))}
-				batches[i].Commands = []*catalog.Command{{Kind: &catalog.Command_Renew{Renew: renew}}}
+				batches[i].Commands = []*catalog.Command{openLease()}
 			} else if (round+i)%repackRounds == 0 {
 				batches[i].Commands = r.repacks(round)
 			}
@@ -160,9 +168,11 @@ func recordLoad(b *testing.B) (logs [loadShards][][]byte) {
 	return logs
 }
 
-func usedCPU() time.Duration {
+func usedCPU() time.Duration { return usedCPUBy(syscall.RUSAGE_SELF) }
+
+func usedCPUBy(who int) time.Duration {
 	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	_ = syscall.Getrusage(who, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
