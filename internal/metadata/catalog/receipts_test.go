@@ -53,6 +53,31 @@ func TestOldReceiptsLeaveNothingBehind(t *testing.T) {
 	}
 }
 
+func TestTheIndexStaysSmallAndShallowUnderAnyLoad(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for name, keysAt := range map[string]func(time.Duration) int{
+		"steady":  func(time.Duration) int { return 50 },
+		"late":    func(at time.Duration) int { return 50 * min(int(at/(170*time.Second)), 1) },
+		"rising":  func(at time.Duration) int { return 1 + int(at/(10*time.Second)) },
+		"jumping": func(at time.Duration) int { return 1 + 80*min(int(at/(250*time.Second)), 1) },
+	} {
+		var x receiptIndex
+		keys, slots := 0, 0
+		for at := time.Duration(0); at < receiptsKeptAtMost; at += step {
+			for range keysAt(at) {
+				keys++
+				x.add(binary.AppendUvarint(nil, uint64(keys)), receiptPage{receiptPeriod(int64(at)), uint64(at / step)}, int64(at))
+			}
+		}
+		for _, l := range x.layers {
+			slots += len(l.slots)
+		}
+		if 4*slots > 5*keys || len(x.layers) > 16 {
+			t.Errorf("a %s load of %d keys takes %d bytes in %d layers", name, keys, 4*slots, len(x.layers))
+		}
+	}
+}
+
 // BenchmarkReceiptIndex looks new keys up and adds them, a log entry's worth at a time, in 16 indexes
 // that are as full as after a quarter of an hour at 60,000 appends a second.
 func BenchmarkReceiptIndex(b *testing.B) {
@@ -71,7 +96,7 @@ func BenchmarkReceiptIndex(b *testing.B) {
 			for range x.pages(keys[i][:]) {
 				continue
 			}
-			x.add(keys[i][:], page)
+			x.add(keys[i][:], page, int64(index)*int64(receiptPeriodLength)/entriesAPeriod)
 		}
 		if entries++; index%entriesAPeriod == 0 {
 			x.dropBefore(max(page.period, pastReceiptPeriods) - pastReceiptPeriods)
