@@ -10,12 +10,14 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/btree"
+
+	"fernhill.example/quarry/internal/base/hashindex"
 )
 
 const (
 	// blockBytes of values are allocated at once, so that the collector has few objects to visit.
 	blockBytes = 32 << 10
-	// keyOverheadBytes is what a key takes in the map and the tree.
+	// keyOverheadBytes is what a key takes in the index and the tree.
 	keyOverheadBytes = 64
 )
 
@@ -26,9 +28,9 @@ type layer struct {
 	bytes atomic.Int64
 
 	mu sync.Mutex
-	// These lead to each key's newest version, which keeps its place in versions. A key whose hash is taken has the next free one.
+	// These lead to each key's newest version, which keeps its place in versions.
 	// Most keys are never scanned, so each waits in unordered, under its kind, until a scan needs it in the tree.
-	byHash    map[uint64]int32
+	byHash    hashindex.Index
 	ordered   *btree.BTreeG[orderedKey]
 	unordered map[byte][]int32
 	kindAt    int
@@ -73,20 +75,22 @@ type deletedRange struct {
 func newLayer(kindAt int) *layer {
 	const degree = 16
 	return &layer{
-		byHash: map[uint64]int32{}, unordered: map[byte][]int32{}, kindAt: kindAt, writing: 1,
+		unordered: map[byte][]int32{}, kindAt: kindAt, writing: 1,
 		ordered: btree.NewG(degree, func(a, b orderedKey) bool { return bytes.Compare(a.key, b.key) < 0 }),
 	}
 }
 
 func (l *layer) size() int { return int(l.bytes.Load()) }
 
-// find returns the place of a key's newest version, or else the hash under which to file it.
-func (l *layer) find(key []byte) (newest int32, freeHash uint64, known bool) {
-	for hash := xxhash.Sum64(key); ; hash++ {
-		if newest, known = l.byHash[hash]; !known || bytes.Equal(l.versions[newest].key, key) {
-			return newest, hash, known
+// find returns the place of a key's newest version, and the key's hash.
+func (l *layer) find(key []byte) (newest int32, hash uint64, known bool) {
+	hash = xxhash.Sum64(key)
+	for slot := range l.byHash.Find(hash) {
+		if bytes.Equal(l.versions[slot.Place()].key, key) {
+			return int32(slot.Place()), hash, true
 		}
 	}
+	return 0, hash, false
 }
 
 // kindOf is zero for a key that is too short to have a kind.
@@ -115,14 +119,15 @@ func (l *layer) ascend(from, to []byte, visit func(newest int32) bool) {
 func (l *layer) write(key, value []byte, exists bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	newest, freeHash, known := l.find(key)
+	newest, hash, known := l.find(key)
 	if known {
 		l.replace(newest, value, exists)
 		return
 	}
 	both := append(append(l.allocate(len(key)+len(value)), key...), value...)
 	newest = l.addVersion(version{l.writing, both[:len(key):len(key)], both[len(key):], -1, exists})
-	l.byHash[freeHash], l.unordered[l.kindOf(key)] = newest, append(l.unordered[l.kindOf(key)], newest)
+	l.byHash.Add(hash, uint32(newest))
+	l.unordered[l.kindOf(key)] = append(l.unordered[l.kindOf(key)], newest)
 	l.bytes.Add(keyOverheadBytes)
 }
 

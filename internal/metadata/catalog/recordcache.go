@@ -2,10 +2,13 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
+	"fernhill.example/quarry/internal/base/hashindex"
 	"fernhill.example/quarry/internal/base/kv"
 )
 
@@ -39,17 +42,57 @@ func (c *RecordCache) ShareWith(replicas int) {
 }
 
 type generation struct {
-	// byHash may lead to another key with the same hash.
-	byHash map[uint64]cachedRecord
-	bytes  []byte
+	index hashindex.Index
+	bytes []byte
 }
 
-// cachedRecord says where a key and its value lie in their generation.
-type cachedRecord struct {
-	// since is a log index after which the record has not changed.
-	since                                   uint64
-	offset, keyBytes, valueBytes, roomBytes uint32
-	exists                                  bool
+// cachedRecord is the bytes of a generation from a record on. That has a header, its key, its value, and room for a longer value.
+// The header has the log index after which the record has not changed, and the lengths of the key, the value and the value's room.
+type cachedRecord []byte
+
+const headerBytes, absentLength = 8 + 3*4, math.MaxUint32
+
+func (r cachedRecord) since() uint64 { return binary.LittleEndian.Uint64(r) }
+func (r cachedRecord) key() []byte   { return r[headerBytes:][:binary.LittleEndian.Uint32(r[8:])] }
+func (r cachedRecord) room() int     { return int(binary.LittleEndian.Uint32(r[16:])) }
+
+func (r cachedRecord) value() (value []byte, exists bool) {
+	if length := binary.LittleEndian.Uint32(r[12:]); length != absentLength {
+		return r[headerBytes+len(r.key()):][:length], true
+	}
+	return nil, false
+}
+
+func (r cachedRecord) setValue(value []byte, exists bool, since uint64) {
+	length := uint32(absentLength)
+	if exists {
+		length = uint32(copy(r[headerBytes+len(r.key()):], value))
+	}
+	binary.LittleEndian.PutUint64(r, since)
+	binary.LittleEndian.PutUint32(r[12:], length)
+}
+
+// find returns a nil record if the generation lacks the key.
+func (g *generation) find(hash uint64, key []byte) (cachedRecord, hashindex.Slot) {
+	for slot := range g.index.Find(hash) {
+		if record := cachedRecord(g.bytes[slot.Place():]); bytes.Equal(record.key(), key) {
+			return record, slot
+		}
+	}
+	return nil, hashindex.Slot{}
+}
+
+// add doubles the generation's memory when it must, but not beyond what a full one needs.
+func (g *generation) add(key []byte, room, fullBytes int) (offset uint32) {
+	offset = uint32(len(g.bytes))
+	length := len(g.bytes) + headerBytes + len(key) + room
+	if length > cap(g.bytes) {
+		g.bytes = append(make([]byte, 0, max(min(2*length, fullBytes+leastGenerationBytes), length)), g.bytes...)
+	}
+	g.bytes = g.bytes[:length]
+	binary.LittleEndian.PutUint32(g.bytes[offset+8:], uint32(copy(g.bytes[offset+headerBytes:], key)))
+	binary.LittleEndian.PutUint32(g.bytes[offset+16:], uint32(room))
+	return offset
 }
 
 // cacheUser is a shard or one of its views. A nil one has no cache.
@@ -78,21 +121,19 @@ func (u *cacheUser) lookUp(key, buffer []byte) (value []byte, exists, known bool
 	c, hash := u.cache, xxhash.Sum64(key)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	from := &c.young
-	record, found := from.byHash[hash]
-	if !found {
-		from = &c.old
-		record, found = from.byHash[hash]
+	record, _ := c.young.find(hash, key)
+	isOld := record == nil
+	if isOld {
+		record, _ = c.old.find(hash, key)
 	}
-	stored := from.bytes[record.offset:][:record.keyBytes+record.valueBytes]
-	current := u.isShard || record.since <= u.index && u.index <= c.completeTo
-	if !found || !current || !bytes.Equal(stored[:record.keyBytes], key) {
+	if record == nil || !u.isShard && (record.since() > u.index || u.index > c.completeTo) {
 		return nil, false, false
 	}
-	if value = append(buffer, stored[record.keyBytes:]...); from == &c.old {
-		c.keep(hash, key, value, record.exists, record.since)
+	value, exists = record.value()
+	if value = append(buffer, value...); isOld {
+		c.keep(hash, key, value, exists, record.since())
 	}
-	return value, record.exists, true
+	return value, exists, true
 }
 
 // write notes what a key holds now. Only the shard knows that.
@@ -105,35 +146,23 @@ func (u *cacheUser) write(key, value []byte, exists bool) {
 }
 
 func (c *RecordCache) keep(hash uint64, key, value []byte, exists bool, since uint64) {
-	g, size := &c.young, len(key)+len(value)
-	if g.byHash == nil {
-		g.byHash = map[uint64]cachedRecord{}
+	g := &c.young
+	record, slot := g.find(hash, key)
+	if record == nil || len(value) > record.room() {
+		offset := g.add(key, len(value)*3/2, c.generationBytes) // An entry grows with each append.
+		if record == nil {
+			g.index.Add(hash, offset)
+		} else {
+			slot.Move(offset)
+		}
+		record = g.bytes[offset:]
 	}
-	record := g.byHash[hash]
-	if size > int(record.roomBytes) {
-		room := size + len(value)/2 // An entry grows with each append.
-		record.offset, record.roomBytes = uint32(len(g.bytes)), uint32(room)
-		g.extend(room, c.generationBytes)
-	}
-	record.since, record.keyBytes, record.valueBytes, record.exists = since, uint32(len(key)), uint32(len(value)), exists
-	g.byHash[hash] = record
-	copy(g.bytes[record.offset:], key)
-	copy(g.bytes[record.offset+record.keyBytes:], value)
-	if len(g.bytes) >= c.generationBytes {
-		if clear(c.old.byHash); cap(c.old.bytes) > c.generationBytes*3/2 {
+	if record.setValue(value, exists, since); len(g.bytes) >= c.generationBytes {
+		if c.old.index.Clear(); cap(c.old.bytes) > c.generationBytes*3/2 {
 			c.old = generation{}
 		}
-		c.young, c.old = generation{c.old.byHash, c.old.bytes[:0]}, c.young
+		c.young, c.old = generation{c.old.index, c.old.bytes[:0]}, c.young
 	}
-}
-
-// extend doubles its memory when it must, but not beyond what a full generation needs.
-func (g *generation) extend(room, fullBytes int) {
-	length := len(g.bytes) + room
-	if length > cap(g.bytes) {
-		g.bytes = append(make([]byte, 0, max(min(2*length, fullBytes+leastGenerationBytes), length)), g.bytes...)
-	}
-	g.bytes = g.bytes[:length]
 }
 
 func (c *RecordCache) complete(index uint64) {
