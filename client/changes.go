@@ -8,14 +8,14 @@ import (
 
 // ChangesPage is a part of the feed of changes. A file or a name may come more than once.
 type ChangesPage struct {
-	// Files are as they are now, which may be as they were at the first mark.
+	// Files are as they are now, which may be as they were at the first cursor.
 	Files []Counted `json:"files,omitempty"`
 	Gone  []Gone    `json:"gone,omitempty"`
 	// Names have the form bucket/key.
 	Names []string `json:"names,omitempty"`
-	// Next takes the place of the first mark for the following page. It is "" at the end.
+	// Next takes the place of the first cursor for the following page. It is "" at the end.
 	Next string `json:"next"`
-	// Stale means that the feed no longer reaches back to the mark. Only a [Client.Census] can then tell what has changed.
+	// Stale means that the feed no longer reaches back to the cursor. Only a [Client.Census] can then tell what has changed.
 	Stale bool `json:"stale,omitempty"`
 }
 
@@ -24,26 +24,26 @@ type Gone struct {
 	FileID uint64 `json:"file_id,string"`
 }
 
-// MarkChanges returns a mark in the feed of changes, behind all that has been committed. It needs the admin token, as does reading the feed.
-func (c *Client) MarkChanges(ctx context.Context) (string, error) {
+// ChangesCursor returns a cursor in the feed of changes, behind all that has been committed. It needs the admin token, as does reading the feed.
+func (c *Client) ChangesCursor(ctx context.Context) (string, error) {
 	r := c.adminRequest(http.MethodPost, "/v1/changes")
-	r.query = "mark"
-	answer, err := decode[struct{ Mark string }](ctx, c, r)
-	return answer.Mark, err
+	r.query = "cursor"
+	answer, err := decode[struct{ Cursor string }](ctx, c, r)
+	return answer.Cursor, err
 }
 
-// Changes returns a page of the files of all buckets that have changed or gone between two marks.
+// Changes returns a page of the files of all buckets that have changed or gone between two cursors.
 func (c *Client) Changes(ctx context.Context, from, to string) (ChangesPage, error) {
 	return c.readChanges(ctx, "", map[string]string{"from": from, "to": to})
 }
 
-// Takeovers returns a page of the names that have passed from one file to another since a mark, as by a rename.
+// Takeovers returns a page of the names that have passed from one file to another since a cursor, as by a rename.
 func (c *Client) Takeovers(ctx context.Context, from string) (ChangesPage, error) {
 	return c.readChanges(ctx, "takeovers", map[string]string{"from": from})
 }
 
-func (c *Client) readChanges(ctx context.Context, query string, marks map[string]string) (ChangesPage, error) {
-	body, err := json.Marshal(marks)
+func (c *Client) readChanges(ctx context.Context, query string, cursors map[string]string) (ChangesPage, error) {
+	body, err := json.Marshal(cursors)
 	if err != nil {
 		return ChangesPage{}, err
 	}

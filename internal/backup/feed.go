@@ -9,7 +9,7 @@ import (
 	"fernhill.example/quarry/client"
 )
 
-// feed asks the cluster what has changed between the last point's mark and this round's. It scans if the cluster no longer knows.
+// feed asks the cluster what has changed between the last point's cursor and this round's. It scans if the cluster no longer knows.
 type feed struct {
 	scan
 	from, to string
@@ -39,8 +39,8 @@ func (f feed) files(ctx context.Context, s *state) (changed []client.Counted, go
 	return slices.SortedFunc(maps.Values(differing), byID), slices.Sorted(maps.Keys(left)), nil
 }
 
-// names begins at the earlier mark, as the shards were not marked at one moment: one may have given a name up before its
-// mark, and another taken it after its own.
+// names begins at the earlier cursor, as the shards did not give their cursors at one moment: one may have given a name up before its
+// cursor, and another taken it after its own.
 func (f feed) names(ctx context.Context, visit func(name string, file uint64)) error {
 	for page := (client.ChangesPage{Next: f.from}); page.Next != ""; {
 		var err error

@@ -34,8 +34,8 @@ type header struct {
 	Buckets map[string]jsontext.Value `json:"buckets,omitempty"`
 	// Unread names the files whose bytes the cluster had lost. The point has their last good versions, if any.
 	Unread []string `json:"unread,omitempty"`
-	// Mark is where the next round goes on in the cluster's feed of changes. Without one, it looks at all files.
-	Mark string `json:"mark,omitempty"`
+	// Cursor is where the next round goes on in the cluster's feed of changes. Without one, it looks at all files.
+	Cursor string `json:"cursor,omitempty"`
 }
 
 // line is any other: a block, or news of a file.

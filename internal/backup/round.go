@@ -118,14 +118,14 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	if err := r.checkCluster(ctx); err != nil {
 		return Summary{}, err
 	}
-	mark, err := r.Client.MarkChanges(ctx)
+	cursor, err := r.Client.ChangesCursor(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
 	all := scan{r.Client, &r.scanned}
 	var source changes = all
-	if c.state.Mark != "" {
-		source = feed{all, c.state.Mark, mark}
+	if c.state.Cursor != "" {
+		source = feed{all, c.state.Cursor, cursor}
 	}
 	changed, gone, err := source.files(ctx, c.state)
 	if err != nil {
@@ -150,19 +150,19 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	listed, err := r.settleNames(ctx, source)
 	if err == nil && len(r.unread) > 0 {
 		// The feed has no names for those files, and would not bring them up again.
-		if mark = ""; source != changes(all) {
+		if cursor = ""; source != changes(all) {
 			listed, err = r.settleNames(ctx, all)
 		}
 	}
 	if err != nil {
 		return Summary{}, err
 	}
-	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Unread: r.unreadNames(listed), Mark: mark}
+	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Unread: r.unreadNames(listed), Cursor: cursor}
 	if h.Buckets, err = r.buckets(ctx); err == nil {
 		err = r.checkCluster(ctx)
 	}
 	if err == nil && r.SkipIdle && c.head.kind == pointKind && len(c.pending.text) == 0 && h.sameAs(c.state.header) {
-		c.state.Mark, err = mark, c.check(ctx, c.head)
+		c.state.Cursor, err = cursor, c.check(ctx, c.head)
 	} else if err == nil {
 		if err = c.save(ctx, pointKind, h); err == nil {
 			if err := c.summarize(ctx); err != nil && ctx.Err() == nil {

@@ -55,16 +55,16 @@ func TestOnlyTheFirstRoundLooksAtEveryFile(t *testing.T) {
 	}
 }
 
-func TestTheFeedRefusesWhatIsNoMark(t *testing.T) {
+func TestTheFeedRefusesWhatIsNoCursor(t *testing.T) {
 	c, _ := begin(t)
-	mark, err := c.MarkChanges(t.Context())
+	cursor, err := c.ChangesCursor(t.Context())
 	must(t, err)
-	for _, bad := range []string{"", "?", mark + ".1", "1", "-1.1.1.1"} {
-		if _, err := c.Changes(t.Context(), bad, mark); !errors.Is(err, client.ErrBadRequest) {
+	for _, bad := range []string{"", "?", cursor + ".1", "1", "-1.1.1.1"} {
+		if _, err := c.Changes(t.Context(), bad, cursor); !errors.Is(err, client.ErrBadRequest) {
 			t.Errorf("from %q: %v", bad, err)
 		}
 	}
-	if page, err := c.Changes(t.Context(), "zzzzzzzzzzz.1.1.1", mark); err != nil || !page.Stale {
-		t.Errorf("from a mark that was never given: %+v, %v", page, err)
+	if page, err := c.Changes(t.Context(), "zzzzzzzzzzz.1.1.1", cursor); err != nil || !page.Stale {
+		t.Errorf("from a cursor that was never given: %+v, %v", page, err)
 	}
 }

@@ -1177,7 +1177,7 @@ type Entry struct {
 	ModifiedDoubt int64 `protobuf:"varint,121,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
 	// The version at which the file last became shorter. Only that can give an offset another time.
 	CutVersion uint64 `protobuf:"varint,230,opt,name=cut_version,json=cutVersion,proto3" json:"cut_version,omitempty"`
-	// The mark behind which the shard's feed of changes has the file already.
+	// The cursor behind which the shard's feed of changes has the file already.
 	NotedSince    uint64 `protobuf:"varint,220,opt,name=noted_since,json=notedSince,proto3" json:"noted_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

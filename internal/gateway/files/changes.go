@@ -8,50 +8,50 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// Mark has a place in each shard's feed of changes.
-type Mark []uint64
+// Cursor has a place in each shard's feed of changes.
+type Cursor []uint64
 
 // Changes is a page of the feeds.
 type Changes struct {
 	Files []*catalog.Counted
 	Gone  []uint64
 	Names []string
-	// Next takes the place of the first mark for the following page. It is nil on the last.
-	Next Mark
-	// Stale is set, and nothing else, if some feed no longer reaches back to the mark.
+	// Next takes the place of the first cursor for the following page. It is nil on the last.
+	Next Cursor
+	// Stale is set, and nothing else, if some feed no longer reaches back to the cursor.
 	Stale bool
 }
 
-// MarkChanges returns a mark that lies behind all that was committed before the call, and before all that begins after it.
-func (s *Service) MarkChanges(ctx context.Context) (mark Mark, _ error) {
-	results, err := s.meta.DoEverywhere(ctx, catalog.MarkFeedCommand())
+// ChangesCursor returns a cursor that lies behind all that was committed before the call, and before all that begins after it.
+func (s *Service) ChangesCursor(ctx context.Context) (cursor Cursor, _ error) {
+	results, err := s.meta.DoEverywhere(ctx, catalog.FeedCursorCommand())
 	if err != nil {
 		return nil, err
 	}
 	for _, result := range results {
-		mark = append(mark, result.FeedMark)
+		cursor = append(cursor, result.FeedCursor)
 	}
-	return mark, nil
+	return cursor, nil
 }
 
-// ChangedFiles returns the files that have changed between two marks, as they are now.
-func (s *Service) ChangedFiles(ctx context.Context, from, to Mark) (Changes, error) {
+// ChangedFiles returns the files that have changed between two cursors, as they are now.
+func (s *Service) ChangedFiles(ctx context.Context, from, to Cursor) (Changes, error) {
 	if len(to) != s.meta.Shards() {
-		return Changes{}, errOtherMark
+		return Changes{}, errOtherCursor
 	}
 	return s.readChanges(ctx, from, func(i int) *catalog.Changes { return &catalog.Changes{To: to[i]} })
 }
 
-// Takeovers returns the names that have passed from one file to another since a mark.
-func (s *Service) Takeovers(ctx context.Context, from Mark) (Changes, error) {
+// Takeovers returns the names that have passed from one file to another since a cursor.
+func (s *Service) Takeovers(ctx context.Context, from Cursor) (Changes, error) {
 	return s.readChanges(ctx, from, func(int) *catalog.Changes { return &catalog.Changes{Takeovers: true} })
 }
 
-var errOtherMark = fmt.Errorf("%w: a mark must be one that this cluster has given", ErrInvalid)
+var errOtherCursor = fmt.Errorf("%w: a cursor must be one that this cluster has given", ErrInvalid)
 
-func (s *Service) readChanges(ctx context.Context, from Mark, queryFor func(i int) *catalog.Changes) (page Changes, _ error) {
+func (s *Service) readChanges(ctx context.Context, from Cursor, queryFor func(i int) *catalog.Changes) (page Changes, _ error) {
 	if len(from) != s.meta.Shards() {
-		return page, errOtherMark
+		return page, errOtherCursor
 	}
 	permit, err := s.lister.listings.Acquire(ctx, flowKeyOf(ctx), listingWeight(MaxListed))
 	if err != nil {
@@ -68,7 +68,7 @@ func (s *Service) readChanges(ctx context.Context, from Mark, queryFor func(i in
 			}
 			query.From = next[i]
 			answer, err := s.meta.Ask(ctx, uint32(i+1), query.CloneVT().Query())
-			if err != nil || answer.StaleMark {
+			if err != nil || answer.StaleCursor {
 				return Changes{Stale: err == nil}, err
 			}
 			page.Files, page.Gone = append(page.Files, answer.Counted...), append(page.Gone, answer.Deleted...)

@@ -10,34 +10,34 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
-// A mark is its places in base 36, with dots between them. maxMarksBytes has room for two of the most shards.
-const markBase, maxMarksBytes = 36, 128 << 10
+// A cursor is its places in base 36, with dots between them. maxCursorsBytes has room for two of the most shards.
+const cursorBase, maxCursorsBytes = 36, 128 << 10
 
-func formatMark(mark files.Mark) string {
-	places := make([]string, len(mark))
-	for i, place := range mark {
-		places[i] = strconv.FormatUint(place, markBase)
+func formatCursor(cursor files.Cursor) string {
+	places := make([]string, len(cursor))
+	for i, place := range cursor {
+		places[i] = strconv.FormatUint(place, cursorBase)
 	}
 	return strings.Join(places, ".")
 }
 
-func parseMark(field, text string) (mark files.Mark, _ error) {
+func parseCursor(field, text string) (cursor files.Cursor, _ error) {
 	for digits := range strings.SplitSeq(text, ".") {
-		place, err := strconv.ParseUint(digits, markBase, 64)
+		place, err := strconv.ParseUint(digits, cursorBase, 64)
 		if err != nil {
-			return nil, invalid(`%s must be the "mark" or the "next" of an earlier answer, not %.80q`, field, text)
+			return nil, invalid(`%s must be the "cursor" or the "next" of an earlier answer, not %.80q`, field, text)
 		}
-		mark = append(mark, place)
+		cursor = append(cursor, place)
 	}
-	return mark, nil
+	return cursor, nil
 }
 
-func (x *exchange) markChanges() error {
-	mark, err := x.Files.MarkChanges(x.ctx)
+func (x *exchange) changesCursor() error {
+	cursor, err := x.Files.ChangesCursor(x.ctx)
 	if err != nil {
 		return err
 	}
-	return x.answerJSON(http.StatusOK, map[string]string{"mark": formatMark(mark)})
+	return x.answerJSON(http.StatusOK, map[string]string{"cursor": formatCursor(cursor)})
 }
 
 func (x *exchange) changedFiles() error {
@@ -45,11 +45,11 @@ func (x *exchange) changedFiles() error {
 		From string `json:"from"`
 		To   string `json:"to"`
 	}
-	if err := x.readJSON(&request, maxMarksBytes); err != nil {
+	if err := x.readJSON(&request, maxCursorsBytes); err != nil {
 		return err
 	}
-	from, fromErr := parseMark("from", request.From)
-	to, toErr := parseMark("to", request.To)
+	from, fromErr := parseCursor("from", request.From)
+	to, toErr := parseCursor("to", request.To)
 	if err := cmp.Or(fromErr, toErr); err != nil {
 		return err
 	}
@@ -60,10 +60,10 @@ func (x *exchange) takeovers() error {
 	var request struct {
 		From string `json:"from"`
 	}
-	if err := x.readJSON(&request, maxMarksBytes); err != nil {
+	if err := x.readJSON(&request, maxCursorsBytes); err != nil {
 		return err
 	}
-	from, err := parseMark("from", request.From)
+	from, err := parseCursor("from", request.From)
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (x *exchange) answerChanges(changes files.Changes, err error) error {
 	if err != nil {
 		return err
 	}
-	page := client.ChangesPage{Files: countedFiles(changes.Files), Names: changes.Names, Next: formatMark(changes.Next), Stale: changes.Stale}
+	page := client.ChangesPage{Files: countedFiles(changes.Files), Names: changes.Names, Next: formatCursor(changes.Next), Stale: changes.Stale}
 	for _, file := range changes.Gone {
 		page.Gone = append(page.Gone, client.Gone{FileID: file})
 	}

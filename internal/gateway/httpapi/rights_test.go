@@ -65,7 +65,7 @@ var attempts = []attempt{
 	{"report_backup", "PUT /v1/backups/any", `{"target": "t", "lag_seconds": 1, "overdue_after_seconds": 60}`, "", "cluster", ""},
 	{"forget_backup", "DELETE /v1/backups/any", "", "", "cluster", ""},
 	{"access", "GET /v1/access", "", "", "read", ""},
-	{"changes", "POST /v1/changes?mark", "", "", "cluster", ""},
+	{"changes", "POST /v1/changes?cursor", "", "", "cluster", ""},
 	{"census", "GET /v1/census", "", "", "cluster", ""},
 	{"create_bucket", "PUT /v1/buckets/{A}", "", "", "admin", "{A}"},
 	{"create_bucket", "PUT /v1/buckets/{B}", `{"rules": [{"prefix": "other", "ttl_seconds": 1}]}`, "", "admin", "{B}"},

@@ -60,7 +60,7 @@ var routes = map[string][]route{
 	"/v1/changes": {
 		{"changes", "POST", "", nil, runsTheCluster, (*exchange).changedFiles},
 		{"changes", "POST", "takeovers", nil, runsTheCluster, (*exchange).takeovers},
-		{"changes", "POST", "mark", nil, runsTheCluster, (*exchange).markChanges},
+		{"changes", "POST", "cursor", nil, runsTheCluster, (*exchange).changesCursor},
 	},
 	"/v1/census": {
 		{"census", "GET", "", []string{"after"}, runsTheCluster, (*exchange).census},

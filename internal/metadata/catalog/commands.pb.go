@@ -366,7 +366,7 @@ type Command struct {
 	//	*Command_GiveUpRules
 	//	*Command_ContinueEdit
 	//	*Command_NoteBackup
-	//	*Command_MarkFeed
+	//	*Command_NewCursor
 	//	*Command_AdoptVersion
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -860,10 +860,10 @@ func (x *Command) GetNoteBackup() *NoteBackup {
 	return nil
 }
 
-func (x *Command) GetMarkFeed() bool {
+func (x *Command) GetNewCursor() bool {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_MarkFeed); ok {
-			return x.MarkFeed
+		if x, ok := x.Kind.(*Command_NewCursor); ok {
+			return x.NewCursor
 		}
 	}
 	return false
@@ -1096,9 +1096,9 @@ type Command_NoteBackup struct {
 	NoteBackup *NoteBackup `protobuf:"bytes,210,opt,name=note_backup,json=noteBackup,proto3,oneof"`
 }
 
-type Command_MarkFeed struct {
-	// Sets a mark in the feed of changes (feed.go).
-	MarkFeed bool `protobuf:"varint,220,opt,name=mark_feed,json=markFeed,proto3,oneof"`
+type Command_NewCursor struct {
+	// Asks for a cursor in the feed of changes (feed.go).
+	NewCursor bool `protobuf:"varint,220,opt,name=new_cursor,json=newCursor,proto3,oneof"`
 }
 
 type Command_AdoptVersion struct {
@@ -1206,7 +1206,7 @@ func (*Command_ContinueEdit) isCommand_Kind() {}
 
 func (*Command_NoteBackup) isCommand_Kind() {}
 
-func (*Command_MarkFeed) isCommand_Kind() {}
+func (*Command_NewCursor) isCommand_Kind() {}
 
 func (*Command_AdoptVersion) isCommand_Kind() {}
 
@@ -4425,8 +4425,8 @@ type Result struct {
 	// With TIMES_WANTED: the file whose times to look up, and up to which offset.
 	TimesFile uint64 `protobuf:"varint,230,opt,name=times_file,json=timesFile,proto3" json:"times_file,omitempty"`
 	TimesTo   int64  `protobuf:"varint,231,opt,name=times_to,json=timesTo,proto3" json:"times_to,omitempty"`
-	// To mark_feed.
-	FeedMark      uint64 `protobuf:"varint,220,opt,name=feed_mark,json=feedMark,proto3" json:"feed_mark,omitempty"`
+	// To new_cursor.
+	FeedCursor    uint64 `protobuf:"varint,220,opt,name=feed_cursor,json=feedCursor,proto3" json:"feed_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4636,9 +4636,9 @@ func (x *Result) GetTimesTo() int64 {
 	return 0
 }
 
-func (x *Result) GetFeedMark() uint64 {
+func (x *Result) GetFeedCursor() uint64 {
 	if x != nil {
-		return x.FeedMark
+		return x.FeedCursor
 	}
 	return 0
 }
@@ -4785,7 +4785,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xb8\x15\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xba\x15\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x123\n" +
 	"\aappends\x18= \x01(\v2\x17.quarry.catalog.AppendsH\x00R\aappends\x120\n" +
@@ -4849,8 +4849,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rgive_up_rules\x18x \x01(\x04H\x00R\vgiveUpRules\x12%\n" +
 	"\rcontinue_edit\x18- \x01(\x04H\x00R\fcontinueEdit\x12>\n" +
 	"\vnote_backup\x18\xd2\x01 \x01(\v2\x1a.quarry.catalog.NoteBackupH\x00R\n" +
-	"noteBackup\x12\x1e\n" +
-	"\tmark_feed\x18\xdc\x01 \x01(\bH\x00R\bmarkFeed\x12&\n" +
+	"noteBackup\x12 \n" +
+	"\n" +
+	"new_cursor\x18\xdc\x01 \x01(\bH\x00R\tnewCursor\x12&\n" +
 	"\radopt_version\x18\xc8\x01 \x01(\rH\x00R\fadoptVersionB\x06\n" +
 	"\x04kind\"k\n" +
 	"\n" +
@@ -5137,7 +5138,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xfd\a\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x81\b\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -5169,8 +5170,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\tmay_yield\x18\xbe\x01 \x01(\bR\bmayYield\x12\x1e\n" +
 	"\n" +
 	"times_file\x18\xe6\x01 \x01(\x04R\ttimesFile\x12\x1a\n" +
-	"\btimes_to\x18\xe7\x01 \x01(\x03R\atimesTo\x12\x1c\n" +
-	"\tfeed_mark\x18\xdc\x01 \x01(\x04R\bfeedMark\"d\n" +
+	"\btimes_to\x18\xe7\x01 \x01(\x03R\atimesTo\x12 \n" +
+	"\vfeed_cursor\x18\xdc\x01 \x01(\x04R\n" +
+	"feedCursor\"d\n" +
 	"\x05Rival\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x03R\x04mark\x12\x1f\n" +
@@ -5469,7 +5471,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_GiveUpRules)(nil),
 		(*Command_ContinueEdit)(nil),
 		(*Command_NoteBackup)(nil),
-		(*Command_MarkFeed)(nil),
+		(*Command_NewCursor)(nil),
 		(*Command_AdoptVersion)(nil),
 	}
 	file_internal_metadata_catalog_commands_proto_msgTypes[24].OneofWrappers = []any{}

@@ -521,12 +521,12 @@ func (m *Command_NoteBackup) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_MarkFeed) CloneVT() isCommand_Kind {
+func (m *Command_NewCursor) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_MarkFeed)(nil)
+		return (*Command_NewCursor)(nil)
 	}
-	r := new(Command_MarkFeed)
-	r.MarkFeed = m.MarkFeed
+	r := new(Command_NewCursor)
+	r.NewCursor = m.NewCursor
 	return r
 }
 
@@ -1510,7 +1510,7 @@ func (m *Result) CloneVT() *Result {
 	r.MayYield = m.MayYield
 	r.TimesFile = m.TimesFile
 	r.TimesTo = m.TimesTo
-	r.FeedMark = m.FeedMark
+	r.FeedCursor = m.FeedCursor
 	if rhs := m.Writes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Arrivals }); ok {
 			r.Writes = vtpb.CloneVT()
@@ -2798,8 +2798,8 @@ func (this *Command_NoteBackup) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
-func (this *Command_MarkFeed) EqualVT(thatIface isCommand_Kind) bool {
-	that, ok := thatIface.(*Command_MarkFeed)
+func (this *Command_NewCursor) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_NewCursor)
 	if !ok {
 		return false
 	}
@@ -2809,7 +2809,7 @@ func (this *Command_MarkFeed) EqualVT(thatIface isCommand_Kind) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if this.MarkFeed != that.MarkFeed {
+	if this.NewCursor != that.NewCursor {
 		return false
 	}
 	return true
@@ -4244,7 +4244,7 @@ func (this *Result) EqualVT(that *Result) bool {
 	if this.MayYield != that.MayYield {
 		return false
 	}
-	if this.FeedMark != that.FeedMark {
+	if this.FeedCursor != that.FeedCursor {
 		return false
 	}
 	if this.TimesFile != that.TimesFile {
@@ -5561,15 +5561,15 @@ func (m *Command_NoteBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_MarkFeed) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_NewCursor) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_MarkFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_NewCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	i--
-	if m.MarkFeed {
+	if m.NewCursor {
 		dAtA[i] = 1
 	} else {
 		dAtA[i] = 0
@@ -8586,8 +8586,8 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.FeedMark != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedMark))
+	if m.FeedCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedCursor))
 		i--
 		dAtA[i] = 0xd
 		i--
@@ -9636,7 +9636,7 @@ func (m *Command_NoteBackup) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_MarkFeed) SizeVT() (n int) {
+func (m *Command_NewCursor) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -10873,8 +10873,8 @@ func (m *Result) SizeVT() (n int) {
 	if m.MayYield {
 		n += 3
 	}
-	if m.FeedMark != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedMark))
+	if m.FeedCursor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedCursor))
 	}
 	if m.TimesFile != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimesFile))
@@ -12858,7 +12858,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 220:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MarkFeed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NewCursor", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -12876,7 +12876,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			b := bool(v != 0)
-			m.Kind = &Command_MarkFeed{MarkFeed: b}
+			m.Kind = &Command_NewCursor{NewCursor: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20584,9 +20584,9 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			m.MayYield = bool(v != 0)
 		case 220:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FeedMark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedCursor", wireType)
 			}
-			m.FeedMark = 0
+			m.FeedCursor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -20596,7 +20596,7 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FeedMark |= uint64(b&0x7F) << shift
+				m.FeedCursor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22841,7 +22841,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 220:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MarkFeed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NewCursor", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -22859,7 +22859,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			b := bool(v != 0)
-			m.Kind = &Command_MarkFeed{MarkFeed: b}
+			m.Kind = &Command_NewCursor{NewCursor: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30603,9 +30603,9 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.MayYield = bool(v != 0)
 		case 220:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FeedMark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedCursor", wireType)
 			}
-			m.FeedMark = 0
+			m.FeedCursor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -30615,7 +30615,7 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FeedMark |= uint64(b&0x7F) << shift
+				m.FeedCursor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

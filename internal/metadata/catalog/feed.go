@@ -6,32 +6,32 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-// The change feed tells a backup which files have changed between two marks, so that it need not look at all of them.
-// A file is noted at its first change after the latest mark, and costs nothing more until the next. A shard that was never marked notes nothing.
+// The change feed tells a backup which files have changed between two cursors, so that it need not look at all of them.
+// A file is noted at its first change after the latest cursor, and costs nothing more until the next. A shard that never gave a cursor notes nothing.
 //
-// The feed keeps nothing for any one reader. It drops notes once a census would be quicker than reading them, and then calls their marks stale.
+// The feed keeps nothing for any one reader. It drops notes once a census would be quicker than reading them, and then calls their cursors stale.
 const notesPerFile, fewestKeptNotes = 4, 1 << 16
 
 // changeFeed keeps the notes. Each has a place, which no other note of the shard ever has, in any timeline.
 type changeFeed struct{ *core }
 
-func (f changeFeed) running() bool { return f.summary.Feed.GetMark() != 0 }
+func (f changeFeed) running() bool { return f.summary.Feed.GetCursor() != 0 }
 
-// mark returns a place that all earlier changes lie before, and all later ones at or behind.
-func (f changeFeed) mark() uint64 {
+// cursor returns a place that all earlier changes lie before, and all later ones at or behind.
+func (f changeFeed) cursor() uint64 {
 	if !f.running() {
 		first := max(f.summary.Feed.GetNext(), f.summary.Floor) + 1
 		f.summary.Feed = &Feed{First: first, Next: first}
 	}
-	f.summary.Feed.Mark = f.summary.Feed.Next
-	return f.summary.Feed.Mark
+	f.summary.Feed.Cursor = f.summary.Feed.Next
+	return f.summary.Feed.Cursor
 }
 
-// end makes all marks stale. It is for changes that touch any number of files, and visit none.
+// end makes all cursors stale. It is for changes that touch any number of files, and visit none.
 func (f changeFeed) end() {
 	if f.running() {
 		f.dropBefore(f.summary.Feed.Next)
-		f.summary.Feed.Mark = 0
+		f.summary.Feed.Cursor = 0
 	}
 }
 
@@ -49,7 +49,7 @@ func (f changeFeed) add(to space, note []byte) {
 	feed, kept := f.summary.Feed, uint64(max(notesPerFile*f.summary.Files, fewestKeptNotes))
 	f.w.Set(to.key(feed.Next), note)
 	switch feed.Next++; {
-	case feed.Next-feed.Mark > kept: // Its readers have gone.
+	case feed.Next-feed.Cursor > kept: // Its readers have gone.
 		f.end()
 	case feed.Next-feed.First > kept+kept/4:
 		f.dropBefore(feed.Next - kept)
@@ -60,12 +60,12 @@ func (f changeFeed) addFile(file uint64) { f.add(changedFileSpace, binary.Append
 
 // noteFile takes the entry that a file had, and the one that it gets. Either may be nil, and they may be the same.
 func (f changeFeed) noteFile(file uint64, before, after *entry.Entry) {
-	mark := f.summary.Feed.GetMark()
-	if before.GetNotedSince() < mark {
+	cursor := f.summary.Feed.GetCursor()
+	if before.GetNotedSince() < cursor {
 		f.addFile(file)
 	}
 	if after != nil {
-		after.NotedSince = mark
+		after.NotedSince = cursor
 	}
 }
 
@@ -80,21 +80,21 @@ func (f changeFeed) has(place uint64) bool {
 	return f.running() && f.summary.Feed.First <= place && place <= f.summary.Feed.Next
 }
 
-// MarkFeedCommand asks a shard for a mark.
-func MarkFeedCommand() *Command { return &Command{Kind: &Command_MarkFeed{true}} }
+// FeedCursorCommand asks a shard for a cursor.
+func FeedCursorCommand() *Command { return &Command{Kind: &Command_NewCursor{true}} }
 
-func (s *Shard) markFeed() *Result {
+func (s *Shard) newCursor() *Result {
 	for _, key := range s.entries.dueExpiries(s.summary.Now, min(MaxListPage, s.allowance())) { // No sweep has removed these yet.
 		s.feed.addFile(number(key, 1))
 		s.charge(1)
 	}
-	return &Result{FeedMark: s.feed.mark()}
+	return &Result{FeedCursor: s.feed.cursor()}
 }
 
 // changes returns a page of the feed.
 func (v *View) changes(q *Changes) *Answer {
 	if !v.feed.has(q.GetFrom()) || !q.Takeovers && !v.feed.has(q.To) {
-		return &Answer{StaleMark: true}
+		return &Answer{StaleCursor: true}
 	}
 	page, of, to := censusPage{View: v, answer: &Answer{}}, changedFileSpace, q.To
 	if q.Takeovers {

@@ -12,12 +12,12 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-func (h *harness) mark() uint64 { return h.apply(MarkFeedCommand())[0].FeedMark }
+func (h *harness) cursor() uint64 { return h.apply(FeedCursorCommand())[0].FeedCursor }
 
 // feedReader is a backup of what a census shows.
 type feedReader struct {
-	mark  uint64
-	files map[uint64]*Counted
+	cursor uint64
+	files  map[uint64]*Counted
 }
 
 func (h *harness) census() map[uint64]*Counted {
@@ -30,10 +30,10 @@ func (h *harness) census() map[uint64]*Counted {
 
 // catchUp returns how many notes it has read, or -1 if it needed a census.
 func (r *feedReader) catchUp(h *harness) (notes int) {
-	query := &Changes{From: r.mark, To: h.mark()}
-	for r.mark = query.To; ; {
+	query := &Changes{From: r.cursor, To: h.cursor()}
+	for r.cursor = query.To; ; {
 		a := h.view().Ask(query.Query())
-		if a.StaleMark {
+		if a.StaleCursor {
 			r.files = h.census()
 			return -1
 		}
@@ -73,7 +73,7 @@ func TestReadersOfTheFeedAgreeWithACensus(t *testing.T) {
 		read := func(t *rapid.T) {
 			i := rapid.IntRange(0, 1).Draw(t, "reader")
 			if readers[i].catchUp(h) < 0 && !mayScan[i] {
-				t.Fatal("the mark is stale without a reason")
+				t.Fatal("the cursor is stale without a reason")
 			}
 			files, v := maps.Clone(readers[i].files), h.view()
 			maps.DeleteFunc(files, func(file uint64, _ *Counted) bool { return v.entries.get(file) != v.entries.live(file) }) // It awaits a sweep.
@@ -117,13 +117,13 @@ func TestTheFeedHasOneNoteForManyAppendsAndNoneForARepack(t *testing.T) {
 
 func TestTheFeedNamesWhatARenameTookOver(t *testing.T) {
 	h := newHarness(time.Minute)
-	mark := h.mark()
+	cursor := h.cursor()
 	for _, name := range []string{"old", "new", "deleted"} {
 		h.change(&Change{Verb: Verb_VERB_PUT, Target: &Target{Name: name}})
 	}
 	h.change(&Change{Verb: Verb_VERB_DELETE, Target: &Target{Name: "deleted"}})
 	h.change(&Change{Verb: Verb_VERB_RENAME, Target: &Target{Name: "new"}, Destination: "old"})
-	if a := h.ask(&Query_Changes{&Changes{From: mark, Takeovers: true}}); !slices.EqualFunc(a.Listed, []*Listed{{Name: "old"}}, (*Listed).EqualVT) {
+	if a := h.ask(&Query_Changes{&Changes{From: cursor, Takeovers: true}}); !slices.EqualFunc(a.Listed, []*Listed{{Name: "old"}}, (*Listed).EqualVT) {
 		t.Errorf("got %v", a)
 	}
 }
@@ -165,17 +165,17 @@ func TestTheFeedIsBounded(t *testing.T) {
 	}
 }
 
-func TestNoMarkOutlivesItsTimeline(t *testing.T) {
+func TestNoCursorOutlivesItsTimeline(t *testing.T) {
 	h, reader := newHarness(time.Minute), feedReader{}
 	reader.catchUp(h)
-	lost := feedReader{mark: reader.mark + 5} // A part of the log that is gone has given this one.
+	lost := feedReader{cursor: reader.cursor + 5} // A part of the log that is gone has given this one.
 	batch := h.store.NewBatch()
 	h.shard.Resume(batch, 1000)
 	h.shard.Flush(batch)
 	batch.Commit()
-	h.mark()
+	h.cursor()
 	h.makeEmptyFiles(10)
 	if reader.catchUp(h) >= 0 || lost.catchUp(h) >= 0 {
-		t.Error("a mark of the old timeline is still good")
+		t.Error("a cursor of the old timeline is still good")
 	}
 }

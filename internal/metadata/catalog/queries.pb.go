@@ -1259,7 +1259,7 @@ type Answer struct {
 	Counted  []*Counted `protobuf:"bytes,201,rep,name=counted,proto3" json:"counted,omitempty"`
 	Founding uint64     `protobuf:"fixed64,202,opt,name=founding,proto3" json:"founding,omitempty"`
 	// To Changes: the feed does not have those places.
-	StaleMark     bool `protobuf:"varint,220,opt,name=stale_mark,json=staleMark,proto3" json:"stale_mark,omitempty"`
+	StaleCursor   bool `protobuf:"varint,220,opt,name=stale_cursor,json=staleCursor,proto3" json:"stale_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1532,9 +1532,9 @@ func (x *Answer) GetFounding() uint64 {
 	return 0
 }
 
-func (x *Answer) GetStaleMark() bool {
+func (x *Answer) GetStaleCursor() bool {
 	if x != nil {
-		return x.StaleMark
+		return x.StaleCursor
 	}
 	return false
 }
@@ -1944,7 +1944,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x05Owner\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
-	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\xd0\n" +
+	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\xd4\n" +
 	"\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
@@ -1984,9 +1984,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x10inventory_digest\x18\x1e \x01(\v2\x1f.quarry.catalog.InventoryDigestR\x0finventoryDigest\x12<\n" +
 	"\vdescription\x18\xc8\x01 \x01(\v2\x19.quarry.entry.DescriptionR\vdescription\x122\n" +
 	"\acounted\x18\xc9\x01 \x03(\v2\x17.quarry.catalog.CountedR\acounted\x12\x1b\n" +
-	"\bfounding\x18\xca\x01 \x01(\x06R\bfounding\x12\x1e\n" +
-	"\n" +
-	"stale_mark\x18\xdc\x01 \x01(\bR\tstaleMark\"\x91\x01\n" +
+	"\bfounding\x18\xca\x01 \x01(\x06R\bfounding\x12\"\n" +
+	"\fstale_cursor\x18\xdc\x01 \x01(\bR\vstaleCursor\"\x91\x01\n" +
 	"\aCounted\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x12\n" +

@@ -520,7 +520,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Deferred = m.Deferred
 	r.InventoryDigest = m.InventoryDigest.CloneVT()
 	r.Founding = m.Founding
-	r.StaleMark = m.StaleMark
+	r.StaleCursor = m.StaleCursor
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*entry.Extent, len(rhs))
 		for k, v := range rhs {
@@ -1978,7 +1978,7 @@ func (this *Answer) EqualVT(that *Answer) bool {
 	if this.Founding != that.Founding {
 		return false
 	}
-	if this.StaleMark != that.StaleMark {
+	if this.StaleCursor != that.StaleCursor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3489,9 +3489,9 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StaleMark {
+	if m.StaleCursor {
 		i--
-		if m.StaleMark {
+		if m.StaleCursor {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -4992,7 +4992,7 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Founding != 0 {
 		n += 10
 	}
-	if m.StaleMark {
+	if m.StaleCursor {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8960,7 +8960,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 220:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StaleMark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleCursor", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8977,7 +8977,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.StaleMark = bool(v != 0)
+			m.StaleCursor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13622,7 +13622,7 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 220:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StaleMark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleCursor", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -13639,7 +13639,7 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.StaleMark = bool(v != 0)
+			m.StaleCursor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -487,8 +487,8 @@ type Feed struct {
 	// Its notes have the places in [first, next).
 	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Next  uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	// The latest mark. While it is zero, nothing is noted.
-	Mark          uint64 `protobuf:"varint,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The latest cursor. While it is zero, nothing is noted.
+	Cursor        uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,9 +537,9 @@ func (x *Feed) GetNext() uint64 {
 	return 0
 }
 
-func (x *Feed) GetMark() uint64 {
+func (x *Feed) GetCursor() uint64 {
 	if x != nil {
-		return x.Mark
+		return x.Cursor
 	}
 	return 0
 }
@@ -2862,11 +2862,11 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\abackups\x18\xd2\x01 \x03(\v2\x16.quarry.catalog.BackupR\abackups\x12(\n" +
 	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0ftimes_kept_from\x18\xe6\x01 \x01(\x03R\rtimesKeptFrom\x12)\n" +
-	"\x04feed\x18\xdc\x01 \x01(\v2\x14.quarry.catalog.FeedR\x04feed\"D\n" +
+	"\x04feed\x18\xdc\x01 \x01(\v2\x14.quarry.catalog.FeedR\x04feed\"H\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04mark\x18\x03 \x01(\x04R\x04mark\"o\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"o\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x18\n" +
