@@ -32,7 +32,7 @@ const (
 	distanceMask = 1<<distanceBits - 1
 
 	fewestSlots = 1 << 12
-	mostSlots   = 1 << 21
+	mostSlots   = 1 << 22
 	// A layer is made to be filled to plannedPercent, and takes no more than mostPercent.
 	plannedPercent, mostPercent = 89, 94
 	// mostGrowth keeps a short burst from taking the room for a whole period at its rate.

@@ -86,6 +86,14 @@ func (b *replicaBuffer) drain(closeBatch func()) {
 	b.Drain()
 }
 
+// startDrainIfFull spares a hot group the wait for its turn among the followers' runs, during which it could become overfull.
+func (b *replicaBuffer) startDrainIfFull() {
+	if b.Bytes() > b.share() && !b.Frozen() {
+		b.Freeze()
+		b.host.spawn(func(context.Context) { b.drainIfDue() })
+	}
+}
+
 // drainIfDue leaves alone what has come since a freeze that had to wait.
 func (b *replicaBuffer) drainIfDue() {
 	if !b.due() {

@@ -94,6 +94,8 @@ func (a *applier) writeBackNow() {
 		a.storedIndex.Store(a.state.Index)
 		if a.buffer.noteWriteBack(a.costPerKiB); a.buffer.overfull() {
 			a.buffer.drain(nil)
+		} else {
+			a.buffer.startDrainIfFull()
 		}
 	}
 	p := a.group.host.appliers
