@@ -1210,3 +1210,9 @@ The gaps of d7b4895d:
   and would lose the write in the story of that commit's test. The documents should prefer the store, and warn as they do for a revival.
 - `countVotes` loads the witnesses' report twice, for objections and for its completeness. If a whole report is stored in between, its objection is not read.
   A shard's seals still catch that, but four of five in the root group take none.
+
+## The ended salt
+
+`TestARecoveryDoesNotBringBackAnEndedSalt` revoked an identity, put the meta folders back, and waited for the status to call them an old copy. In 8 of 25 worlds that never came:
+the cluster was healthy, and still had the revocation. That is right for folders that lack only one write, which the marks hold. So the test passed by the luck of its one world.
+It now makes a second change before the folders go back, and reaches its recovery in 40 worlds of 40. Its checks are the same. Nobody else has read this yet.

@@ -125,6 +125,7 @@ func TestARecoveryDoesNotBringBackAnEndedSalt(t *testing.T) {
 		c.Must(c.Operator().RevokeIdentity(context.Background(), config.NodeRecord{ID: 99, Name: "meta-4", Role: config.Meta}))
 		c.Sleep(3 * time.Second)
 		salt := c.Assembled("meta-1").Meta.Roster().SealSalt
+		addBareKey(c, "later") // Folders that lack only one write take it from the marks, and need no recovery.
 		restart(c, allMetas, backup.folders)
 		c.Check(recoverOnce(c).WasRemoved("meta-4"), "the ended identity is back")
 		c.Sleep(3 * time.Second)
