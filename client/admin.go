@@ -69,6 +69,7 @@ type NodeStatus struct {
 	MemoryBytes int64   `json:"memory_bytes"`
 	StoredBytes int64   `json:"stored_bytes"`
 	FreeBytes   int64   `json:"free_bytes"`
+	ServedBytes int64   `json:"served_bytes,omitempty"` // What a store has sent to readers since it started.
 	// Disk is "full", "failed", "unusable", "stalled", "slow", "foreign" or empty.
 	Disk     string        `json:"disk,omitempty"`
 	Draining bool          `json:"draining,omitempty"`

@@ -78,6 +78,8 @@ type Wanted struct {
 	Content
 	// SkipBytes asks for the description alone.
 	SkipBytes bool `json:"skip_bytes,omitempty"`
+	// AllTimes asks for the times of all its bytes, and not only of those that are sent.
+	AllTimes bool `json:"all_times,omitempty"`
 }
 
 // Exported is one version of a file.
@@ -90,6 +92,8 @@ type Exported struct {
 	From int64 `json:"from,omitempty"`
 	// Holes are long ranges of zeros behind that, in order. They are not sent.
 	Holes []ByteRange `json:"holes,omitempty"`
+	// Times says when the bytes from From on were first written, in the encoding that docs/backup.md describes.
+	Times []byte `json:"times,omitempty"`
 	Description
 	// Refusal is set, and nothing else, if the file cannot be read.
 	Refusal *Error `json:"error,omitempty"`

@@ -142,8 +142,11 @@ func (f *Follower) checkNotLost() error {
 }
 
 func (f *Follower) connect() error {
-	from := f.position - int64(len(f.recent))
-	request := f.file.request(http.MethodGet, "follow&from="+strconv.FormatInt(from, 10))
+	return f.connectAt("from=" + strconv.FormatInt(f.position-int64(len(f.recent)), 10))
+}
+
+func (f *Follower) connectAt(start string) error {
+	request := f.file.request(http.MethodGet, "follow&"+start)
 	request.quietBody = true
 	request.header.Set("Accept", framesType)
 	response, err := f.file.client.do(f.ctx, request)

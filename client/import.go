@@ -20,6 +20,8 @@ type Import struct {
 	// Replace lets it replace a file that has no other name. One that has is refused with [ErrExists].
 	// Without it, a name that is taken is refused with [ErrPreconditionFailed].
 	Replace bool `json:"replace,omitempty"`
+	// Times are those of all its bytes, as in an export. Without them each byte counts as written at any time from Created to Modified.
+	Times []byte `json:"times,omitempty"`
 	Description
 }
 

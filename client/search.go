@@ -20,7 +20,7 @@ type SearchQuery struct {
 	Pattern string
 	// Prefix is what the files' keys begin with.
 	Prefix string
-	// Since and Until, unless zero, spare some of what was appended at other times. They are coarse: such lines may still be found.
+	// Since and Until, unless zero, keep to the lines that have a byte in that period, as [File.OpenPeriod] finds it.
 	Since, Until time.Time
 	// Limit, unless zero, is the most lines to find in all, and LimitPerFile the most in each file.
 	Limit, LimitPerFile int64
@@ -104,11 +104,7 @@ type searchRecord struct {
 
 func (s *searcher) request() *request {
 	query := "checkpoints&grep=" + escape(s.Pattern) + "&prefix=" + escape(s.Prefix) + "&after=" + escape(s.cursor)
-	for name, moment := range map[string]time.Time{"since": s.Since, "until": s.Until} {
-		if !moment.IsZero() {
-			query += "&" + name + "=" + moment.UTC().Format(time.RFC3339Nano)
-		}
-	}
+	query += "&" + periodQuery(s.Since, s.Until)
 	for name, limit := range map[string]int64{"limit": s.Limit, "limit-per-file": s.LimitPerFile} {
 		if limit != 0 {
 			query += "&" + name + "=" + strconv.FormatInt(limit, 10)

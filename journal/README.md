@@ -52,6 +52,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 ## The APIs
 
 - [S3](s3.md)
+- [reading by time](reading-by-time.md)
 - [searching](search.md)
 - [syncing folders](sync.md)
 - [media, sharing and proxies](media.md)

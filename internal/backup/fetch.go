@@ -133,6 +133,10 @@ func (f *fetcher) take(wanted *client.Wanted, file *client.Exported, bytes io.Re
 		lacking -= hole.Length
 	}
 	f.setUnshared(lacking >= ownPacksBytes)
+	if len(file.Times) > 0 {
+		l := f.lineOf(id, rewrite)
+		l.Times = append(l.Times, times{file.From, file.Times})
+	}
 	reached, err := f.copyAround(file, has, bytes)
 	if f.progress += reached - has; err != nil {
 		*wanted = client.Wanted{Content: client.Content{FileID: id, RewriteVersion: rewrite, Size: reached}}

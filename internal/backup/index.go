@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -48,6 +49,7 @@ type line struct {
 	// Rewrite says which content the pieces and the version belong to.
 	Rewrite uint64  `json:"rewrite,omitzero"`
 	Pieces  []piece `json:"pieces,omitempty"`
+	Times   []times `json:"times,omitempty"`
 	// Version is absent while the file's bytes are still coming.
 	Version *version `json:"version,omitzero"`
 }
@@ -236,6 +238,9 @@ func (l *line) fits(blocks []*block) bool {
 		if min(p.Offset, p.Skip, p.Length-1) < 0 || p.Block < 0 || p.Block > len(blocks) || p.Block > 0 && p.Length > blocks[p.Block-1].Size-p.Skip {
 			return false
 		}
+	}
+	if slices.ContainsFunc(l.Times, func(t times) bool { return t.Offset < 0 }) {
+		return false
 	}
 	return l.Version == nil || l.Version.Size >= 0
 }

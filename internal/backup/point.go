@@ -14,6 +14,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/restore"
 )
 
@@ -162,6 +163,7 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 			file := restore.File{Description: *f.Description, Size: f.Size, Holes: f.holes, Open: func(context.Context) io.Reader {
 				return counting{f.open(blocks), progress}
 			}}
+			file.Times = f.timesOf(f.Size, timeindex.Run{First: f.Description.Created.Unix(), Last: f.Modified.Unix()})
 			if file.Names, file.GuestNames, file.Modified = f.names, f.guestNames, f.Modified; !yield(file, nil) {
 				return
 			}

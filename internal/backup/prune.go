@@ -132,7 +132,7 @@ func (s *state) asBase() (*indexBody, error) {
 	numbers := map[*block]int{}
 	var lines []line
 	lineOf := func(id uint64, c *content) line {
-		l := line{File: id, Rewrite: c.rewrite}
+		l := line{File: id, Rewrite: c.rewrite, Times: c.times}
 		if s.brief && c.size > 0 {
 			l.Pieces = []piece{{Length: c.size}}
 		}

@@ -22,6 +22,7 @@ type content struct {
 	// size is how much of it there is without a gap. Only the loss of an index leaves one.
 	size    int64
 	extents []extent
+	times   []times
 }
 
 // file is what a backup has of a file.
@@ -64,6 +65,9 @@ func (s *state) apply(l *line, blocks []*block) {
 	if c == nil {
 		c = &content{rewrite: l.Rewrite}
 		f.draft = c
+	}
+	if !s.brief {
+		c.times = append(c.times, l.Times...)
 	}
 	for _, p := range l.Pieces {
 		if p.Offset != c.size {

@@ -116,6 +116,10 @@ func (g Grep) put(ctx context.Context, s *session, target string, log *searchedL
 	if _, err := io.Copy(io.Discard, text); err != nil { // This waits for the copy's end.
 		return err
 	}
+	return s.repackNow(ctx, target)
+}
+
+func (s *session) repackNow(ctx context.Context, target string) error {
 	_, err := s.retry(ctx, &wire.Request{Method: http.MethodPost, Path: target, Query: "?repack", Timeout: coldTimeout}, nil)
 	if refusal, ok := errors.AsType[*wire.StatusError](err); ok && refusal.Status == http.StatusConflict {
 		return nil // A repacker was quicker.

@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/base/input"
 )
 
 // errNoMatch ends grep with the exit code 1, and no message.
@@ -41,8 +39,7 @@ func (a *app) grepCommand() *cobra.Command {
 BUCKET/PREFIX. A gateway does the searching, and decodes gzip and zstd. The pattern
 has RE2's syntax, which is much like that of grep -E.
 
---since and --until go by when a line was stored. They are coarse: they leave out
-no such line, but let many others through.
+--since and --until go by the second in which a line was stored.
 
 The exit code is 0 if a line matches, and 1 if none does. A higher one means that
 the answer may be incomplete.`,
@@ -67,8 +64,7 @@ the answer may be incomplete.`,
 	flags.Bool("help", false, "help for grep") // Cobra's own would want -h.
 	flags.VarP(positive(&g.query.LimitPerFile), "max-count", "m", "leave a file after so many matching lines")
 	flags.Var(positive(&g.query.Limit), "limit", "stop after so many matching lines in all")
-	flags.Var((*pastTime)(&g.query.Since), "since", "a time, the start of a date in UTC, or how long ago, such as 10m")
-	flags.Var((*pastTime)(&g.query.Until), "until", "likewise")
+	addPeriodFlags(cmd, &g.query.Since, &g.query.Until)
 	cmd.MarkFlagsMutuallyExclusive("count", "files-with-matches", "quiet")
 	cmd.MarkFlagsMutuallyExclusive("extended-regexp", "fixed-strings")
 	return cmd
@@ -198,27 +194,4 @@ func (g *grep) printFile(count int64) error {
 		Key   string `json:"key"`
 		Count int64  `json:"count,omitempty"`
 	}{g.out.bucket + "/" + g.key, g.key, count})
-}
-
-// pastTime is a flag such as 2027-01-04T11:30:00Z, 2027-01-04, or 10m for so long ago.
-type pastTime time.Time
-
-func (f *pastTime) Type() string { return "time" }
-
-func (f *pastTime) String() string {
-	if time.Time(*f).IsZero() {
-		return ""
-	}
-	return formatTime(time.Time(*f))
-}
-
-func (f *pastTime) Set(text string) error {
-	if strings.ContainsAny(strings.TrimPrefix(text, "-"), "-:/") {
-		moment, err := input.Time(text)
-		*f = pastTime(moment)
-		return err
-	}
-	ago, err := input.Duration(text)
-	*f = pastTime(time.Now().Add(-ago))
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,7 @@ func (a *app) tailCommand() *cobra.Command {
 	var lines int
 	var lastBytes, from int64
 	var follow bool
+	var since, until time.Time
 	all := &prefixTail{app: a}
 	cmd := &cobra.Command{
 		Use:   "tail NAME",
@@ -29,6 +31,8 @@ func (a *app) tailCommand() *cobra.Command {
 		Long: `Print the end of a file. With -f, go on to print each append as it commits, until
 the file changes in another way (exit code 4), or is deleted or expires (3). If it
 goes before its last bytes could be read, the exit code is 1.
+
+--since begins with what was stored then, and --until ends the file there.
 
 With -F, NAME is BUCKET/PREFIX, and all files there are followed in whole lines.
 New files are printed from their start, and so is one that is truncated or replaced.
@@ -42,6 +46,9 @@ A file that is renamed is not printed again. Compressed files are left out.`,
 					return max(0, version.Size-lastBytes), nil
 				case cmd.Flags().Changed("from"):
 					return from, nil
+				case cmd.Flags().Changed("since"):
+					part, err := locateIn(cmd.Context(), file, version, since, until)
+					return part.Offset, err
 				default:
 					return startOfLastLines(cmd.Context(), file, version, lines)
 				}
@@ -54,9 +61,9 @@ A file that is renamed is not printed again. Compressed files are left out.`,
 				open = followEnd
 			}
 			return a.withFiles(cmd, args, func(file client.File) error {
-				end, err := findEnd(cmd.Context(), file, start, open)
+				end, err := findEnd(cmd.Context(), file, until, start, open)
 				for try := 1; try < tailTries && errors.Is(err, client.ErrChanged); try++ {
-					end, err = findEnd(cmd.Context(), file, start, open)
+					end, err = findEnd(cmd.Context(), file, until, start, open)
 				}
 				if err != nil {
 					return err
@@ -73,7 +80,10 @@ A file that is renamed is not printed again. Compressed files are left out.`,
 	cmd.Flags().IntVarP(&lines, "lines", "n", 10, "begin this `many` lines before the end")
 	cmd.Flags().VarP((*byteCount)(&lastBytes), "bytes", "c", "begin this `many` bytes before the end")
 	cmd.Flags().Var((*byteCount)(&from), "from", "begin at this `byte`")
-	cmd.MarkFlagsMutuallyExclusive("lines", "bytes", "from")
+	addPeriodFlags(cmd, &since, &until)
+	cmd.MarkFlagsMutuallyExclusive("lines", "bytes", "from", "since")
+	cmd.MarkFlagsMutuallyExclusive("until", "follow")
+	cmd.MarkFlagsMutuallyExclusive("until", "follow-prefix")
 	return cmd
 }
 
@@ -81,16 +91,32 @@ A file that is renamed is not printed again. Compressed files are left out.`,
 type opener func(ctx context.Context, file client.File, version client.Info, offset int64) (io.ReadCloser, error)
 
 // findEnd ties all of its requests to one version, since an offset means nothing in another.
-func findEnd(ctx context.Context, file client.File, start func(client.File, client.Info) (int64, error), open opener) (io.ReadCloser, error) {
+func findEnd(ctx context.Context, file client.File, until time.Time, start func(client.File, client.Info) (int64, error), open opener) (io.ReadCloser, error) {
 	version, err := file.Stat(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if !until.IsZero() {
+		part, err := locateIn(ctx, file, version, time.Time{}, until)
+		if err != nil {
+			return nil, err
+		}
+		version.Size = min(version.Size, part.Length)
 	}
 	offset, err := start(file, version)
 	if err != nil {
 		return nil, err
 	}
 	return open(ctx, file, version, offset)
+}
+
+// locateIn finds a period in a version, or in one that has only been appended to since.
+func locateIn(ctx context.Context, file client.File, version client.Info, since, until time.Time) (client.ByteRange, error) {
+	now, part, err := file.Locate(ctx, since, until)
+	if err == nil && !now.Extends(version) {
+		err = client.ErrChanged
+	}
+	return part, err
 }
 
 func openEnd(ctx context.Context, file client.File, version client.Info, offset int64) (io.ReadCloser, error) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/restore"
 )
 
@@ -136,7 +137,7 @@ func (c *copier) put(ctx context.Context, attempts []*attempt) error {
 		}
 		a.settleNames()
 		existing := existingIf(a.mayReplace)
-		files[existing] = append(files[existing], restore.File{Description: a.Description, Size: a.size, Open: func(ctx context.Context) io.Reader {
+		files[existing] = append(files[existing], restore.File{Description: a.Description, Size: a.size, Times: a.times, Open: func(ctx context.Context) io.Reader {
 			content, err := c.from.open(ctx, a.original)
 			if err != nil {
 				return failing{fromSource(err)}
@@ -172,7 +173,7 @@ func (c *copier) spareNewerFiles(ctx context.Context, attempts []*attempt) error
 			}
 		}
 	}
-	there, err := describeAll(ctx, c.to, names)
+	there, err := describeAll(ctx, c.to, names, client.Wanted{})
 	for i, file := range there {
 		if file.Refusal == nil && file.Modified.Sub(owners[i].Modified) > c.from.timeDoubt() {
 			owners[i].end(Newer, nil)

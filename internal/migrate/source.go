@@ -29,6 +29,7 @@ type original struct {
 	client.Description
 	id    string
 	size  int64
+	times []byte
 	links int
 	// listed are the names under which it has been found so far.
 	listed []string
@@ -110,12 +111,12 @@ func (s *Source) describe(ctx context.Context, names []string) ([]*original, err
 			return err
 		})
 	}
-	exported, err := describeAll(ctx, s.client, names)
+	exported, err := describeAll(ctx, s.client, names, client.Wanted{AllTimes: true})
 	for i, file := range exported {
 		switch listed := names[i : i+1 : i+1]; {
 		case file == nil:
 		case file.Refusal == nil:
-			found[i] = &original{Description: file.Description, id: strconv.FormatUint(file.FileID, 10), size: file.Size, links: len(file.AllNames()), listed: listed}
+			found[i] = &original{Description: file.Description, id: strconv.FormatUint(file.FileID, 10), size: file.Size, times: file.Times, links: len(file.AllNames()), listed: listed}
 		case !errors.Is(file.Refusal, client.ErrNotFound):
 			found[i] = &original{listed: listed, err: fromSource(file.Refusal)}
 		}
@@ -124,11 +125,11 @@ func (s *Source) describe(ctx context.Context, names []string) ([]*original, err
 }
 
 // describeAll is an export without bytes.
-func describeAll(ctx context.Context, c *client.Client, names []string) (all []*client.Exported, _ error) {
+func describeAll(ctx context.Context, c *client.Client, names []string, like client.Wanted) (all []*client.Exported, _ error) {
 	for some := range slices.Chunk(names, client.MaxExported) {
 		wanted := make([]client.Wanted, len(some))
 		for i, name := range some {
-			wanted[i] = client.Wanted{Name: name, SkipBytes: true}
+			wanted[i] = client.Wanted{Name: name, SkipBytes: true, AllTimes: like.AllTimes}
 		}
 		err := c.Export(ctx, wanted, func(file *client.Exported, _ io.Reader) error {
 			all = append(all, file)

@@ -114,7 +114,7 @@ func sameAttributes(a, b *client.Description) bool {
 // importOf puts a file under one of its names.
 func (c *cluster) importOf(file *File, index int) client.Import {
 	name := file.AllNames()[index]
-	put := client.Import{Name: name, Size: file.Size, Replace: c.existing == Overwrite, Description: file.Description}
+	put := client.Import{Name: name, Size: file.Size, Replace: c.existing == Overwrite, Times: file.Times, Description: file.Description}
 	if put.Names, put.GuestNames = nil, nil; index >= len(file.Names) {
 		put.GuestNames = []string{name}
 	}
@@ -127,7 +127,7 @@ func (c *cluster) putBatch(ctx context.Context, files []File, first []placement)
 	var contents [][]byte
 	var indexes []int
 	for i := range files {
-		if file := &files[i]; first[i].Result == "" && file.Holes == nil && file.Size > 0 && file.Size <= client.MaxBatchedImport {
+		if file := &files[i]; first[i].Result == "" && file.Holes == nil && file.Size > 0 && max(file.Size, int64(len(file.Times))) <= client.MaxBatchedImport {
 			bytes := make([]byte, file.Size)
 			if _, err := io.ReadFull(file.content(ctx), bytes); err != nil {
 				first[i].Outcome = Outcome{Result: Failed, Err: err}

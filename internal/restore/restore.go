@@ -28,6 +28,8 @@ type File struct {
 	Size int64
 	// Holes, if there are any, are ranges of zeros in order, which Open leaves out. They make the file sparse, and slower to write.
 	Holes []client.ByteRange
+	// Times is as in a [client.Import].
+	Times []byte
 	// Open returns the bytes. It may be called again, and its context ends when they are no longer needed.
 	// An error in reading them costs only this file.
 	Open func(context.Context) io.Reader

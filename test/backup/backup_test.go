@@ -22,6 +22,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/backup"
+	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -66,6 +67,7 @@ type snapshotFile struct {
 	client.Description
 	Content string
 	Expires time.Time
+	Times   []byte
 }
 
 // snapshotOf returns all that a restore is to bring back.
@@ -84,7 +86,7 @@ func snapshotOf(t testing.TB, c *client.Client) snapshot {
 			content, err := io.ReadAll(reader)
 			must(t, errors.Join(err, reader.Close()))
 			file, _ := export(t, c, bucket+"/"+listed.Key)
-			s.Files[bucket+"/"+listed.Key] = snapshotFile{file.Description, string(content), reader.Info().Expires}
+			s.Files[bucket+"/"+listed.Key] = snapshotFile{file.Description, string(content), reader.Info().Expires, file.Times}
 		}
 	}
 	return s
@@ -132,6 +134,11 @@ func fillWithEveryKind(t *testing.T, cluster *testcluster.Cluster) {
 	} {
 		done(c.File("logs", name).Put(ctx, bytes.NewReader(content)))
 	}
+	dated := client.Import{Name: "default/dated", Size: 3, Times: timeindex.Of(timeindex.Between(1, 1e18, 1e18), timeindex.Between(2, 1.1e18, 1.1e18))}
+	dated.Created, dated.Modified = time.Unix(0, 1e18), time.Unix(0, 1.2e18)
+	done(c.Import(ctx, dated, func() io.Reader { return strings.NewReader("old") }))
+	cluster.File(t, "dated").Append([]byte("new"))
+	cluster.File(t, "dated").Post("?repack")
 	done(c.File("logs", "linked").Link(ctx, c.File("logs", "linked-too")))
 	done(c.File("logs", "linked").Link(ctx, c.File("default", "guest")))
 	done(c.File("logs", "moved").Rename(ctx, c.File("default", "moved")))
@@ -179,6 +186,7 @@ func TestABackupInAnotherClusterBringsEverythingBack(t *testing.T) {
 		if summary := backUp(t, cluster, place...); summary.ReadBytes != 100_000 || summary.SentBytes > 120_000 {
 			t.Errorf("after an append: %+v", summary)
 		}
+		cluster.File(t, "dated").Append([]byte("newer"))
 		done(c.File("logs", "ruled").Overwrite(ctx, 0, []byte("A")))
 		done(c.File("default", "tmp/sliding").Append(ctx, nil))
 		must(t, c.File("logs", "linked-too").Delete(ctx))

@@ -43,6 +43,7 @@ func sparseFile(t *testing.T, cluster *testcluster.Cluster, file client.File, pl
 	done(file.Overwrite(ctx, tib, []byte("middle")))
 	done(file.Truncate(ctx, 2*tib))
 	backUp(t, cluster, place)
+	time.Sleep(time.Second) // So that its bytes have different times.
 	done(file.Append(ctx, []byte("end")))
 	if summary := backUp(t, cluster, place); summary.ReadBytes != 3 {
 		t.Errorf("after an append: %+v", summary)
@@ -52,7 +53,7 @@ func sparseFile(t *testing.T, cluster *testcluster.Cluster, file client.File, pl
 	wantExit(t, cluster, 0, "restore", place)
 	after, restored := export(t, c, file.String())
 	if page, err := c.ListPage(ctx, "default", "", "", 10); string(content) != "startmiddleend" || !bytes.Equal(restored, content) || len(page.Files) != 1 ||
-		after.Size != before.Size || !reflect.DeepEqual(after.Holes, before.Holes) || !reflect.DeepEqual(after.Description, before.Description) {
+		after.Size != before.Size || !bytes.Equal(after.Times, before.Times) || !reflect.DeepEqual(after.Holes, before.Holes) || !reflect.DeepEqual(after.Description, before.Description) {
 		t.Errorf("%q came back as %q, and\n%+v as\n%+v, beside %v: %v", content, restored, before, after, page, err)
 	}
 	folder := t.TempDir()

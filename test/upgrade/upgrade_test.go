@@ -92,6 +92,7 @@ func (s story) from(t *testing.T, old string) {
 	a.rotateKeys()
 	a.makeBucket()
 	a.fill("in records/")
+	dated := a.fillDated()
 	a.turnLogs()
 	a.fill("in the log/")
 	a.checkFiles()
@@ -117,6 +118,7 @@ func (s story) from(t *testing.T, old string) {
 	}
 	a.checkStores()
 
+	a.checkDated(dated)
 	a.finishUploads()
 	a.change("in records/")
 	a.change("in the log/")

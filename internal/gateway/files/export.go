@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -59,12 +60,15 @@ type Wanted struct {
 	File, RewriteVersion uint64
 	Size                 int64
 	SkipBytes            bool
+	// AllTimes asks for the times of the bytes that are not sent too. Those may be of a later version.
+	AllTimes bool
 }
 
 // Exported is what a caller lacks of a file's current version, with the description of that version.
 type Exported struct {
 	*Reader
 	Description *entry.Description
+	Times       timeindex.Index
 }
 
 // export opens no more than the longest range.
@@ -95,7 +99,7 @@ func (s *Service) export(ctx context.Context, w Wanted, longest int64, open func
 			return Exported{}, err
 		}
 		if from == 0 || w.SkipBytes || r.Info.File == w.File && r.Info.RewriteVersion == w.RewriteVersion && r.Info.Size >= from {
-			return Exported{r, r.version.first.Description}, nil
+			return Exported{Reader: r, Description: r.version.first.Description}, nil
 		}
 		r.Close()
 	}

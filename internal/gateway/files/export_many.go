@@ -54,7 +54,7 @@ func (s *Service) exportGroup(ctx context.Context, wanted []Wanted, yield func(E
 	for turn, opened := 0, 0; turn < len(files); turn++ {
 		for ; opened < min(turn+exportsAhead, len(files)); opened++ {
 			if w := wanted[opened]; files[opened] == nil {
-				files[opened] = task.Start(s.rt, func() (Exported, error) { return s.export(ctx, w, entry.MaxSize, s.fetcher.open) })
+				files[opened] = task.Start(s.rt, func() (Exported, error) { return s.exportAlone(ctx, w) })
 			}
 		}
 		if !yield(files[turn].Result()) {
@@ -63,6 +63,16 @@ func (s *Service) exportGroup(ctx context.Context, wanted []Wanted, yield func(E
 		closeFile(turn)
 	}
 	return true
+}
+
+func (s *Service) exportAlone(ctx context.Context, w Wanted) (Exported, error) {
+	return restarting(func() (Exported, error) {
+		file, err := s.export(ctx, w, entry.MaxSize, s.fetcher.open)
+		if err != nil {
+			return file, err
+		}
+		return s.fetcher.date(file, w)
+	})
 }
 
 // exportShort returns the files whose ranges are short with all their bytes at hand, and those that cannot be found. The others are nil.
@@ -76,8 +86,9 @@ func (s *Service) exportShort(ctx context.Context, wanted []Wanted) []*task.Futu
 			files[i] = task.Finished(s.rt, file, err)
 			return
 		}
-		length := file.Range.To - file.Range.From
-		if file.Range.To >= file.Info.Size && bytes.Add(length) <= exportGroupBytes && file.version.memory.TryGrow(length) {
+		length := file.Range.To - file.Range.From + indexBytes(file.version.first.Extents)
+		short := file.Range.To >= file.Info.Size && !wanted[i].AllTimes && file.version.rest == nil
+		if short && bytes.Add(length) <= exportGroupBytes && file.version.memory.TryGrow(length) {
 			found[i] = file
 		} else {
 			file.Close()
@@ -88,7 +99,8 @@ func (s *Service) exportShort(ctx context.Context, wanted []Wanted) []*task.Futu
 		if file.Reader != nil && err != nil {
 			file.Close()
 		} else if file.Reader != nil {
-			files[i] = task.Finished(s.rt, file, nil)
+			dated, err := s.fetcher.date(file, wanted[i])
+			files[i] = task.Finished(s.rt, dated, err)
 		}
 	}
 	return files
@@ -109,6 +121,8 @@ func (f *fetcher) startTogether(ctx context.Context, files []Exported) error {
 		}
 		r.windows, r.ownInUse = []window{{buffer: buffer, Future: task.Finished(f.rt, data, nil)}}, true
 		all, bytes, lookups = append(all, parts...), bytes+len(data), lookups+1
+		r.version.indexes, parts = chunks.TimeIndexParts(r.version.first.Extents)
+		all = append(all, parts...)
 	}
 	wait := f.throttle.reserve(f.rt.Elapsed(), bytes+lookups*lookupCostBytes+len(all)*extentCostBytes)
 	return f.fetch(ctx, all, bytes, wait)

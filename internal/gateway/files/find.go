@@ -29,6 +29,8 @@ type version struct {
 	cover *lease.Read
 	// memory is for the layout, and for whatever its reader adds.
 	memory flow.Claim
+	// indexes, if set, has all the time indexes of the layout.
+	indexes entry.TimeIndexes
 }
 
 func (v *version) close() {

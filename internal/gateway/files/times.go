@@ -39,8 +39,8 @@ func (f *fetcher) eachDated(ctx context.Context, v *version, wanted func(*entry.
 
 // withIndexes lends the time indexes of some extents, which take so many bytes, to use.
 func (f *fetcher) withIndexes(ctx context.Context, v *version, extents []*entry.Extent, bytes int64, use func(entry.TimeIndexes)) error {
-	if len(extents) == 0 {
-		use(nil)
+	if len(extents) == 0 || v.indexes != nil {
+		use(v.indexes)
 		return nil
 	}
 	if err := v.memory.Grow(ctx, bytes); err != nil {
@@ -102,11 +102,31 @@ func (w *write) timesToSend() *catalog.Times {
 	return nil
 }
 
-// Times returns when the bytes of the reader's range were first written.
-func (r *Reader) Times() (timeindex.Index, error) {
-	times, err := r.fetcher.timesOf(r.ctx, r.version, r.Range)
-	hole := timeindex.Between(r.Range.To-r.Range.From-times.Length(), r.Info.ModifiedAt, r.Info.ModifiedAt)
-	hole.Hole = true
-	times.Add(hole)
-	return times.Index(), err
+// date adds its times to a file that an export has opened, or closes it.
+func (f *fetcher) date(file Exported, w Wanted) (_ Exported, err error) {
+	times, part := new(timeindex.Builder), file.Range
+	if w.AllTimes && part.From > 0 {
+		var all *catalog.Times
+		part = Range{0, file.Info.Size}
+		all, err = f.lookUpTimes(file.ctx, file.Info.File, part)
+		times.AddAll(timeindex.Index(all.GetIndex()).Runs())
+	} else {
+		times, err = f.timesOf(file.ctx, file.version, part)
+	}
+	if err != nil {
+		file.Close()
+		return Exported{}, err
+	}
+	last := timeindex.Second(file.Info.ModifiedAt)
+	times.Add(timeindex.Run{Length: part.To - part.From - times.Length(), First: last, Last: last, Hole: true})
+	file.Times = times.Index()
+	return file, nil
+}
+
+// indexBytes counts a time index for each extent that has one.
+func indexBytes(extents []*entry.Extent) (bytes int64) {
+	for _, x := range extents {
+		bytes += int64(x.Chunk.Times.GetIndexLength())
+	}
+	return bytes
 }

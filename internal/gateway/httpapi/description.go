@@ -12,6 +12,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -78,6 +79,11 @@ func importRequest(file *client.Import) (*files.Request, error) {
 	}
 	if !file.Replace {
 		r.Conditions = &catalog.Conditions{NoneMatch: []string{"*"}}
+	}
+	if r.Times = file.Times; len(r.Times) == 0 {
+		r.Times = timeindex.Of(timeindex.Between(file.Size, r.Past.CreatedAt, r.Past.ModifiedAt))
+	} else if len(r.Times) > timeindex.MaxBytes || !r.Times.Describes(file.Size) {
+		return nil, invalid("times must be those of just the file's bytes, and take at most %d bytes", timeindex.MaxBytes)
 	}
 	switch {
 	case file.Size < 0 || file.Created.IsZero() || file.Modified.IsZero():

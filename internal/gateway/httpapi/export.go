@@ -62,7 +62,7 @@ func (x *exchange) export() error {
 	}
 	wanted := make([]files.Wanted, len(request.Files))
 	for i, w := range request.Files {
-		wanted[i] = files.Wanted{Name: w.Name, File: w.FileID, RewriteVersion: w.RewriteVersion, Size: w.Size, SkipBytes: w.SkipBytes}
+		wanted[i] = files.Wanted{Name: w.Name, File: w.FileID, RewriteVersion: w.RewriteVersion, Size: w.Size, SkipBytes: w.SkipBytes, AllTimes: w.AllTimes}
 	}
 	x.w.Header().Set("Content-Type", defaultType)
 	x.w.WriteHeader(http.StatusOK)
@@ -91,7 +91,7 @@ func sendExported(ctx context.Context, file files.Exported, out *bufio.Writer) e
 	info := file.Info
 	exported := client.Exported{
 		Content: client.Content{FileID: info.File, RewriteVersion: info.RewriteVersion, Size: info.Size}, Stamp: catalog.StampOf(file.Description),
-		From: min(file.Range.From, info.Size), Description: exportedDescription(file.Description),
+		From: min(file.Range.From, info.Size), Times: file.Times, Description: exportedDescription(file.Description),
 	}
 	for _, hole := range holes {
 		exported.Holes = append(exported.Holes, client.ByteRange{Offset: hole.From, Length: hole.To - hole.From})

@@ -20,8 +20,8 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// maxImportLineBytes has room for the most names and parts that a file can have.
-const maxImportLineBytes = 2 << 20
+// maxImportLineBytes has room for the most names, parts and times that a file can have.
+const maxImportLineBytes = 8 << 20
 
 // importOptions refuse an unknown field: it may come from a later release, and an import must drop nothing.
 var importOptions = json.JoinOptions(json.RejectUnknownMembers(true), jsonv1.FormatDurationAsNano(true))

@@ -88,8 +88,10 @@ type Report struct {
 	NewestVersion uint32 `protobuf:"varint,202,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	// The cluster's version, once the node's disks keep out all programs that do not speak it.
 	AdoptedVersion uint32 `protobuf:"varint,203,opt,name=adopted_version,json=adoptedVersion,proto3" json:"adopted_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What a store has sent in answer to reads since it started.
+	ServedBytes   int64 `protobuf:"varint,230,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -244,6 +246,13 @@ func (x *Report) GetNewestVersion() uint32 {
 func (x *Report) GetAdoptedVersion() uint32 {
 	if x != nil {
 		return x.AdoptedVersion
+	}
+	return 0
+}
+
+func (x *Report) GetServedBytes() int64 {
+	if x != nil {
+		return x.ServedBytes
 	}
 	return 0
 }
@@ -703,7 +712,7 @@ var File_internal_maintenance_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"*internal/maintenance/inspect/inspect.proto\x12\x0equarry.inspect\x1a%internal/base/timeline/timeline.proto\"\x0f\n" +
-	"\rReportRequest\"\xc2\x05\n" +
+	"\rReportRequest\"\xe6\x05\n" +
 	"\x06Report\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -727,7 +736,8 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\arelease\x18\xc8\x01 \x01(\tR\arelease\x12&\n" +
 	"\x0eoldest_version\x18\xc9\x01 \x01(\rR\roldestVersion\x12&\n" +
 	"\x0enewest_version\x18\xca\x01 \x01(\rR\rnewestVersion\x12(\n" +
-	"\x0fadopted_version\x18\xcb\x01 \x01(\rR\x0eadoptedVersion\"8\n" +
+	"\x0fadopted_version\x18\xcb\x01 \x01(\rR\x0eadoptedVersion\x12\"\n" +
+	"\fserved_bytes\x18\xe6\x01 \x01(\x03R\vservedBytes\"8\n" +
 	"\bMismatch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\"|\n" +

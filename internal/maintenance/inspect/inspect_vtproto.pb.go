@@ -58,6 +58,7 @@ func (m *Report) CloneVT() *Report {
 	r.OldestVersion = m.OldestVersion
 	r.NewestVersion = m.NewestVersion
 	r.AdoptedVersion = m.AdoptedVersion
+	r.ServedBytes = m.ServedBytes
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupReport, len(rhs))
 		for k, v := range rhs {
@@ -338,6 +339,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.AdoptedVersion != that.AdoptedVersion {
+		return false
+	}
+	if this.ServedBytes != that.ServedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -629,6 +633,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ServedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServedBytes))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.AdoptedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdoptedVersion))
@@ -1375,6 +1386,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.AdoptedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdoptedVersion))
+	}
+	if m.ServedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2135,6 +2149,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdoptedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedBytes", wireType)
+			}
+			m.ServedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3974,6 +4007,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdoptedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedBytes", wireType)
+			}
+			m.ServedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

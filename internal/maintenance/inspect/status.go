@@ -51,6 +51,7 @@ type NodeStatus struct {
 	MemoryBytes int64    `json:"memory_bytes"`
 	StoredBytes int64    `json:"stored_bytes"`
 	FreeBytes   int64    `json:"free_bytes"`
+	ServedBytes int64    `json:"served_bytes,omitempty"`
 	Disk        string   `json:"disk,omitempty"`
 	Draining    bool     `json:"draining,omitempty"`
 	Appends     *Appends `json:"appends,omitempty"`
@@ -109,7 +110,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 		report := seen.reports[i]
 		line := NodeStatus{
 			Name: node.Name, Role: node.Role, Rack: node.Rack, Class: string(node.Class()), Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
-			MemoryBytes: report.GetMemoryBytes(), StoredBytes: report.GetStoredBytes(), FreeBytes: report.GetFreeBytes(),
+			MemoryBytes: report.GetMemoryBytes(), StoredBytes: report.GetStoredBytes(), FreeBytes: report.GetFreeBytes(), ServedBytes: report.GetServedBytes(),
 			Disk: diskTrouble[diskOf(node, report)], Draining: node.Draining(), Appends: report.GetAppends(),
 			Release: report.GetRelease(), OldestVersion: report.GetOldestVersion(), NewestVersion: report.GetNewestVersion(),
 		}

@@ -54,6 +54,7 @@ func (s *Server) read(ctx context.Context, request *ReadRequest) (rpc.Message, e
 		sum := sha256.Sum256(response.Frames)
 		response.Frames = sum[:]
 	}
+	s.ServedBytes.Add(int64(len(response.Frames)))
 	return response, nil
 }
 

@@ -23,6 +23,7 @@ type History struct {
 
 	Shipments    []Shipment
 	ShippedFiles []ShippedFile
+	PeriodReads  []PeriodRead
 }
 
 // Fault is something done to the cluster at Start and undone by End.
@@ -80,6 +81,7 @@ type Event struct {
 
 	Shipment    *Shipment    `json:",omitzero"`
 	ShippedFile *ShippedFile `json:",omitzero"`
+	PeriodRead  *PeriodRead  `json:",omitzero"`
 }
 
 // Load reads history files and merges them. There can be several, because the
@@ -124,6 +126,8 @@ func (h *History) load(path string) error {
 			h.Calls = append(h.Calls, *event.Call)
 		case event.Shipment != nil:
 			h.Shipments = append(h.Shipments, *event.Shipment)
+		case event.PeriodRead != nil:
+			h.PeriodReads = append(h.PeriodReads, *event.PeriodRead)
 		case event.ShippedFile != nil:
 			h.ShippedFiles = append(h.ShippedFiles, *event.ShippedFile)
 		}

@@ -44,6 +44,7 @@ var promises = []promise{
 	{"errors", documentedErrors},
 	{"lines kept", linesKept},
 	{"lines once", linesOnce},
+	{"by time", byTime},
 }
 
 // widePromises are put to the test only by the wide workload, on a cluster

@@ -95,6 +95,7 @@ func (s *story) tellOfTheBasics() {
 	version, content := s.version, s.content
 	s.tellOfALog()
 	s.tellOfShippers()
+	s.tellOfAPeriod()
 	s.family, s.version, s.content = "ttl", version, content
 	s.readBack("a")
 	s.tellOfNames()

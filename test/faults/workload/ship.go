@@ -45,6 +45,7 @@ var protocols = []protocol{
 func (w *Workload) startShippers(ctx context.Context) *sync.WaitGroup {
 	var group sync.WaitGroup
 	group.Go(func() { w.newClient(5<<32, "").shipLogs(ctx) })
+	group.Go(func() { w.newClient(6<<32, "").readByTime(ctx) })
 	return &group
 }
 
