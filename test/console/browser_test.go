@@ -26,7 +26,7 @@ type page struct {
 }
 
 func startBrowser() (context.Context, context.CancelFunc) {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.NoSandbox, chromedp.WSURLReadTimeout(testcluster.Timeout))
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.WSURLReadTimeout(testcluster.Timeout))
 	return chromedp.NewExecAllocator(context.Background(), options...)
 }
 
