@@ -52,10 +52,12 @@ func (w *Watcher) queue(connected time.Time) time.Time {
 
 // beat notes that the process runs. It also returns the end of its last pause.
 func (w *Watcher) beat() (now, wokeAt time.Time) {
-	if run, now := w.running.Load(), time.Now(); run != nil && now.Sub(run.To) < time.Millisecond {
+	switch run, now := w.running.Load(), time.Now(); {
+	case run == nil || now.Sub(run.To) >= tick:
+		w.mu.Lock()
+	case now.Sub(run.To) < time.Millisecond || !w.mu.TryLock(): // No pause lies between, so nobody queues to say so.
 		return now, run.From
 	}
-	w.mu.Lock()
 	defer w.mu.Unlock()
 	if now = time.Now(); w.ranAt.IsZero() {
 		return now, wokeAt
