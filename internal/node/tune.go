@@ -111,12 +111,19 @@ func limitGarbage(ctx context.Context, rt task.Runtime, limitAt func(usedBytes i
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	// The limit also counts the runtime's own tables and the gaps between objects, which can take all of the room for garbage.
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/metadata/mspan/inuse:bytes"}, {Name: "/memory/classes/metadata/other:bytes"},
+	}
 	limit := limitAt(0)
 	debug.SetMemoryLimit(limit)
 	task.Every(ctx, rt, time.Second, func() {
 		metrics.Read(samples)
-		used := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+		var used int64
+		for _, sample := range samples {
+			used += int64(sample.Value.Uint64())
+		}
 		if wanted := limitAt(used); wanted != limit { // Each change stops the world.
 			limit = wanted
 			debug.SetMemoryLimit(limit)
