@@ -28,10 +28,19 @@ func (h *Host) keepLogFor(to uint64, page *Page, snapshotIndex uint64) {
 	})
 }
 
+// A host keeps about as much as retainingGroups would, however many groups it has. Each gets a part by its traffic, so that
+// all reach back about equally far, and at least one leastRetained-th of its own bound.
+const retainingGroups, leastRetained = 16, 8
+
+// usualRetention returns what a group keeps whose log has so many of the bytes of all logs.
+func usualRetention(most, own, all int64) int64 {
+	return min(max(int64(float64(retainingGroups*most)*float64(own)/float64(max(all, 1))), most/leastRetained), most)
+}
+
 // retainBytes returns how much of the flushed log to keep, and how much of that comes out of spareBytes.
-func (g *group) retainBytes(spareBytes int64) (retain, spent int64) {
-	if retain = g.host.config.RetainBytes; g.isSending() {
-		retain *= retainWhileSending
+func (g *group) retainBytes(usual, spareBytes int64) (retain, spent int64) {
+	if retain = usual; g.isSending() {
+		retain = g.host.config.RetainBytes * retainWhileSending
 	}
 	if g.lead == nil {
 		return retain, 0

@@ -55,7 +55,7 @@ func (h *Host) TakeSendingTurns() (release func()) {
 func (h *Host) LogToKeep(group uint32) (hasSnapshot bool, times int64) {
 	g := h.group(group)
 	g.do(func() {
-		retain, _ := g.retainBytes(0)
+		retain, _ := g.retainBytes(g.host.config.RetainBytes, 0)
 		hasSnapshot, times = len(g.sendingTo) > 0, retain/h.config.RetainBytes
 	})
 	return hasSnapshot, times

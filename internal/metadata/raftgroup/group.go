@@ -54,6 +54,8 @@ type group struct {
 	unconfirmedIn *Recovery
 	// applyingTicks is for how long committed entries have waited without any being applied.
 	applyingTicks int
+	// arrears is the commit that the replica was last seen far behind, and the term of the leader that told it.
+	arrears struct{ index, term uint64 }
 
 	known     known
 	timer     electionTimer

@@ -97,6 +97,8 @@ func (g *group) gateLeader(from uint64, m *Message) {
 		if m.Term != g.known.term {
 			m.Commit = 0
 		}
+	} else {
+		g.hearCommit(m)
 	}
 	g.step(toRaftMessage(from, g.self, m))
 }

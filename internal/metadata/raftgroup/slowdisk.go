@@ -22,6 +22,8 @@ const (
 	handOverTicks = electionTicks * slowMemoryTicks
 	// firstUnfitTicks lie between the first attempt to hand a follower the lead and the second.
 	firstUnfitTicks = 3 * electionTicks
+	// farBehindEntries are about a second of a busy group.
+	farBehindEntries = 256
 	// hungTicks is how long an applier may take for one run, even on a starved machine.
 	hungTicks = 30 * electionTicks
 
@@ -32,6 +34,23 @@ const (
 func (g *group) tickApplying() {
 	if g.applyingTicks++; g.applied.Index >= g.known.commit || g.writes.installing() {
 		g.applyingTicks = 0
+	}
+	g.noteArrears()
+}
+
+// hearCommit takes in a leader's append.
+func (g *group) hearCommit(m *Message) {
+	if m.Commit >= g.known.lastIndex+farBehindEntries && m.Term >= g.known.term {
+		g.arrears.index, g.arrears.term = m.Commit, m.Term
+		g.noteArrears()
+	}
+}
+
+// noteArrears counts a host as slow while it catches up. It has what it missed in its log long before it has
+// applied that, and as a leader it would answer nothing until then.
+func (g *group) noteArrears() {
+	if g.applied.Index < g.arrears.index && g.arrears.term >= g.known.term {
+		g.host.catchesUpUntil.Store(g.host.ticks.Load() + electionTicks)
 	}
 }
 
@@ -46,7 +65,9 @@ func (h *Host) noteSlowTick() {
 	h.slowUntil.Store(min(max(h.slowUntil.Load(), now)+slowMemoryTicks, now+longestSlowTicks))
 }
 
-func (h *Host) isSlow() bool { return h.ticks.Load() < h.slowUntil.Load() || h.cutOff.Load() }
+func (h *Host) isSlow() bool {
+	return h.ticks.Load() < max(h.slowUntil.Load(), h.catchesUpUntil.Load()) || h.cutOff.Load()
+}
 
 // fitToLead returns GroupStatus.FitToLead.
 func (l *leadership) fitToLead() []uint64 {

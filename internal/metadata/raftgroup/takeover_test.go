@@ -61,3 +61,23 @@ func TestAGroupElectsThoughItsNewestVoterTakesItselfForALearner(t *testing.T) {
 		c.save(c.settle(append(others, learner)...), 1, 0)
 	})
 }
+
+func TestAFollowerThatHasMissedMuchIsFitToLeadOnlyOnceItHasAppliedThat(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		c.segmentBytes = 1 << 20 // The leader keeps its log.
+		for _, n := range c.nodes {
+			c.settle(c.nodes...)
+			c.crash(n)
+			c.start(n)
+		}
+		leader := c.settle(c.nodes...)
+		follower := c.without(leader)[0]
+		c.isolate(follower)
+		c.save(leader, 600, 0)
+		c.network.Heal()
+		for began := c.director.Elapsed(); !slices.Contains(leader.status().FitToLead, follower.id); c.sleep(time.Millisecond) {
+			c.check(c.director.Elapsed()-began < timeout, "it is never fit")
+		}
+		c.check(follower.status().Applied == leader.status().Applied, "it is fit with %d entries applied", follower.status().Applied)
+	})
+}

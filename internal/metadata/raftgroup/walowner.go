@@ -76,10 +76,16 @@ func (o *walOwner) Durable(writes []write) {
 // Checkpoint returns what the flushed store lacks, and forgets the entries before that.
 func (o *walOwner) Checkpoint() wal.Payload {
 	checkpoint, spareBytes := &Frame{}, o.host.config.CatchUpBytes
-	for _, g := range o.host.allGroups() {
+	groups := o.host.allGroups()
+	bytes, allBytes := make([]int64, len(groups)), int64(0)
+	for i, g := range groups {
+		g.look(func() { bytes[i] = g.log.bytesBetween(0, g.flushed) })
+		allBytes += bytes[i]
+	}
+	for i, g := range groups {
 		g.mu.Lock()
 		checkpoint.Records = append(checkpoint.Records, g.log.checkpoint(g.id, g.flushed))
-		retain, spent := g.retainBytes(spareBytes)
+		retain, spent := g.retainBytes(usualRetention(o.host.config.RetainBytes, bytes[i], allBytes), spareBytes)
 		g.log.compact(g.flushed, retain)
 		spareBytes -= spent
 		g.mu.Unlock()
