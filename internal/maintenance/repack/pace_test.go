@@ -31,12 +31,14 @@ func TestRepacksKeepToTheUsersRateUnlessTheyAreLate(t *testing.T) {
 				throttle.observe(now, &meta.Backlog{Shard: 1, OverdueNanos: int64(c.overdue)}, c.repackers)
 				throttle.observe(now, &meta.Backlog{Shard: 2, WrittenBytes: second * c.usersRate}, c.repackers)
 			}
-			if wait := throttle.delay(now, 1, megabyte); wait != 0 {
-				t.Errorf("the first write waits for %v", wait)
-			}
-			got, want := throttle.delay(now, 1, megabyte).Seconds(), megabyte/c.wantPace
-			if math.Abs(got-want) > want/100 {
-				t.Errorf("the second write waits for %g s, not %g s", got, want)
+			for kind, delay := range map[string]func(time.Duration, uint32, int) time.Duration{"write": throttle.delay, "read": throttle.readDelay} {
+				if wait := delay(now, 1, megabyte); wait != 0 {
+					t.Errorf("the first %s waits for %v", kind, wait)
+				}
+				got, want := delay(now, 1, megabyte).Seconds(), megabyte/c.wantPace
+				if math.Abs(got-want) > want/100 {
+					t.Errorf("the second %s waits for %g s, not %g s", kind, got, want)
+				}
 			}
 		})
 	}

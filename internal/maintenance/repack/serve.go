@@ -50,7 +50,7 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 					rescues.noteFloor(backlog)
 					r.throttle.observe(r.rt.Elapsed(), backlog, r.meta.Roster().Count(config.Repacker))
 					merges.startIfDue(ctx, backlog)
-					if backlog.Due && r.shouldServe(name, backlog.Shard) {
+					if (backlog.Due || r.throttle.ahead(backlog.Shard) > 0) && r.shouldServe(name, backlog.Shard) {
 						shards.Start(backlog.Shard, func() { r.workOff(ctx, name, backlog.Shard) })
 					}
 				}
@@ -122,8 +122,8 @@ func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (resu
 	if err := r.session.Ensure(ctx, shard); err != nil {
 		return served{pause: idlePause}, err
 	}
-	files, err := r.meta.Claim(ctx, shard, claimFiles)
-	switch {
+	files, err := r.meta.Claim(ctx, shard, claimFiles, r.throttle.ahead(shard))
+	switch r.throttle.noteClaim(shard, len(files)); {
 	case err != nil:
 		return served{pause: idlePause}, err
 	case len(files) == 0:

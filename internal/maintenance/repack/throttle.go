@@ -6,6 +6,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/chunks"
 )
@@ -39,6 +40,8 @@ type throttle struct {
 type shardPressure struct {
 	urgency               atomic.Int32
 	writtenBytes, overdue atomic.Int64
+	// ahead is how many more files may be taken before the next poll, even if they are not due.
+	ahead atomic.Int64
 }
 
 func newThrottle(rt task.Runtime, shards int) *throttle {
@@ -68,7 +71,17 @@ func (t *throttle) observe(now time.Duration, backlog *meta.Backlog, repackers i
 	t.quiet.Store(now-time.Duration(t.lastWritten.Load()) > quietAfter)
 	s.overdue.Store(backlog.OverdueNanos)
 	s.urgency.Store(int32(level))
+	// By Little's law, so many would come due from one poll to the next if they came evenly.
+	even := backlog.Files / int64(catalog.RepackDelay/idlePause)
+	if even < manyFiles || !written || !t.pacer.hasSpare() {
+		even = 0
+	}
+	s.ahead.Store(even)
 }
+
+func (t *throttle) ahead(shard uint32) int { return int(max(t.shards[shard].ahead.Load(), 0)) }
+
+func (t *throttle) noteClaim(shard uint32, files int) { t.shards[shard].ahead.Add(-int64(files)) }
 
 // overdue is how late a shard's oldest repack was at the last poll.
 func (t *throttle) overdue(shard uint32) time.Duration {
@@ -77,12 +90,22 @@ func (t *throttle) overdue(shard uint32) time.Duration {
 
 // delay returns how long a write for a shard must wait to keep the pace.
 func (t *throttle) delay(now time.Duration, shard uint32, bytes int) time.Duration {
+	return t.keepPace(&t.pacer.writes, now, shard, bytes)
+}
+
+// readDelay is delay for a read of staged bytes.
+func (t *throttle) readDelay(now time.Duration, shard uint32, bytes int) time.Duration {
+	t.pacer.spend(bytes)
+	return t.keepPace(&t.pacer.reads, now, shard, bytes)
+}
+
+func (t *throttle) keepPace(rate *flow.Rate, now time.Duration, shard uint32, bytes int) time.Duration {
 	// Writes to any shard count: of hundreds, many have had none since the last poll.
 	usersWrite := t.lastWritten.Load() != 0 && !t.quiet.Load()
-	if !usersWrite || t.overdue(shard) > unthrottledAfter {
+	if bytes == 0 || !usersWrite || t.overdue(shard) > unthrottledAfter {
 		return 0
 	}
-	return t.pacer.reserve(now, bytes, t.overdue(shard))
+	return t.pacer.reserve(rate, now, bytes, t.overdue(shard))
 }
 
 // allowance returns the limit that a write for a shard counts against, and its pace.

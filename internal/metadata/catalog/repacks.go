@@ -11,6 +11,8 @@ import (
 const (
 	// RepackDelay is how long a file's small writes gather before they are repacked.
 	RepackDelay = 30 * time.Second
+	// mostAhead is how much sooner a repacker with time to spare may take them.
+	mostAhead = RepackDelay * 2 / 3
 	// LargeExtent is the length from which an extent is left as it is. With at most
 	// one small extent between two large ones, a file has at most one extent a MiB.
 	LargeExtent = 2 << 20
@@ -144,6 +146,20 @@ func (v *View) Due(visit func(file, round uint64) bool) {
 	v.r.Scan(v.repacks.start(), repackQueue.key(uint64(v.now)+1), func(key, value []byte) bool {
 		round, _ := binary.Uvarint(value)
 		return visit(number(key, 1), round)
+	})
+}
+
+// DueSoon is Due for the files that may be repacked ahead of their time. It looks at no more than so many.
+func (v *View) DueSoon(most int, visit func(file, round uint64) bool) {
+	if v.summary.RepackPaused {
+		return
+	}
+	v.r.Scan(repackQueue.key(uint64(v.now)+1), repackQueue.key(uint64(v.now+int64(mostAhead))), func(key, _ []byte) bool {
+		file := number(key, 1)
+		p := v.entries.live(file).GetProgress()
+		putOff := p == nil || p.Refusals > 0 || p.PostponedUntil != 0
+		most--
+		return (putOff || visit(file, p.Round)) && most > 0
 	})
 }
 

@@ -117,12 +117,15 @@ func (s *Server) claim(_ context.Context, request *ClaimRequest) (*Response, err
 		}
 	}
 	view.Due(offer)
+	if ahead := min(int(request.Ahead), limit); len(response.Files) < ahead {
+		view.DueSoon(maxClaim, func(file, round uint64) bool { return offer(file, round) && len(response.Files) < ahead })
+	}
 	return response, nil
 }
 
-// Claim returns files whose repack is due, the most wanted first.
-func (c *Client) Claim(ctx context.Context, shard uint32, limit int) ([]uint64, error) {
-	response, _, err := c.call(ctx, shard, claimRoute, &ClaimRequest{Shard: shard, Limit: int32(limit)}, attemptTimeout)
+// Claim returns files whose repack is due, the most wanted first. If those are fewer than ahead, it adds some that soon will be.
+func (c *Client) Claim(ctx context.Context, shard uint32, limit, ahead int) ([]uint64, error) {
+	response, _, err := c.call(ctx, shard, claimRoute, &ClaimRequest{Shard: shard, Limit: int32(limit), Ahead: int32(ahead)}, attemptTimeout)
 	return response.GetFiles(), err
 }
 
@@ -135,7 +138,7 @@ func (s *Server) backlogs(context.Context, *BacklogsRequest) (*Backlogs, error) 
 		}
 		state := view.Ask(catalog.SummaryQuery())
 		backlog := &Backlog{Shard: shard, Due: s.claims.anyWanted(shard), OverdueNanos: state.Overdue, WrittenBytes: state.Summary.WrittenBytes}
-		backlog.Floor = state.Summary.Floor
+		backlog.Floor, backlog.Files = state.Summary.Floor, state.Summary.BacklogFiles
 		view.Due(func(uint64, uint64) bool {
 			backlog.Due = true
 			return false

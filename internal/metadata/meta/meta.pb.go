@@ -900,6 +900,8 @@ type ClaimRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Limit int32                  `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If fewer files than this are due, those that soon will be make up the number.
+	Ahead int32 `protobuf:"varint,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// See ForwardedRequest.
 	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -946,6 +948,13 @@ func (x *ClaimRequest) GetShard() uint32 {
 func (x *ClaimRequest) GetLimit() int32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *ClaimRequest) GetAhead() int32 {
+	if x != nil {
+		return x.Ahead
 	}
 	return 0
 }
@@ -1049,6 +1058,8 @@ type Backlog struct {
 	OverdueNanos int64 `protobuf:"varint,3,opt,name=overdue_nanos,json=overdueNanos,proto3" json:"overdue_nanos,omitempty"`
 	// What users have written to the shard, ever.
 	WrittenBytes int64 `protobuf:"varint,4,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	// How many files are queued, due or not.
+	Files int64 `protobuf:"varint,5,opt,name=files,proto3" json:"files,omitempty"`
 	// It changes with each new timeline, in which the shard may have forgotten slabs.
 	Floor         uint64 `protobuf:"varint,130,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1109,6 +1120,13 @@ func (x *Backlog) GetOverdueNanos() int64 {
 func (x *Backlog) GetWrittenBytes() int64 {
 	if x != nil {
 		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *Backlog) GetFiles() int64 {
+	if x != nil {
+		return x.Files
 	}
 	return 0
 }
@@ -1741,20 +1759,22 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"Y\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"o\n" +
 	"\fClaimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x05R\x05limit\x12\x1d\n" +
+	"\x05limit\x18\x02 \x01(\x05R\x05limit\x12\x14\n" +
+	"\x05ahead\x18\x03 \x01(\x05R\x05ahead\x12\x1d\n" +
 	"\n" +
 	"forward_to\x18( \x01(\x04R\tforwardTo\"\x11\n" +
 	"\x0fBacklogsRequest\"8\n" +
 	"\bBacklogs\x12,\n" +
-	"\x06shards\x18\x01 \x03(\v2\x14.quarry.meta.BacklogR\x06shards\"\x92\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x14.quarry.meta.BacklogR\x06shards\"\xa8\x01\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\bR\x03due\x12#\n" +
 	"\roverdue_nanos\x18\x03 \x01(\x03R\foverdueNanos\x12#\n" +
-	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\x12\x15\n" +
+	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\x12\x14\n" +
+	"\x05files\x18\x05 \x01(\x03R\x05files\x12\x15\n" +
 	"\x05floor\x18\x82\x01 \x01(\x04R\x05floor\"\xe8\x01\n" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +

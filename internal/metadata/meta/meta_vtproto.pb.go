@@ -343,6 +343,7 @@ func (m *ClaimRequest) CloneVT() *ClaimRequest {
 	r := new(ClaimRequest)
 	r.Shard = m.Shard
 	r.Limit = m.Limit
+	r.Ahead = m.Ahead
 	r.ForwardTo = m.ForwardTo
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -403,6 +404,7 @@ func (m *Backlog) CloneVT() *Backlog {
 	r.Due = m.Due
 	r.OverdueNanos = m.OverdueNanos
 	r.WrittenBytes = m.WrittenBytes
+	r.Files = m.Files
 	r.Floor = m.Floor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1096,6 +1098,9 @@ func (this *ClaimRequest) EqualVT(that *ClaimRequest) bool {
 	if this.Limit != that.Limit {
 		return false
 	}
+	if this.Ahead != that.Ahead {
+		return false
+	}
 	if this.ForwardTo != that.ForwardTo {
 		return false
 	}
@@ -1174,6 +1179,9 @@ func (this *Backlog) EqualVT(that *Backlog) bool {
 		return false
 	}
 	if this.WrittenBytes != that.WrittenBytes {
+		return false
+	}
+	if this.Files != that.Files {
 		return false
 	}
 	if this.Floor != that.Floor {
@@ -2410,6 +2418,11 @@ func (m *ClaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Ahead != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ahead))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
 		i--
@@ -2537,6 +2550,11 @@ func (m *Backlog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Files != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Files))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.WrittenBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenBytes))
@@ -3523,6 +3541,9 @@ func (m *ClaimRequest) SizeVT() (n int) {
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
 	}
+	if m.Ahead != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ahead))
+	}
 	if m.ForwardTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForwardTo))
 	}
@@ -3573,6 +3594,9 @@ func (m *Backlog) SizeVT() (n int) {
 	}
 	if m.WrittenBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WrittenBytes))
+	}
+	if m.Files != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Files))
 	}
 	if m.Floor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Floor))
@@ -5710,6 +5734,25 @@ func (m *ClaimRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
+			}
+			m.Ahead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ahead |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForwardTo", wireType)
@@ -5989,6 +6032,25 @@ func (m *Backlog) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Files", wireType)
+			}
+			m.Files = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Files |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9237,6 +9299,25 @@ func (m *ClaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
+			}
+			m.Ahead = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ahead |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForwardTo", wireType)
@@ -9516,6 +9597,25 @@ func (m *Backlog) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Files", wireType)
+			}
+			m.Files = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Files |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
