@@ -12,9 +12,10 @@ const (
 	// leastLimit requests may always be in flight. So clients that have no more connections
 	// than that, and wait for their answers, are slowed down but never refused.
 	leastLimit = 1024
-	// A request is slow if it takes longer than targetLatency, and twice as long as one
-	// that meets no queue. The latter counts where disks are slow or nodes far apart.
+	// A request is slow if it takes longer than targetLatency, and slowFactor times as long as is usual. The latter counts
+	// where disks are slow or nodes far apart. There a third more load can double the latency, though nothing is saturated.
 	targetLatency = 25 * time.Millisecond
+	slowFactor    = 2.5
 	// Shedding begins when a queue has stood for shedAfter, and came with surgeFactor times the usual rate.
 	shedAfter   = 100 * time.Millisecond
 	surgeFactor = 1.1
@@ -46,8 +47,8 @@ type overload struct {
 	assuredGap, assuredAt time.Duration
 
 	calm calmRates
-	// idleLatency is what a request takes that meets no queue.
-	idleLatency time.Duration
+	// usualLatency follows the mean of the samples: down at once, and up slowly.
+	usualLatency time.Duration
 
 	// sample counts the latest requests, and congestion all since the last sample without a queue began.
 	sample, congestion counts
@@ -59,7 +60,8 @@ type overload struct {
 type counts struct {
 	since              time.Duration
 	begun, ended, slow int
-	quickest           time.Duration
+	// latencies is the sum for those that have ended.
+	latencies time.Duration
 }
 
 func (c counts) perSecond(count int, now time.Duration) float64 {
@@ -88,10 +90,8 @@ func (o *overload) begin(now time.Duration) {
 func (o *overload) end(now, latency time.Duration, keys int) {
 	o.inFlight--
 	o.congestion.ended++
-	if o.sample.ended++; o.sample.ended == 1 || latency < o.sample.quickest {
-		o.sample.quickest = latency
-	}
-	if latency > o.target() {
+	o.sample.ended++
+	if o.sample.latencies += latency; latency > o.target() {
 		o.sample.slow++
 	}
 	if now-o.sample.since >= sampleTime {
@@ -100,7 +100,9 @@ func (o *overload) end(now, latency time.Duration, keys int) {
 	}
 }
 
-func (o *overload) target() time.Duration { return max(targetLatency, 2*o.idleLatency) }
+func (o *overload) target() time.Duration {
+	return max(targetLatency, time.Duration(slowFactor*float64(o.usualLatency)))
+}
 
 // judge draws the conclusions from a complete sample, at whose end so many keys have requests in flight.
 func (o *overload) judge(now time.Duration, keys int) {
@@ -128,9 +130,9 @@ func (o *overload) judge(now time.Duration, keys int) {
 // learnLatency takes slowness for normal once it has lasted for seconds, unless a lower limit could still end it.
 func (o *overload) learnLatency() {
 	if o.limit <= leastLimit {
-		o.idleLatency = o.target()/2 + o.target()/200
+		o.usualLatency = time.Duration(1.01 * float64(o.target()) / slowFactor)
 	}
-	o.idleLatency = min(o.idleLatency, o.sample.quickest)
+	o.usualLatency = min(o.usualLatency, o.sample.latencies/time.Duration(o.sample.ended))
 }
 
 func (o *overload) shedIfSurge(now time.Duration, limit, keys int) {

@@ -3,6 +3,7 @@ package flow
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
@@ -17,6 +18,9 @@ import (
 type Shedder struct {
 	// Limit is for metrics. It counts the Shedder's refusals too.
 	Limit *Limit
+
+	// shedding spares Sheds the mutex while there is no overload.
+	shedding atomic.Bool
 
 	mu       sync.Mutex
 	overload overload
@@ -50,13 +54,37 @@ func (s *Shedder) Acquire(ctx context.Context, key Key, weight int64) (Permit, e
 	return permit, nil
 }
 
-// admit never refuses a key that has no more than an equal share, so that the excess is
-// taken from those who cause it.
+// Sheds refuses a request that Acquire would refuse now, before its caller has spent anything on it.
+func (s *Shedder) Sheds(key Key) bool {
+	if !s.shedding.Load() {
+		return false
+	}
+	now := s.Limit.rt.Elapsed()
+	s.mu.Lock()
+	refused := s.refuses(key, now)
+	if s.mu.Unlock(); refused {
+		s.Limit.noteRefusal(key)
+	}
+	return refused
+}
+
+// refuses spares a key that has no more than an equal share, so that the excess is taken from those who cause it.
+func (s *Shedder) refuses(key Key, now time.Duration) bool {
+	o := &s.overload
+	refused := o.full(now) && s.inFlight[key]*len(s.inFlight) >= o.limit
+	if refused {
+		o.refusedAt = now
+	}
+	if shedding := o.limit > 0; shedding != s.shedding.Load() {
+		s.shedding.Store(shedding)
+	}
+	return refused
+}
+
 func (s *Shedder) admit(key Key, now time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if o := &s.overload; o.full(now) && s.inFlight[key]*len(s.inFlight) >= o.limit {
-		o.refusedAt = now
+	if s.refuses(key, now) {
 		return false
 	}
 	s.overload.begin(now)

@@ -235,3 +235,20 @@ func TestClientsThatFellBehindMayCatchUp(t *testing.T) {
 		t.Errorf("%+v", all)
 	}
 }
+
+// When one gateway of four fails, the others get a third more. Over a network, latencies are spread wide and rise with the load.
+func TestMoreLoadThatOnlyTakesLongerIsNotShed(t *testing.T) {
+	m := runModel(t, func(m *model) {
+		spread := func(over time.Duration) {
+			m.elsewhere = func(number int) time.Duration { return 15*time.Millisecond + over*time.Duration(number%16)/16 }
+		}
+		m.readCost = 0
+		spread(60 * time.Millisecond)
+		m.offer("busy", slices.Concat(steady(1000, 8), steady(usualRate*3/4, 3), steady(usualRate, 6))...)
+		m.sleep(11 * time.Second)
+		spread(150 * time.Millisecond)
+	})
+	if all := m.between(0, time.Hour, ""); all.refused > 0 {
+		t.Errorf("%+v", all)
+	}
+}

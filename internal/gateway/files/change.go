@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/timeindex"
+	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -89,6 +90,10 @@ func (s *Service) Serve(ctx context.Context, request *Request) (*catalog.Info, e
 // change carries out a request that has been checked.
 func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info, err error) {
 	request.sender = keyring.From(ctx)
+	if request.Length > 0 && request.Length <= appends.SmallBytes && s.smallWrites.Sheds(request.sender.FlowKey()) {
+		sender.NoteRefused(ctx)
+		return nil, ErrOverloaded
+	}
 	w := write{router: s.router, request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
 	w.key, w.term = s.hashKey(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
 	defer func() {

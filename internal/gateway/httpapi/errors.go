@@ -20,6 +20,7 @@ func invalid(format string, arguments ...any) error {
 }
 
 var knownErrors = []problem.Known{
+	problem.Is(files.ErrOverloaded, http.StatusTooManyRequests, "overloaded"), // First, as it comes when CPU is short.
 	problem.Is(files.ErrInvalid, http.StatusBadRequest, "bad_request"),
 	problem.Is(files.ErrExpiryInPast, http.StatusBadRequest, "expiry_in_past"),
 	problem.Is(digest.ErrMismatch, http.StatusBadRequest, "bad_digest"),
@@ -41,7 +42,6 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "precondition_failed"),
 	problem.Is(files.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"),
 	problem.Is(files.ErrUnsupportedEncoding, http.StatusUnsupportedMediaType, "unsupported_encoding"),
-	problem.Is(files.ErrOverloaded, http.StatusTooManyRequests, "overloaded"),
 	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "no_space"),
 }
 
@@ -69,14 +69,15 @@ func (x *exchange) fail(err error) int {
 	if isStream(x.r) {
 		httpserver.AbandonBody(x.r)
 	}
-	x.w.Header().Set("Quarry-Error", p.Code) // The answer to HEAD has no body.
+	answer := httpserver.Fields{To: x.w}
+	answer.Add("Quarry-Error", p.Code) // The answer to HEAD has no body.
 	switch p.Status {
 	case http.StatusBadRequest:
 		if errors.Is(err, files.ErrStalledBody) {
-			x.w.Header().Set("Retry-After", "1")
+			answer.Add("Retry-After", "1")
 		}
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		x.w.Header().Set("Retry-After", "1")
+		answer.Add("Retry-After", "1")
 	case http.StatusUnsupportedMediaType:
 		if x.r.Method == http.MethodPost {
 			x.w.Header().Set("Accept-Encoding", files.Encodings)
