@@ -6,13 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // The burst fits twice, as staged bytes must, but not three times.
 func TestABurstOfAppendsIsNotRefusedForTheRoomThatItsRepacksTake(t *testing.T) {
-	knownbug.Open(t, "burst-gets-507-while-it-is-repacked")
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
 		piece := make([]byte, 1<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(piece)

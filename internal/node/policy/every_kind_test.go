@@ -58,7 +58,7 @@ func TestStoresAndRepackersProposeNoCommandButThoseOfARepack(t *testing.T) {
 func TestAStoreAsksNothingThatNamesAFile(t *testing.T) {
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		a := stealing(c, "store-1")
-		eachKindBut(&catalog.Query{}, "slabs inventory_digest", func(kind string, query *catalog.Query) { a.checkForbidden(kind, a.ask(query)) })
+		eachKindBut(&catalog.Query{}, "slabs holds inventory_digest", func(kind string, query *catalog.Query) { a.checkForbidden(kind, a.ask(query)) })
 		file := &catalog.FileQuery{Target: &catalog.Target{Name: "default/secret"}, Reader: a.holder()}
 		a.checkForbidden("a lookup", a.ask(file.Query()))
 		a.checkForbidden("a scan", a.call("meta-1", "meta.scan", &meta.ScanRequest{Shard: 1, FileQuery: file}))

@@ -46,8 +46,8 @@ type index struct {
 	mu          sync.Mutex
 	copies      *btree.BTreeG[indexedCopy]
 	storedBytes int64
-	// reservations has the staging copies' bytes, and reservedBytes their sum.
-	reservations  map[ID]int64
+	// reservations has one for each staging copy, and reservedBytes is their sum.
+	reservations  map[ID]Reservation
 	reservedBytes int64
 	// unsearched has, by their homes, the bytes that the engine started with and that may be staged for all it knows.
 	unsearched   map[uint32]int64
@@ -66,7 +66,7 @@ func newIndex() *index {
 	growing, _ := simplelru.NewLRU[ID, int64](rememberedCopies, nil)
 	closed, _ := simplelru.NewLRU[ID, struct{}](rememberedCopies, nil)
 	return &index{
-		copies: btree.NewG(32, indexedCopy.before), reservations: map[ID]int64{}, inventoryDigests: map[uint32]*entry.InventoryDigest{},
+		copies: btree.NewG(32, indexedCopy.before), reservations: map[ID]Reservation{}, inventoryDigests: map[uint32]*entry.InventoryDigest{},
 		growing: growing, closed: closed,
 	}
 }
@@ -93,22 +93,6 @@ func (i *index) grow(id ID, end int64) {
 	defer i.mu.Unlock()
 	i.growing.Add(id, end)
 	i.put(indexedCopy{id, entry.Growing, end})
-}
-
-func (i *index) reserve(id ID, bytes int64) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	i.reservations[id] += bytes
-	i.reservedBytes += bytes
-}
-
-func (i *index) restoreReservation(id ID) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	if held, known := i.copies.Get(indexedCopy{id: id}); known {
-		i.reservedBytes += held.storedBytes - i.reservations[id]
-		i.reservations[id] = held.storedBytes
-	}
 }
 
 func (i *index) beginSearch() {
@@ -140,18 +124,6 @@ func (i *index) mayOwe(grace int64) (bytes int64) {
 	return bytes
 }
 
-func (i *index) staged(id ID) bool {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	return i.reservations[id] > 0
-}
-
-func (i *index) reserved() int64 {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	return i.reservedBytes
-}
-
 func (i *index) close(id ID) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
@@ -179,7 +151,7 @@ func (i *index) put(h indexedCopy) {
 func (i *index) forget(id ID) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	i.reservedBytes -= i.reservations[id]
+	i.reservedBytes -= i.reservations[id].bytes()
 	delete(i.reservations, id)
 	if old, known := i.copies.Delete(indexedCopy{id: id}); known {
 		i.storedBytes -= old.storedBytes

@@ -20,10 +20,6 @@ const (
 	SpaceEmergency
 )
 
-// RestoreReservation reserves the room for a copy whose bytes were staged before the engine started.
-// Doing so again is harmless.
-func (e *Engine) RestoreReservation(id ID) { e.index.restoreReservation(id) }
-
 // EndSearch says that all staged copies of a home have had their reservations restored.
 func (e *Engine) EndSearch(home uint32) { e.index.endSearch(home) }
 

@@ -28,6 +28,8 @@ type Inventory interface {
 	IsSound(ctx context.Context, request *ShapeRequest) bool
 	Usage() Usage
 	RestoreReservation(id slab.ID)
+	Reservations() []slab.Reservation
+	ReleaseReservation(id slab.ID, bytes int64)
 	EndSearch(home uint32)
 }
 
