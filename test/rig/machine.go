@@ -122,6 +122,9 @@ func (c *Cluster) CutPower(name string) {
 // Wipe gives a node that is not running an empty data disk. It keeps its identity.
 func (c *Cluster) Wipe(name string) {
 	c.Disks[name], c.machines[name].state = c.world.NewDisk(), kv.NewMemory()
+	if c.machines[name].identity.Class == config.HDD {
+		c.Disks[name].Arm = sim.NewArm()
+	}
 }
 
 // Folder is a copy of a node's data directory.

@@ -24,7 +24,7 @@ type Shape struct {
 	Metas, Shards, Stores, Replicas, Repackers int
 	// Racks, if set, is how many the stores are dealt into. Otherwise each has its own.
 	Racks int
-	// HardDisks is how many of the stores, the last ones, have the class hdd.
+	// HardDisks is how many of the stores, the last ones, have the class hdd, and disks of 100 operations a second.
 	HardDisks int
 	// Lasts is how long the script may take, if that is more than an hour.
 	Lasts time.Duration

@@ -58,7 +58,7 @@ func (c *cluster) resumeIfStranded() error {
 // moveBetweenTiers is a client that keeps most files cold, in a cluster that has
 // stores enough for it to matter.
 func (l *load) moveBetweenTiers() {
-	if !coldCode(l.with(config.Store)).Striped() {
+	if !coldCode(l.bulkStores()).Striped() {
 		return
 	}
 	for l.sleepIntoBurst(); l.world.Elapsed() < l.end; l.sleepIntoBurst() {
@@ -74,7 +74,7 @@ func (l *load) moveBetweenTiers() {
 
 // tiered says which file's bytes have not yet followed its tier.
 func (l *load) tiered() error {
-	names, cold := slices.Clone(l.leftovers), coldCode(l.with(config.Store))
+	names, cold := slices.Clone(l.leftovers), coldCode(l.bulkStores())
 	for i := range l.families * familyNames {
 		names = append(names, fileName(i/familyNames, i%familyNames))
 	}

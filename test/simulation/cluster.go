@@ -68,11 +68,14 @@ func (c *cluster) add(role config.Role, count int) {
 		racks = oneOf(c.world, count, count, 4, 3)
 	}
 	for i := range count {
-		name := fmt.Sprintf("%s-%d", role, i+1)
-		founder := config.Founder{ID: uint64(len(c.machines) + 1), Name: name, Role: role, Rack: fmt.Sprint(role, "-rack-", i%racks), Address: name}
-		c.config.Founders = append(c.config.Founders, founder)
-		c.machines = append(c.machines, &machine{Founder: founder, cluster: c, storage: newStorage(c.world), identity: c.world.NewDisk(), founding: true})
+		c.addFounder(fmt.Sprintf("%s-%d", role, i+1), role, fmt.Sprint(role, "-rack-", i%racks))
 	}
+}
+
+func (c *cluster) addFounder(name string, role config.Role, rack string) {
+	founder := config.Founder{ID: uint64(len(c.machines) + 1), Name: name, Role: role, Rack: rack, Address: name}
+	c.config.Founders = append(c.config.Founders, founder)
+	c.machines = append(c.machines, &machine{Founder: founder, cluster: c, storage: newStorage(c.world), identity: c.world.NewDisk(), founding: true})
 }
 
 func (c *cluster) with(roles ...config.Role) []*machine {

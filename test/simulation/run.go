@@ -27,11 +27,11 @@ type Result struct {
 
 // Run simulates one seed. Unless log is nil, it gets every node's log, every
 // fault and every request.
-func Run(seed uint64, log io.Writer) Result {
-	return run(seed, log, func(n *nemesis) []func() error {
-		n.run()
-		return nil
-	})
+func Run(seed uint64, log io.Writer) Result { return run(seed, log, endureFaults) }
+
+func endureFaults(n *nemesis) []func() error {
+	n.run()
+	return nil
 }
 
 // RunReshaping is Run with an operator who changes the members all the while.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
 	"io"
 	"maps"
@@ -118,6 +119,10 @@ func TestGivenUpHistory(t *testing.T) {
 		count = (count + 9) / 10
 	}
 	runSeeds(t, count, RunRecovered)
+}
+
+func TestHardDisks(t *testing.T) {
+	runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunOnHardDisks)
 }
 
 func TestForgetfulMachine(t *testing.T) {

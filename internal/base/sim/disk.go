@@ -11,8 +11,9 @@ import (
 // Disk holds one directory, outlives processes, and keeps no more than
 // disk.Dir promises. Its fields may be changed at any time.
 type Disk struct {
-	// ShortestSync and LongestSync bound the time of a sync. Nothing else waits.
+	// ShortestSync and LongestSync bound the time of a sync. Nothing else waits, unless the disk has an Arm.
 	ShortestSync, LongestSync time.Duration
+	Arm                       *Arm
 	// SyncFailures is the chance that a sync fails.
 	SyncFailures float64
 	// CapacityBytes is the size of the disk.

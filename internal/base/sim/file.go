@@ -61,6 +61,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, fs.ErrInvalid
 	}
+	f.disk.Arm.move(f.mount, 1, int64(len(buffer)))
 	cached, done := &f.inode.cached, 0
 	eachSector(offset, min(int64(len(buffer)), cached.size-offset), func(index, from, to int64) {
 		part := buffer[done : done+int(to-from)]
@@ -86,6 +87,7 @@ func (f *file) WriteAt(buffer []byte, offset int64) (int, error) {
 		return 0, fs.ErrInvalid
 	}
 	f.disk.world.Note(xxhash.Sum64(buffer) + uint64(offset))
+	f.disk.Arm.wrote(len(buffer))
 	f.inode.modifiedUnix = f.process.Now().Unix()
 	cached, done, free := &f.inode.cached, 0, f.disk.freeBytes()
 	eachSector(offset, int64(len(buffer)), func(index, from, to int64) {

@@ -73,7 +73,10 @@ func (m *mount) Open(name string) (disk.File, error) {
 	return &file{mount: m, inode: found}, nil
 }
 
-func (m *mount) Remove(name string) error { return m.Rename(name, "") }
+func (m *mount) Remove(name string) error {
+	m.disk.Arm.removed()
+	return m.Rename(name, "")
+}
 
 func (m *mount) Rename(from, to string) error {
 	found, err := m.find("rename", from)
@@ -115,6 +118,7 @@ func (m *mount) Sync() error {
 
 func (m *mount) awaitSync() error {
 	d := m.disk
+	d.Arm.sync(m)
 	m.process.Wait(context.Background(), nil, d.world.Between(min(d.ShortestSync, d.LongestSync), d.LongestSync))
 	for d.Hung {
 		m.process.Wait(context.Background(), nil, time.Second)

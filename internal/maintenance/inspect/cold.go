@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -35,11 +34,15 @@ func newColdStatus(nodes *roster.Roster) ColdStatus {
 	if code == entry.WidestCode {
 		return status
 	}
-	next, stores := code+1, slices.DeleteFunc(nodes.WithRole(config.Store), func(n *roster.Node) bool { return !placement.TakesSlabs(n) })
-	status.Reason = fmt.Sprintf("%s stripes need %d stores that are up and have room, and there are %d.", next.Label(), next.Width(), len(stores))
+	next, stores := code+1, slices.DeleteFunc(placement.BulkStores(nodes), func(n *roster.Node) bool { return !placement.TakesSlabs(n) })
+	kind := "stores"
+	if placement.SparesSSDs(nodes) {
+		kind = "hdd stores"
+	}
+	status.Reason = fmt.Sprintf("%s stripes need %d %s that are up and have room, and there are %d.", next.Label(), next.Width(), kind, len(stores))
 	if len(stores) >= next.Width() {
-		status.Reason = fmt.Sprintf("%s stripes need %d stores with at most %d in any rack, and the racks are too few for that.",
-			next.Label(), next.Width(), next.FailuresTolerated())
+		status.Reason = fmt.Sprintf("%s stripes need %d %s with at most %d in any rack, and the racks are too few for that.",
+			next.Label(), next.Width(), kind, next.FailuresTolerated())
 	}
 	return status
 }

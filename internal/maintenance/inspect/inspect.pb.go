@@ -82,6 +82,8 @@ type Report struct {
 	ScratchFull bool `protobuf:"varint,71,opt,name=scratch_full,json=scratchFull,proto3" json:"scratch_full,omitempty"`
 	// How long the disk of a meta node or a store has lately taken to save a write. Zero if that is not known yet.
 	SyncSeconds float64 `protobuf:"fixed64,80,opt,name=sync_seconds,json=syncSeconds,proto3" json:"sync_seconds,omitempty"`
+	// How many of a store's bytes are in staging slabs.
+	StagedBytes int64 `protobuf:"varint,210,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	// Its program, and the versions that it speaks.
 	Release       string `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
 	OldestVersion uint32 `protobuf:"varint,201,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
@@ -218,6 +220,13 @@ func (x *Report) GetScratchFull() bool {
 func (x *Report) GetSyncSeconds() float64 {
 	if x != nil {
 		return x.SyncSeconds
+	}
+	return 0
+}
+
+func (x *Report) GetStagedBytes() int64 {
+	if x != nil {
+		return x.StagedBytes
 	}
 	return 0
 }
@@ -712,7 +721,7 @@ var File_internal_maintenance_inspect_inspect_proto protoreflect.FileDescriptor
 const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\n" +
 	"*internal/maintenance/inspect/inspect.proto\x12\x0equarry.inspect\x1a%internal/base/timeline/timeline.proto\"\x0f\n" +
-	"\rReportRequest\"\xe6\x05\n" +
+	"\rReportRequest\"\x8a\x06\n" +
 	"\x06Report\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vcpu_seconds\x18\x02 \x01(\x01R\n" +
@@ -732,7 +741,8 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"mismatches\x12-\n" +
 	"\x12unconfirmed_folder\x18F \x01(\bR\x11unconfirmedFolder\x12!\n" +
 	"\fscratch_full\x18G \x01(\bR\vscratchFull\x12!\n" +
-	"\fsync_seconds\x18P \x01(\x01R\vsyncSeconds\x12\x19\n" +
+	"\fsync_seconds\x18P \x01(\x01R\vsyncSeconds\x12\"\n" +
+	"\fstaged_bytes\x18\xd2\x01 \x01(\x03R\vstagedBytes\x12\x19\n" +
 	"\arelease\x18\xc8\x01 \x01(\tR\arelease\x12&\n" +
 	"\x0eoldest_version\x18\xc9\x01 \x01(\rR\roldestVersion\x12&\n" +
 	"\x0enewest_version\x18\xca\x01 \x01(\rR\rnewestVersion\x12(\n" +

@@ -54,6 +54,7 @@ func (m *Report) CloneVT() *Report {
 	r.UnconfirmedFolder = m.UnconfirmedFolder
 	r.ScratchFull = m.ScratchFull
 	r.SyncSeconds = m.SyncSeconds
+	r.StagedBytes = m.StagedBytes
 	r.Release = m.Release
 	r.OldestVersion = m.OldestVersion
 	r.NewestVersion = m.NewestVersion
@@ -339,6 +340,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.AdoptedVersion != that.AdoptedVersion {
+		return false
+	}
+	if this.StagedBytes != that.StagedBytes {
 		return false
 	}
 	if this.ServedBytes != that.ServedBytes {
@@ -640,6 +644,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.StagedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedBytes))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.AdoptedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdoptedVersion))
@@ -1386,6 +1397,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.AdoptedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdoptedVersion))
+	}
+	if m.StagedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StagedBytes))
 	}
 	if m.ServedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServedBytes))
@@ -2149,6 +2163,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdoptedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedBytes", wireType)
+			}
+			m.StagedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StagedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4007,6 +4040,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdoptedVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedBytes", wireType)
+			}
+			m.StagedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StagedBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

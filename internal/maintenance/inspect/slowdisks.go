@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // A disk is slow if it usually takes longer than slowSync, and slowFactor times as long as the quickest tenth
-// of its role. Beyond verySlowSync it is slow whatever the others take. The alert QuarryDiskSlowerThanOthers agrees with this.
+// of its role and class. Beyond verySlowSync it is slow whatever the others take. The alert QuarryDiskSlowerThanOthers agrees with this.
 const (
 	slowSync     = 50 * time.Millisecond
 	slowFactor   = 4
@@ -19,9 +20,10 @@ const (
 // slowDisks returns, for each node, whether its disk is slow.
 func (o observation) slowDisks() []bool {
 	times := map[string][]float64{}
+	kind := func(n *roster.Node) string { return n.Role + string(n.Class()) }
 	for i, node := range o.roster.Nodes {
 		if seconds := o.reports[i].GetSyncSeconds(); seconds > 0 {
-			times[node.Role] = append(times[node.Role], seconds)
+			times[kind(node)] = append(times[kind(node)], seconds)
 		}
 	}
 	for _, ofRole := range times {
@@ -29,7 +31,7 @@ func (o observation) slowDisks() []bool {
 	}
 	slow := make([]bool, len(o.roster.Nodes))
 	for i, node := range o.roster.Nodes {
-		if own, all := o.reports[i].GetSyncSeconds(), times[node.Role]; own > slowSync.Seconds() {
+		if own, all := o.reports[i].GetSyncSeconds(), times[kind(node)]; own > slowSync.Seconds() {
 			slow[i] = own > min(slowFactor*all[(len(all)-1)/10], verySlowSync.Seconds())
 		}
 	}

@@ -136,11 +136,16 @@ func (b Balancer) roundIsOver(ctx context.Context, current *roster.Roster) bool 
 }
 
 func (b Balancer) weigh(ctx context.Context, current *roster.Roster) (usages []placement.Usage) {
-	stores := current.Able(config.Store)
+	stores, sparing := current.Able(config.Store), placement.SparesSSDs(current)
 	for i, report := range b.Reports(ctx, stores) {
-		if report != nil {
-			usages = append(usages, placement.Usage{Store: stores[i].Name, Rack: stores[i].Rack, StoredBytes: report.StoredBytes, FreeBytes: report.FreeBytes})
+		if report == nil {
+			continue
 		}
+		usage := placement.Usage{Store: stores[i].Name, Rack: stores[i].Rack, StoredBytes: report.StoredBytes, FreeBytes: report.FreeBytes}
+		if sparing && !stores[i].HardDisk {
+			usage.Spared, usage.StagedBytes, usage.StoredBytes = true, report.StagedBytes, max(report.StoredBytes-report.StagedBytes, 0)
+		}
+		usages = append(usages, usage)
 	}
 	return usages
 }
@@ -164,7 +169,7 @@ func (b Balancer) countRecorded(ctx context.Context, usages []placement.Usage) e
 		return err
 	})
 	for i := range usages {
-		usages[i].StoredBytes = max(usages[i].StoredBytes, recorded[i].Load())
+		usages[i].StoredBytes = max(usages[i].StoredBytes, recorded[i].Load()-usages[i].StagedBytes)
 	}
 	return err
 }

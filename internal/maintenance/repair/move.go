@@ -129,7 +129,12 @@ func (p *movePlan) toSpread(slab *catalog.Slab, held *catalog.Copy) string {
 	if beside*p.racks < len(slab.Copies) {
 		return ""
 	}
-	return p.target(slab, held, anyStore, beside-1)
+	// The few SSDs of a rack cannot stand in for its hard disks, unless the slab would be lost with one rack.
+	suits := anyStore
+	if beside < slab.Code.FailuresTolerated() {
+		suits = p.picker.Suits(slab.Code)
+	}
+	return p.target(slab, held, suits, beside-1)
 }
 
 // toEven leaves staging slabs, which the repacker is about to empty.

@@ -17,6 +17,8 @@ const (
 	scrubBytesPerSecond = 4 << 20
 	leastScrubPause     = 50 * time.Millisecond
 	scrubRoundPause     = 30 * time.Second
+	// leastHardDiskBytes is what a short copy on a hard disk counts for, as it costs a seek all the same.
+	leastHardDiskBytes = 1 << 20
 	// mostScrubTries is how often the scrub comes back to a slab for a store that did not answer. The next round may be a month away.
 	mostScrubTries = 4
 )
@@ -61,7 +63,7 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32, tries *int) (mor
 			commands = append(commands, &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: slab.Id}})
 			break
 		}
-		pause := flow.Cost(slab.Length*int64(len(slab.Copies)), float64(perSecond))
+		pause := flow.Cost(r.scrubBytes(slab), float64(perSecond))
 		if !task.Sleep(ctx, r.Runtime, max(pause, leastScrubPause)) || r.Runtime.Elapsed()-began > scrubRoundPause {
 			break
 		}
@@ -71,6 +73,15 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32, tries *int) (mor
 	}
 	_, err := r.Meta.DoAll(ctx, shard, append(commands, &catalog.Command{Kind: &catalog.Command_ScrubbedTo{ScrubbedTo: reached}}))
 	return err == nil && reached != 0 && *tries == 0
+}
+
+func (r *Repairer) scrubBytes(slab *catalog.Slab) (bytes int64) {
+	for _, held := range slab.Copies {
+		if bytes += slab.Length; r.Meta.Roster().Node(held.Store).GetHardDisk() {
+			bytes += max(leastHardDiskBytes-slab.Length, 0)
+		}
+	}
+	return bytes
 }
 
 // verify has each store check all frames of its copy.

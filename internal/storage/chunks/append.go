@@ -16,7 +16,7 @@ const (
 	// Full syncs once, at the end.
 	Full Pace = iota
 	// Yielding syncs small slices one by one. Users' fsyncs queue behind whatever the
-	// disk has been given, and so are never behind much.
+	// disk has been given, and so are never behind much. On a hard disk, where each sync costs seeks, it is Full.
 	Yielding
 	// Freeing is Full, and goes on into the emergency space of full stores.
 	Freeing
@@ -36,7 +36,7 @@ func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset
 		synced = store.Durability_DURABILITY_SYNCED_UNCACHED
 	}
 	sliceBytes, durability := 2<<20, store.Durability_DURABILITY_DEFERRED
-	if pace == Yielding {
+	if pace == Yielding && !c.onHardDisk(held) {
 		sliceBytes, durability = 512<<10, synced
 	}
 	for len(frames) > 0 {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -51,17 +52,17 @@ func LostIn(slab uint64) error {
 
 // Client is one process's access to the slabs.
 type Client struct {
-	rt         task.Runtime
-	meta       *meta.Client
-	session    *lease.Session
-	stores     store.Client
-	picker     *placement.Picker
-	coder      *slab.ErasureCoder
-	rebuilds   *flow.Limit
-	longBlocks *flow.Limit
-	logger     *slog.Logger
-	buffers    *rpc.BufferPool
-	up, down   *link
+	rt                    task.Runtime
+	meta                  *meta.Client
+	session               *lease.Session
+	stores                store.Client
+	picker, stagingPicker *placement.Picker
+	coder                 *slab.ErasureCoder
+	rebuilds              *flow.Limit
+	longBlocks            *flow.Limit
+	logger                *slog.Logger
+	buffers               *rpc.BufferPool
+	up, down              *link
 
 	places *lru.Cache[uint64, []*catalog.Copy]
 	// suspected holds when each slab was last reported to repair.
@@ -81,9 +82,10 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	refreshed, _ := lru.New[uint64, time.Duration](recentSuspects)
 	searched, _ := lru.New[uint64, time.Duration](recentSuspects)
 	gone, _ := lru.New[uint64, struct{}](recentlyGone)
+	picker := placement.NewPicker(rt, metadata.Roster)
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
-		picker: placement.NewPicker(rt, metadata.Roster), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
+		picker: picker, stagingPicker: picker.ForStaging(), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
 		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce), buffers: &rpc.BufferPool{}, up: &link{rt: rt}, down: &link{rt: rt},
 		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone,
 	}
@@ -102,6 +104,22 @@ func (c *Client) address(store string) string { return c.meta.Roster().Node(stor
 func slowAfter(bytes int) time.Duration {
 	const slowBytesPerSecond = 25 << 20
 	return 40*time.Millisecond + time.Duration(bytes)*time.Second/slowBytesPerSecond
+}
+
+// A sound hard disk has a queue, and a hedge would lengthen those of others. So it gets more time:
+// a little for a read or a staged batch, and much for a write of many megabytes.
+const hardDiskGrace, hardDiskBulkGrace = 200 * time.Millisecond, 2 * time.Second
+
+// graceOn returns the grace if one of the copies is on a hard disk, and otherwise zero.
+func (c *Client) graceOn(grace time.Duration, copies ...*catalog.Copy) time.Duration {
+	if slices.ContainsFunc(copies, c.onHardDisk) {
+		return grace
+	}
+	return 0
+}
+
+func (c *Client) onHardDisk(held *catalog.Copy) bool {
+	return c.meta.Roster().Node(held.Store).GetHardDisk()
 }
 
 // silentAfter is how long a read waits for all of a slab's stores before it looks the slab up again.

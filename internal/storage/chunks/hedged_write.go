@@ -64,7 +64,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 	}
 	w.backoff = task.Backoff{First: time.Millisecond, Longest: time.Second}
 	for slow := slowAfter(bytes); ; {
-		if len(w.attempts) > 0 && !c.up.wait(ctx, failed, slow, bytes/w.code.Needed()) && ctx.Err() == nil {
+		if len(w.attempts) > 0 && !c.up.wait(ctx, failed, slow+w.grace(), bytes/w.code.Needed()) && ctx.Err() == nil {
 			waiting, _ := w.attempts[len(w.attempts)-1].state()
 			c.picker.Avoid(waiting...)
 			slow, w.timeouts = 2*slow, w.timeouts+1
@@ -85,7 +85,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		}
 		nodes := c.meta.Roster()
 		if w.kind == catalog.SlabKind_SLAB_KIND_PACK && stores != nil {
-			if stores = c.picker.Anchor(w.code, stores); stores == nil && len(w.attempts) == 0 {
+			if stores = w.picker.Anchor(w.code, stores); stores == nil && len(w.attempts) == 0 {
 				return nil, fmt.Errorf("%w that have not lately started on empty folders", ErrUnavailable)
 			}
 		}
@@ -104,6 +104,15 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 			w.backoff.Sleep(ctx, c.rt)
 		}
 	}
+}
+
+// grace is how much longer the latest attempt may take for its hard disks.
+func (w *hedgedWrite) grace() time.Duration {
+	grace := hardDiskBulkGrace
+	if w.kind == catalog.SlabKind_SLAB_KIND_STAGING {
+		grace = hardDiskGrace
+	}
+	return w.client.graceOn(grace, w.attempts[len(w.attempts)-1].slab.record.Copies...)
 }
 
 // lostRacks names the racks in which no store is up, for an error.
@@ -158,11 +167,16 @@ func (w *hedgedWrite) pickStores(ctx context.Context) ([]string, error) {
 	if w.fullRefusals >= mostFullRefusals && len(w.attempts) == 0 {
 		return nil, ErrNoSpace
 	}
-	stores := c.picker.Pick(w.code, w.code.Width())
+	var stores []string
+	if w.failure != nil && len(w.attempts) == 0 {
+		stores = w.picker.PickAfterFailure(w.code)
+	} else {
+		stores = w.picker.Pick(w.code, w.code.Width())
+	}
 	if silent := w.stragglers(); w.timeouts > 1 && silent != nil {
 		// A hedge may lead to a store that refuses at once, so only waiting earns another.
 		if stores = nil; w.hedges < w.timeouts {
-			stores, w.hedges = c.picker.PickAround(w.code, silent), w.hedges+1
+			stores, w.hedges = w.picker.PickAround(w.code, silent), w.hedges+1
 		}
 	}
 	if stores == nil && w.code.Striped() && w.code > w.widestCode() {
@@ -171,8 +185,8 @@ func (w *hedgedWrite) pickStores(ctx context.Context) ([]string, error) {
 	if stores != nil || len(w.attempts) > 0 {
 		return stores, nil
 	}
-	if stores = c.picker.PickAny(w.code); stores == nil && w.pace == Freeing {
-		stores = c.picker.PickReserves(w.code)
+	if stores = w.picker.PickAny(w.code); stores == nil && w.pace == Freeing {
+		stores = w.picker.PickReserves(w.code)
 	}
 	if stores == nil && !placement.AnyFull(c.meta.Roster()) {
 		return nil, fmt.Errorf("%w with a disk that works", ErrUnavailable)

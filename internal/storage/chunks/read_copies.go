@@ -33,7 +33,7 @@ func (c *Client) readCopies(ctx context.Context, places *placesInUse, parts []Pa
 		timeout := task.Forever
 		if asked < len(copies) {
 			c.ask(ctx, q, copies[asked])
-			asked, timeout = asked+1, slowAfter(bytes)
+			asked, timeout = asked+1, slowAfter(bytes)+c.graceOn(hardDiskGrace, copies[asked])
 		}
 		if asked == len(copies) {
 			places.doubt(ctx)

@@ -87,12 +87,13 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 	ctx, cancel := c.down.withTimeout(ctx, silentAfter(bytes), bytes)
 	defer cancel()
 	own := r.copies[r.cuts[0].Fragment]
-	order, count, timeout := c.fragmentOrder(r, own, 2*slowAfter(bytes))
+	slow := 2*slowAfter(bytes) + c.graceOn(hardDiskGrace, own)
+	order, count, timeout := c.fragmentOrder(r, own, slow)
 	q := newHedgedRead(r.slabID, wanted, len(order))
 	var waiting []string
 	rebuilding := c.rebuilds.Claim(flow.NoKey)
 	defer rebuilding.Release()
-	for asked := 0; (asked < len(order) || len(waiting) > 0) && ctx.Err() == nil; timeout = 2 * slowAfter(bytes) {
+	for asked := 0; (asked < len(order) || len(waiting) > 0) && ctx.Err() == nil; timeout = slow {
 		if count > 1 && rebuilding.Held() == 0 {
 			wait := task.Forever
 			if len(waiting) > 0 {

@@ -27,6 +27,7 @@ const (
 // meets trouble just leaves the slab: nobody has to agree on what follows there.
 type SlabWriter struct {
 	client *Client
+	picker *placement.Picker
 	kind   catalog.SlabKind
 	code   entry.Code
 	home   uint32
@@ -47,7 +48,11 @@ func (c *Client) LongestChunk() int64 { return min(MaxLength, placement.ChunkLim
 // NewSlabWriter returns a writer for slabs of one kind, recorded in the given shard, or
 // with zero in any.
 func (c *Client) NewSlabWriter(kind catalog.SlabKind, home uint32) *SlabWriter {
-	return &SlabWriter{client: c, kind: kind, home: home, turn: flow.NewSemaphore(c.rt, 1)}
+	picker := c.picker
+	if kind == catalog.SlabKind_SLAB_KIND_STAGING {
+		picker = c.stagingPicker
+	}
+	return &SlabWriter{client: c, picker: picker, kind: kind, home: home, turn: flow.NewSemaphore(c.rt, 1)}
 }
 
 // NewPackWriter returns a writer for a repacker's output in a shard.
@@ -137,14 +142,16 @@ func (w *SlabWriter) Close() {
 }
 
 func (w *SlabWriter) shouldRotate(slab *openSlab) bool {
-	picker := w.client.picker
-	troubled := func(held *catalog.Copy) bool { return !picker.Responsive(held.Store) }
+	suits := w.picker.Suits(w.code)
+	troubled := func(held *catalog.Copy) bool {
+		return !w.picker.Responsive(held.Store) || !suits(held.Store)
+	}
 	isBack := func(shard uint32) bool { return !w.client.meta.IsDown(shard) }
 	return slab.length*int64(w.code.Needed()) >= fullSlabBytes || w.client.session.Outdated(slab.record.Serial) ||
 		slices.ContainsFunc(slab.record.ExcludedShards, isBack) ||
 		w.kind == catalog.SlabKind_SLAB_KIND_PACK && placement.RestsOnEmptied(w.client.meta.Roster(), w.code, slab.record.Stores()) ||
 		w.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= fullSlabChunks ||
-		slices.ContainsFunc(slab.record.Copies, troubled) && picker.Pick(w.code, w.code.Width()) != nil
+		slices.ContainsFunc(slab.record.Copies, troubled) && w.picker.Pick(w.code, w.code.Width()) != nil
 }
 
 // outgrowsADisk reports whether the payloads would make a slab too long for a small disk to empty when

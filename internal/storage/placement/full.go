@@ -26,7 +26,9 @@ func AnyFull(current *roster.Roster) bool {
 func hasReserve(n *roster.Node) bool { return n.Serving() && n.InService() }
 
 // ReservesCode returns the widest code for a write that may use the emergency space.
-func ReservesCode(current *roster.Roster) entry.Code { return widestOn(current, hasReserve) }
+func ReservesCode(current *roster.Roster) entry.Code {
+	return widestOn(current.WithRole(config.Store), hasReserve)
+}
 
 // LongestSlab is the length at which a writer leaves a slab, counted without parity.
 const LongestSlab = 128 << 20

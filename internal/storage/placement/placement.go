@@ -39,17 +39,20 @@ type Picker struct {
 	rt       task.Runtime
 	roster   func() *roster.Roster
 	breakers *health.Breakers[string]
+	// class is the one that its slabs suit.
+	class config.Class
 
 	mu      sync.Mutex
 	ringsOf *roster.Roster
-	rings   [ringCount][]*roster.Node
+	// suited is nil if all stores are.
+	all, suited *rings
 	// copiesPerRack goes with the rings.
 	copiesPerRack int
 }
 
-// NewPicker returns a Picker over whatever roster is current.
+// NewPicker returns a Picker over whatever roster is current, for all but staging slabs.
 func NewPicker(rt task.Runtime, current func() *roster.Roster) *Picker {
-	return &Picker{rt: rt, roster: current, breakers: health.NewBreakers[string](rt, shortestAvoidance, longestAvoidance)}
+	return &Picker{rt: rt, roster: current, class: config.HDD, breakers: health.NewBreakers[string](rt, shortestAvoidance, longestAvoidance)}
 }
 
 // Avoid opens the circuit breakers of stores that were slow, or failed.
@@ -61,14 +64,23 @@ func (p *Picker) Responsive(store string) bool { return p.responsive(p.roster().
 func (p *Picker) responsive(n *roster.Node) bool { return n.Serving() && !p.breakers.IsOpen(n.Name) }
 
 // Pick returns count responsive stores with room, to stand beside the kept ones
-// in a slab of that code; or nil if there are not that many.
+// in a slab of that code; or nil if there are not that many. A store's being slow is no reason for it to leave the slab's class.
 func (p *Picker) Pick(code entry.Code, count int, kept ...string) []string {
-	return p.pick(code, count, kept, func(n *roster.Node) bool { return p.responsive(n) && n.TakesCopies() })
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pickFrom(p.choices(code)[0], code, count, kept, p.ready)
+}
+
+func (p *Picker) ready(n *roster.Node) bool { return p.responsive(n) && n.TakesCopies() }
+
+// PickAfterFailure is Pick for a write that a store has failed. It takes the other class if it must, as the roster may not know yet of a dead or full store.
+func (p *Picker) PickAfterFailure(code entry.Code) []string {
+	return p.pick(code, code.Width(), nil, p.ready)
 }
 
 // PickWilling is Pick for one store, among those that are willing. It returns "" if there is none.
 func (p *Picker) PickWilling(code entry.Code, kept []string, willing func(store string) bool) string {
-	if stores := p.pick(code, 1, kept, func(n *roster.Node) bool { return p.responsive(n) && n.TakesCopies() && willing(n.Name) }); stores != nil {
+	if stores := p.pick(code, 1, kept, func(n *roster.Node) bool { return p.ready(n) && willing(n.Name) }); stores != nil {
 		return stores[0]
 	}
 	return ""
@@ -82,56 +94,68 @@ func (p *Picker) PickAround(code entry.Code, silent []string) []string {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(silent))) {
 		silentIn[current.Node(name).GetRack()]++
 	}
-	for _, hopeful := range []func(*roster.Node) bool{
-		func(n *roster.Node) bool { return silentIn[n.Rack] < 2 && p.responsive(n) },
-		func(n *roster.Node) bool { return silentIn[n.Rack] < 2 },
-		p.responsive,
-		(*roster.Node).Serving,
-	} {
-		usable := func(n *roster.Node) bool { return TakesSlabs(n) && !slices.Contains(silent, n.Name) && hopeful(n) }
-		if stores := p.pick(code, code.Width(), nil, usable); stores != nil {
-			return stores
-		}
+	usable := func(hopeful test) test {
+		return func(n *roster.Node) bool { return TakesSlabs(n) && !slices.Contains(silent, n.Name) && hopeful(n) }
 	}
-	return nil
+	return p.pick(code, code.Width(), nil,
+		usable(func(n *roster.Node) bool { return silentIn[n.Rack] < 2 && p.responsive(n) }),
+		usable(func(n *roster.Node) bool { return silentIn[n.Rack] < 2 }),
+		usable(p.responsive),
+		usable((*roster.Node).Serving))
 }
 
 // PickAny is the last resort after Pick: it tries stores that were slow, and then
 // those said to be down. It returns nil only if too few disks have room.
 func (p *Picker) PickAny(code entry.Code) []string {
-	hasRoom := (*roster.Node).TakesCopies
-	if stores := p.pick(code, code.Width(), nil, func(n *roster.Node) bool { return hasRoom(n) && n.Serving() }); stores != nil {
-		return stores
-	}
-	return p.pick(code, code.Width(), nil, hasRoom)
+	return p.pick(code, code.Width(), nil, TakesSlabs, (*roster.Node).TakesCopies)
 }
 
-func (p *Picker) pick(code entry.Code, count int, kept []string, usable func(*roster.Node) bool) []string {
+// test says whether a store may be picked.
+type test = func(*roster.Node) bool
+
+// pick goes by the first test that enough stores pass. It tries all tests within the slab's class before it looks beyond that.
+func (p *Picker) pick(code entry.Code, count int, kept []string, tests ...test) []string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	ring := p.ring(p.rt.Random() % ringCount)
-	if len(ring) == 0 {
-		return nil
+	for _, from := range p.choices(code) {
+		for _, usable := range tests {
+			if stores := p.pickFrom(from, code, count, kept, usable); stores != nil {
+				return stores
+			}
+		}
 	}
-	start := int(p.rt.Random() % uint64(len(ring)))
+	return nil
+}
+
+// All that follows is called under the mutex.
+
+// choices returns where to look for a slab's stores, the best first.
+func (p *Picker) choices(code entry.Code) [][]*rings {
+	switch p.refresh(); {
+	case p.suited == nil:
+		return [][]*rings{{p.all}}
+	case p.classSuffices(code):
+		return [][]*rings{{p.suited}, {p.suited, p.all}}
+	}
+	return [][]*rings{{p.suited, p.all}}
+}
+
+func (p *Picker) pickFrom(from []*rings, code entry.Code, count int, kept []string, usable test) []string {
+	var order []*roster.Node
+	for _, r := range from {
+		order = r.appendTurn(order, p.rt, kept)
+	}
 	chosen, inRack := slices.Clone(kept), map[string]int{}
 	for _, name := range kept {
 		inRack[p.ringsOf.Node(name).GetRack()]++
-		if i := slices.IndexFunc(ring, func(n *roster.Node) bool { return n.Name == name }); i >= 0 {
-			start = i
-		}
 	}
 	// Racks are shared only as far as they must be.
-	most := perRack(code, ring)
-	if !code.Striped() {
-		most = p.copiesPerRack
-	}
+	most := p.mostPerRack(code)
 	if slices.ContainsFunc(kept, func(name string) bool { return inRack[p.ringsOf.Node(name).GetRack()] > most }) {
 		most = code.Width() // The stripe dates from when there was one rack, and must still be repaired.
 	}
 	for sharing := 1; sharing <= most; sharing++ {
-		for i := range ring {
-			n := ring[(start+i)%len(ring)]
+		for _, n := range order {
 			if inRack[n.Rack] < sharing && !slices.Contains(chosen, n.Name) && usable(n) {
 				inRack[n.Rack]++
 				if chosen = append(chosen, n.Name); len(chosen) == len(kept)+count {
@@ -143,17 +167,47 @@ func (p *Picker) pick(code entry.Code, count int, kept []string, usable func(*ro
 	return nil
 }
 
-func (p *Picker) ring(i uint64) []*roster.Node {
-	if current := p.roster(); current != p.ringsOf {
-		p.ringsOf, p.rings, p.copiesPerRack = current, [ringCount][]*roster.Node{}, copiesPerRack(current)
+func (p *Picker) mostPerRack(code entry.Code) int {
+	if code.Striped() {
+		return perRack(code, p.all.stores)
 	}
-	if p.rings[i] == nil {
+	return p.copiesPerRack
+}
+
+func (p *Picker) refresh() {
+	current := p.roster()
+	if current == p.ringsOf {
+		return
+	}
+	p.ringsOf, p.all, p.suited, p.copiesPerRack = current, &rings{stores: current.WithRole(config.Store)}, nil, copiesPerRack(current)
+	if stores := suited(current, p.class); len(stores) < len(p.all.stores) {
+		p.suited = &rings{stores: stores}
+	}
+}
+
+// rings are a few fixed orders of some stores. Each is made when it is first needed.
+type rings struct {
+	stores []*roster.Node
+	orders [ringCount][]*roster.Node
+}
+
+// appendTurn goes once round one of them, from the last kept store or from anywhere.
+func (r *rings) appendTurn(to []*roster.Node, rt task.Runtime, kept []string) []*roster.Node {
+	if len(r.stores) == 0 {
+		return to
+	}
+	i := rt.Random() % ringCount
+	if r.orders[i] == nil {
 		place := func(n *roster.Node) uint64 { return xxhash.Sum64String(n.Name + "/" + strconv.FormatUint(i, 10)) }
-		stores := p.ringsOf.WithRole(config.Store)
-		slices.SortFunc(stores, func(a, b *roster.Node) int { return cmp.Compare(place(a), place(b)) })
-		p.rings[i] = roster.AlternateRacks(stores)
+		r.orders[i] = roster.AlternateRacks(slices.SortedFunc(slices.Values(r.stores), func(a, b *roster.Node) int { return cmp.Compare(place(a), place(b)) }))
 	}
-	return p.rings[i]
+	ring, start := r.orders[i], int(rt.Random()%uint64(len(r.stores)))
+	for _, name := range kept {
+		if i := slices.IndexFunc(ring, func(n *roster.Node) bool { return n.Name == name }); i >= 0 {
+			start = i
+		}
+	}
+	return slices.Concat(to, ring[start:], ring[:start])
 }
 
 // copiesPerRack keeps a slab from lying wholly in one rack, however slow the others

@@ -32,6 +32,9 @@ const (
 type Usage struct {
 	Store, Rack            string
 	StoredBytes, FreeBytes int64
+	// Spared is an SSD that should hold only its StagedBytes, which StoredBytes then leaves out.
+	Spared      bool
+	StagedBytes int64
 }
 
 func (u Usage) size() float64 { return float64(u.StoredBytes + u.FreeBytes + 1) }
@@ -51,7 +54,7 @@ func RetryRebalance(last *roster.Rebalance, stores []Usage) *roster.Rebalance {
 func planRebalance(last *roster.Rebalance, stores []Usage, retry bool) *roster.Rebalance {
 	next := &roster.Rebalance{Round: last.GetRound() + 1}
 	var begin, goOn bool
-	for i, fair := range fairShares(stores) {
+	for i, fair := range sharesByClass(stores) {
 		s, share := stores[i], float64(fair)
 		surplus := s.StoredBytes - fair
 		off := math.Abs(float64(surplus))

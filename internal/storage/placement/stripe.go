@@ -26,17 +26,16 @@ func ColdCode(current *roster.Roster) entry.Code {
 	if Full(current) {
 		return ReservesCode(current)
 	}
-	return widestOn(current, TakesSlabs)
+	return widestOn(BulkStores(current), TakesSlabs)
 }
 
 // LastingCode returns the widest code for which there will be stores when the
 // drains are over, and all others up but for the lost ones.
 func LastingCode(current *roster.Roster, lost func(store string) bool) entry.Code {
-	return widestOn(current, func(n *roster.Node) bool { return n.InService() && !lost(n.Name) })
+	return widestOn(current.WithRole(config.Store), func(n *roster.Node) bool { return n.InService() && !lost(n.Name) })
 }
 
-func widestOn(current *roster.Roster, usable func(*roster.Node) bool) entry.Code {
-	stores := current.WithRole(config.Store)
+func widestOn(stores []*roster.Node, usable func(*roster.Node) bool) entry.Code {
 	for code := entry.WidestCode; code.Striped(); code-- {
 		if places(stores, perRack(code, stores), usable) >= code.Width() {
 			return code

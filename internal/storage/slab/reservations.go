@@ -30,6 +30,16 @@ func (e *Engine) Reservations() (open []Reservation) {
 	return open
 }
 
+// StagedBytes sums the staging copies that the engine knows for such.
+func (e *Engine) StagedBytes() (bytes int64) {
+	e.index.mu.Lock()
+	defer e.index.mu.Unlock()
+	for _, r := range e.index.reservations {
+		bytes += r.StagedBytes
+	}
+	return bytes
+}
+
 // ReleaseReservation says how many of a copy's bytes, in all, have been repacked or deleted. An older, lower count is harmless.
 func (e *Engine) ReleaseReservation(id ID, bytes int64) {
 	e.index.changeReservation(id, func(r *Reservation, _ indexedCopy) { r.releasedBytes = max(r.releasedBytes, bytes) })

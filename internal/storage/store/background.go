@@ -7,12 +7,8 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/storage/slab"
 )
-
-// backgroundBytesPerSecond is shared by a store's fetches and verifies, and leaves the rest of the disk to users.
-const backgroundBytesPerSecond = 200_000_000
 
 // pacing waits until so many bytes of background work may go on.
 type pacing func(bytes int64) error
@@ -80,10 +76,7 @@ func inBackground[Request interface{ GetId() *CopyID }](s *Server, l *lane, work
 			l.change(func() { own.begun = true })
 			return work(ctx, request, func(bytes int64) error {
 				l.step(own)
-				if wait := s.pacer.Reserve(s.rt.Elapsed(), flow.Cost(bytes, backgroundBytesPerSecond)); wait > 0 {
-					task.Sleep(ctx, s.rt, wait)
-				}
-				return ctx.Err()
+				return s.pace(ctx, bytes)
 			})
 		}))
 		return &Ack{Refusal: refusal}, err

@@ -55,6 +55,10 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 		}
 		gather, unconfirmed = rebuilder.gather, &rebuilder.unconfirmed
 	}
+	const seeksForAFile = 3 // To make it, sync it and name it.
+	if err := s.awaitArm(ctx, seeksForAFile, 0); err != nil {
+		return false, err
+	}
 	err = s.engine.Assemble(ctx, id, shape, func(block slab.Span) ([]byte, error) {
 		frames, err := frameReader{s.rt, s.peers}.supply(ctx, id.Slab, block, gather)
 		if err != nil {

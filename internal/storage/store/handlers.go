@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/storage/slab"
 )
@@ -32,6 +33,11 @@ func (s *Server) read(ctx context.Context, request *ReadRequest) (rpc.Message, e
 	total, rangesErr := request.totalBytes()
 	if err := errors.Join(idErr, rangesErr); err != nil {
 		return nil, err
+	}
+	if s.HardDisk && rpc.CallerOf(ctx).Role == string(config.Store) { // It reads for a repair.
+		if err := s.awaitArm(ctx, 1, total); err != nil {
+			return nil, err
+		}
 	}
 	spans := make([]slab.Span, len(request.Offsets))
 	for i := range spans {

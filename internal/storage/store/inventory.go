@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -14,6 +16,10 @@ const (
 	recountPause = 10 * time.Second
 	// recountsPerSecond goes round a million copies in about half an hour.
 	recountsPerSecond = 512
+	// On a hard disk each may take a seek, and a million take a day and a half.
+	hardDiskRecountsPerSecond = 8
+	// hardDiskDeletes are made at once, and share an fsync.
+	hardDiskDeletes = 8
 )
 
 // Inventory is a store's copies. Only Delete and Usage call on the disk.
@@ -34,20 +40,34 @@ type Inventory interface {
 }
 
 // Inventory serves the jobs that run in the store's own process.
-func (s *Server) Inventory() Inventory { return localInventory{s.engine, s.witness} }
+func (s *Server) Inventory() Inventory { return localInventory{s.engine, s} }
 
 type localInventory struct {
 	*slab.Engine
-	witness *witness
+	server *Server
 }
 
 func (i localInventory) IsSound(ctx context.Context, request *ShapeRequest) bool {
 	id, shape, err := parseShaped(request.Id, request.Shape)
-	return err == nil && i.Verify(ctx, id, shape, func(int64) error { return ctx.Err() }) == nil
+	return err == nil && i.Verify(ctx, id, shape, func(bytes int64) error { return cmp.Or(i.server.awaitArm(ctx, 1, bytes), ctx.Err()) }) == nil
 }
 
 func (i localInventory) Delete(ctx context.Context, timeline uint64, ids []slab.ID) error {
-	if err := i.witness.admit(timeline, ids...); err != nil {
+	if !i.server.HardDisk {
+		return i.deleteAtOnce(ctx, timeline, ids)
+	}
+	var failure error
+	for some := range slices.Chunk(ids, hardDiskDeletes) {
+		if err := i.server.awaitArm(ctx, len(some)+1, 0); err != nil {
+			return err
+		}
+		failure = cmp.Or(failure, i.deleteAtOnce(ctx, timeline, some))
+	}
+	return failure
+}
+
+func (i localInventory) deleteAtOnce(ctx context.Context, timeline uint64, ids []slab.ID) error {
+	if err := i.server.witness.admit(timeline, ids...); err != nil {
 		return err
 	}
 	return i.Engine.Delete(ctx, ids)
@@ -56,10 +76,14 @@ func (i localInventory) Delete(ctx context.Context, timeline uint64, ids []slab.
 // Recount goes round the directory until ctx ends. It finds only what was done
 // behind the back of the running store, so no promise depends on its pace.
 func (s *Server) Recount(ctx context.Context) {
+	perSecond := recountsPerSecond
+	if s.HardDisk {
+		perSecond = hardDiskRecountsPerSecond
+	}
 	for task.Sleep(ctx, s.rt, recountPause) {
 		var looks int
 		err := s.engine.Recount(ctx, func() error {
-			if looks++; looks%recountsPerSecond == 0 {
+			if looks++; looks%perSecond == 0 {
 				task.Sleep(ctx, s.rt, time.Second)
 			}
 			return ctx.Err()
