@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	shortestReleasePause = 250 * time.Millisecond
+	// The pause grows while nothing is staged or repacked.
+	shortestReleasePause, longestReleasePause = 250 * time.Millisecond, 4 * time.Second
 	// releasePausePerQuery keeps all stores together to 500 queries for holds a second, however many are nearly full.
 	releasePausePerQuery = 2 * time.Millisecond
 )
@@ -29,17 +30,24 @@ type ReservationReleaser struct {
 // Run works until ctx ends. It asks nothing while the reservations are small beside the room that is left.
 func (r ReservationReleaser) Run(ctx context.Context) {
 	for task.Sleep(ctx, r.Runtime, task.ToGrain(r.Runtime, time.Second)) {
-		for ctx.Err() == nil && r.Meta.InTouch() && isTight(r.Inventory.Usage()) {
+		for pause := shortestReleasePause; ctx.Err() == nil && r.Meta.InTouch() && isTight(r.Inventory.Usage()); {
+			before := r.Inventory.Usage().ReservedBytes
 			queries := r.Meta.Shards() * r.Meta.Roster().Count(config.Store)
 			for page := range slices.Chunk(r.Inventory.Reservations(), catalog.MaxPage) {
 				r.release(ctx, page)
-				task.Sleep(ctx, r.Runtime, max(shortestReleasePause, time.Duration(queries)*releasePausePerQuery))
+				task.Sleep(ctx, r.Runtime, max(pause, time.Duration(queries)*releasePausePerQuery))
+			}
+			if pause = min(2*pause, longestReleasePause); r.Inventory.Usage().ReservedBytes != before {
+				pause = shortestReleasePause
 			}
 		}
 	}
 }
 
-func isTight(usage store.Usage) bool { return usage.RoomBytes < 2*usage.ReservedBytes }
+// isTight is false of a disk that would be full without any reservation too.
+func isTight(usage store.Usage) bool {
+	return usage.RoomBytes < 2*usage.ReservedBytes && usage.FreeBytes > slab.KeptBytes(usage.TotalBytes)
+}
 
 // release goes by the shards that answer. What the others hold stays reserved.
 func (r ReservationReleaser) release(ctx context.Context, reservations []slab.Reservation) {
