@@ -80,8 +80,10 @@ func (l *load) tiered() error {
 	}
 	for _, name := range names {
 		layout := l.retry(&operation{kind: kindLayout, request: files.Request{Name: name}})
-		want := map[entry.Tier]entry.Code{entry.Tier_TIER_COLD: cold}[layout.tier]
 		for _, piece := range layout.pieces {
+			// A stripe that has fragments on SSDs may be wider than the hard disks alone allow.
+			fitting := min(max(piece.Chunk.Code, cold), coldCode(l.with(config.Store)))
+			want := map[entry.Tier]entry.Code{entry.Tier_TIER_COLD: fitting}[layout.tier]
 			if piece.Chunk.Code != want || len(piece.Stores) != want.Width() {
 				return fmt.Errorf("%s is %v, but in the wrong code: %v on %v", name, layout.tier, piece.Chunk.Code, piece.Stores)
 			}

@@ -93,7 +93,7 @@ func (m *machine) start() {
 func (m *machine) assemble() (*node.Node, error) {
 	c, dir := m.cluster, m.disk.Mount(m.process)
 	w := node.World{
-		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Address: m.Address, Contacts: m.contacts, Cluster: c.config},
+		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Class: m.Class, Address: m.Address, Contacts: m.contacts, Cluster: c.config},
 		Runtime: m.process, Network: straggling{c.network.From(m.process, m.Address), m}, Logger: c.logger(m.Name), RosterCacheDir: m.identity.Mount(m.process),
 		Speaks: cmp.Or(m.speaks, protocol.Spoken()),
 	}

@@ -26,7 +26,11 @@ func AnyFull(current *roster.Roster) bool {
 func hasReserve(n *roster.Node) bool { return n.Serving() && n.InService() }
 
 // ReservesCode returns the widest code for a write that may use the emergency space.
+// Where the hard disks are too few for any stripe, it counts the SSDs too: copies might free nothing.
 func ReservesCode(current *roster.Roster) entry.Code {
+	if code := widestOn(BulkStores(current), hasReserve); code.Striped() {
+		return code
+	}
 	return widestOn(current.WithRole(config.Store), hasReserve)
 }
 
