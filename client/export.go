@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -80,6 +81,14 @@ type Wanted struct {
 	SkipBytes bool `json:"skip_bytes,omitempty"`
 	// AllTimes asks for the times of all its bytes, and not only of those that are sent.
 	AllTimes bool `json:"all_times,omitempty"`
+	// Earlier, if set, lets the export leave out long ranges that have not been written since.
+	Earlier *Earlier `json:"earlier,omitempty"`
+}
+
+// Earlier is a version of a wanted file that the caller has whole, as an export has described it.
+type Earlier struct {
+	RewriteVersion uint64 `json:"rewrite_version,omitempty"`
+	AsOf           int64  `json:"as_of,string"`
 }
 
 // Exported is one version of a file.
@@ -87,16 +96,27 @@ type Exported struct {
 	Content
 	// Stamp is as in a census.
 	Stamp uint64 `json:"stamp,string"`
+	// AsOf is the cluster's time at which the version was read, in nanoseconds.
+	AsOf int64 `json:"as_of,string"`
 	// From is the offset of the first byte that is sent: the caller's size if it has the bytes before that, and otherwise zero.
 	// With SkipBytes it is the file's size.
 	From int64 `json:"from,omitempty"`
 	// Holes are long ranges of zeros behind that, in order. They are not sent.
 	Holes []ByteRange `json:"holes,omitempty"`
+	// Unchanged are further ranges that are not sent, in order. They are as in the [Earlier] version.
+	Unchanged []ByteRange `json:"unchanged,omitempty"`
 	// Times says when the bytes from From on were first written, in the encoding that docs/backup.md describes.
 	Times []byte `json:"times,omitempty"`
 	Description
 	// Refusal is set, and nothing else, if the file cannot be read.
 	Refusal *Error `json:"error,omitempty"`
+}
+
+// Omitted returns the holes and the unchanged ranges, in order.
+func (e *Exported) Omitted() []ByteRange {
+	all := slices.Concat(e.Holes, e.Unchanged)
+	slices.SortFunc(all, func(a, b ByteRange) int { return cmp.Compare(a.Offset, b.Offset) })
+	return all
 }
 
 // Export calls take for each wanted file in turn, with the bytes that the caller lacks. If it fails, the caller
@@ -124,8 +144,8 @@ func (c *Client) Export(ctx context.Context, wanted []Wanted, take func(*Exporte
 			return brokenExport(err)
 		}
 		content := &exportedBytes{stream, file.Size - file.From}
-		for _, hole := range file.Holes {
-			content.left -= hole.Length
+		for _, gap := range file.Omitted() {
+			content.left -= gap.Length
 		}
 		if err := take(file, content); err != nil {
 			return err

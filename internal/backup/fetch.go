@@ -129,20 +129,23 @@ func (f *fetcher) take(wanted *client.Wanted, file *client.Exported, bytes io.Re
 	}
 	has := max(file.From, min(f.chain.has(id, rewrite), file.Size)) // It may have had another name.
 	lacking := file.Size - has
-	for _, hole := range file.Holes {
-		lacking -= hole.Length
+	for _, gap := range file.Omitted() {
+		lacking -= gap.Length
 	}
 	f.setUnshared(lacking >= ownPacksBytes)
 	if len(file.Times) > 0 {
 		l := f.lineOf(id, rewrite)
 		l.Times = append(l.Times, times{file.From, file.Times})
 	}
-	reached, err := f.copyAround(file, has, bytes)
+	reached, err := f.copyAround(file, wanted.Earlier, has, bytes)
 	if f.progress += reached - has; err != nil {
-		*wanted = client.Wanted{Content: client.Content{FileID: id, RewriteVersion: rewrite, Size: reached}}
+		*wanted = client.Wanted{Content: client.Content{FileID: id, RewriteVersion: rewrite, Size: reached}, Earlier: wanted.Earlier}
 		return err
 	}
 	v := &version{Size: file.Size, Modified: file.Modified}
+	if file.Size >= sharedBlockBytes {
+		v.AsOf = file.AsOf
+	}
 	if !f.chain.describes(id, file.Stamp) {
 		v.Stamp, v.Description = file.Stamp, &file.Description
 	}
@@ -154,15 +157,23 @@ func (f *fetcher) take(wanted *client.Wanted, file *client.Exported, bytes io.Re
 	return nil
 }
 
-// copyAround takes a version's bytes and holes from an offset on, and returns the offset that it has reached.
-func (f *fetcher) copyAround(file *client.Exported, offset int64, bytes io.Reader) (_ int64, err error) {
-	skipTo := func(end int64) {
+// copyAround takes a version's bytes and gaps from an offset on, and returns the offset that it has reached.
+func (f *fetcher) copyAround(file *client.Exported, earlier *client.Earlier, offset int64, bytes io.Reader) (_ int64, err error) {
+	omitTo := func(end int64, asIn *uint64) {
 		if end > offset {
-			f.skip(file.FileID, file.RewriteVersion, offset, end-offset)
+			f.skip(file.FileID, file.RewriteVersion, piece{Offset: offset, Length: end - offset, Earlier: asIn})
 			offset = end
 		}
 	}
-	for part := range client.Between(file.Holes, file.From, file.Size) {
+	unchanged := file.Unchanged
+	skipTo := func(end int64) {
+		for ; len(unchanged) > 0 && unchanged[0].Offset < end; unchanged = unchanged[1:] {
+			omitTo(unchanged[0].Offset, nil)
+			omitTo(unchanged[0].Offset+unchanged[0].Length, &earlier.RewriteVersion)
+		}
+		omitTo(end, nil)
+	}
+	for part := range client.Between(file.Omitted(), file.From, file.Size) {
 		skipTo(part.Offset)
 		if _, err := io.CopyN(io.Discard, bytes, min(offset-part.Offset, part.Length)); err != nil {
 			return offset, err

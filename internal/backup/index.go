@@ -64,17 +64,23 @@ type block struct {
 	Size int64 `json:"size"`
 }
 
-// piece says that a range of a file is the bytes of a block from Skip on, or zeros if it has no block.
+// piece says that a range of a file is the bytes of a block from Skip on. Without a block it is zeros, unless Earlier is set.
 type piece struct {
 	Offset int64 `json:"offset"`
 	Length int64 `json:"length"`
 	Block  int   `json:"block,omitzero"`
 	Skip   int64 `json:"skip,omitzero"`
+	// Earlier is the rewrite version of the file's previous version, which has the same bytes in that range.
+	Earlier *uint64 `json:"earlier,omitzero"`
 }
+
+func (p piece) isZeros() bool { return p.Block == 0 && p.Earlier == nil }
 
 type version struct {
 	Size     int64     `json:"size"`
 	Modified time.Time `json:"modified"`
+	// AsOf is the export's, if the file is long enough for an overwrite to leave much of it unchanged.
+	AsOf int64 `json:"as_of,string,omitzero"`
 	// These are absent if they are as in the file's previous version.
 	Stamp       uint64              `json:"stamp,string,omitzero"`
 	Description *client.Description `json:"description,omitzero"`

@@ -77,7 +77,7 @@ func (p *packer) copy(file, rewrite uint64, offset, end int64, source io.Reader)
 		next := p.plain[used : used+int(min(end-offset, int64(blockBytes-used%blockBytes)))]
 		count, err := io.ReadFull(source, next)
 		if next = next[:count]; count == blockBytes && bytes.Equal(next, zeros[:count]) {
-			p.skip(file, rewrite, offset, int64(count))
+			p.skip(file, rewrite, piece{Offset: offset, Length: int64(count)})
 		} else if count > 0 {
 			l := p.lineOf(file, rewrite)
 			l.Pieces = append(l.Pieces, piece{Offset: offset, Length: int64(count), Block: used/blockBytes + 1, Skip: int64(used % blockBytes)})
@@ -93,13 +93,13 @@ func (p *packer) copy(file, rewrite uint64, offset, end int64, source io.Reader)
 	return offset, nil
 }
 
-// skip notes a range of zeros.
-func (p *packer) skip(file, rewrite uint64, offset, length int64) {
+// skip notes a piece that needs no block.
+func (p *packer) skip(file, rewrite uint64, next piece) {
 	l := p.lineOf(file, rewrite)
-	if n := len(l.Pieces); n > 0 && l.Pieces[n-1].Block == 0 {
-		l.Pieces[n-1].Length += length
+	if n := len(l.Pieces); n > 0 && l.Pieces[n-1].isZeros() && next.isZeros() {
+		l.Pieces[n-1].Length += next.Length
 	} else {
-		l.Pieces = append(l.Pieces, piece{Offset: offset, Length: length})
+		l.Pieces = append(l.Pieces, next)
 	}
 }
 

@@ -134,7 +134,7 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	wants := make([]want, len(changed))
 	for i, file := range changed {
 		file.Size = c.has(file.FileID, file.RewriteVersion)
-		wants[i] = want{client.Wanted{Content: file.Content}, max(changed[i].Size-file.Size, 0)}
+		wants[i] = want{client.Wanted{Content: file.Content, Earlier: c.state.files[file.FileID].earlier()}, max(changed[i].Size-file.Size, 0)}
 	}
 	if err := r.fetch(ctx, wants, exportsAtOnce); err != nil {
 		return Summary{}, err
@@ -217,7 +217,7 @@ func (r *round) settleNames(ctx context.Context, source changes) (listed map[str
 		for _, id := range slices.Sorted(maps.Keys(disputed)) {
 			w := want{Wanted: client.Wanted{Content: client.Content{FileID: id}}}
 			if f := r.chain.state.files[id]; f != nil {
-				w.RewriteVersion, w.Size = f.rewrite, f.size
+				w.RewriteVersion, w.Size, w.Earlier = f.rewrite, f.size, f.earlier()
 			}
 			byID = append(byID, w)
 		}

@@ -70,10 +70,13 @@ func (s *state) apply(l *line, blocks []*block) {
 		c.times = append(c.times, l.Times...)
 	}
 	for _, p := range l.Pieces {
-		if p.Offset != c.size {
+		if p.Offset != c.size || p.Earlier != nil && (*p.Earlier != f.rewrite || p.Length > f.size-p.Offset) {
 			continue
 		}
 		if c.size += p.Length; s.brief {
+			continue
+		} else if p.Earlier != nil {
+			c.extents = append(c.extents, f.clipped(p.Offset, c.size)...)
 			continue
 		}
 		x := extent{offset: p.Offset, length: p.Length, skip: p.Skip}
@@ -91,7 +94,29 @@ func (s *state) apply(l *line, blocks []*block) {
 		f.Stamp, f.Description = l.Version.Stamp, d
 	}
 	s.lines++
-	f.Size, f.Modified, f.content, f.draft, f.seen = l.Version.Size, l.Version.Modified, *c, nil, s.lines
+	f.Size, f.Modified, f.AsOf = l.Version.Size, l.Version.Modified, l.Version.AsOf
+	f.content, f.draft, f.seen = *c, nil, s.lines
+}
+
+// clipped returns the parts of the extents that lie in [from, to).
+func (c *content) clipped(from, to int64) (parts []extent) {
+	first := sort.Search(len(c.extents), func(i int) bool { return c.extents[i].offset+c.extents[i].length > from })
+	for _, x := range c.extents[first:] {
+		if x.offset >= to {
+			break
+		}
+		offset := max(x.offset, from)
+		parts = append(parts, extent{offset, min(x.offset+x.length, to) - offset, x.skip + offset - x.offset, x.block})
+	}
+	return parts
+}
+
+// earlier names the last version that the backup has whole, unless that is too short to save much. The file may be nil.
+func (f *file) earlier() *client.Earlier {
+	if f.names() == nil || f.size < f.Size || f.AsOf == 0 {
+		return nil
+	}
+	return &client.Earlier{RewriteVersion: f.rewrite, AsOf: f.AsOf}
 }
 
 // contentOf returns nil if the backup has nothing of that content. The file may be nil.

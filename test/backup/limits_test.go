@@ -26,12 +26,44 @@ func TestHardFiles(t *testing.T) {
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *testcluster.Cluster, client.File, string)
-	}{{"sparse", sparseFile}, {"interrupted", interruptedFile}, {"damaged", damagedFile}, {"expired", expiredFiles}, {"lost", lostFile}} {
+	}{{"sparse", sparseFile}, {"rewritten", rewrittenFile}, {"interrupted", interruptedFile}, {"damaged", damagedFile}, {"expired", expiredFiles}, {"lost", lostFile}} {
 		t.Run(test.name, func(t *testing.T) {
 			file := connect(t, cluster).File("default", test.name)
 			test.run(t, cluster, file, t.TempDir())
 			_ = file.Delete(t.Context())
 		})
+	}
+}
+
+// rewrittenFile keeps a copy of the file by hand, and restores each version.
+func rewrittenFile(t *testing.T, cluster *testcluster.Cluster, file client.File, place string) {
+	ctx, done, want := t.Context(), wrote(t), testcluster.Content("rewritten", 24*mib)
+	patch := func(offset int, text string) {
+		want = append(want, make([]byte, max(offset+len(text)-len(want), 0))...)
+		copy(want[offset:], text)
+		done(file.Overwrite(ctx, int64(offset), []byte(text)))
+	}
+	cut := func(size int) {
+		want = want[:size]
+		done(file.Truncate(ctx, int64(size)))
+	}
+	done(file.Put(ctx, bytes.NewReader(want)))
+	backUp(t, cluster, place)
+	for step, change := range []func(){
+		func() { patch(5*mib+1, "one"); patch(0, "two") },
+		func() { cut(23 * mib); patch(23*mib+1000, "behind a short hole") },
+		func() { cut(17*mib + 5); patch(22*mib, "behind a long hole") },
+		func() { wantExit(t, cluster, 0, "backup", "prune", place, "--keep-last", "1"); patch(9*mib, "three") },
+	} {
+		change()
+		if summary := backUp(t, cluster, place); summary.ReadBytes > 12*mib { // A repack may have joined it with its neighbours.
+			t.Errorf("step %d: %+v", step, summary)
+		}
+		folder := t.TempDir()
+		wantExit(t, cluster, 0, "restore", place, "--to", folder)
+		if got := readFolder(t, folder)["default/rewritten"]; got != string(want) {
+			t.Fatalf("step %d restored %d other bytes", step, len(got))
+		}
 	}
 }
 

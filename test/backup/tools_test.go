@@ -31,6 +31,11 @@ func TestTheDocumentedScriptGetsFilesOut(t *testing.T) {
 	wantExit(t, cluster, 0, "backup", "prune", encrypted, "--key-file", key, "--keep-last", "1")
 	cluster.File(t, "tmp/sliding").Append([]byte("three\n"))
 	cluster.File(t, "own").Put([]byte("z"))
+	noise := connect(t, cluster).File("logs", "kept/noise")
+	wrote(t)(noise.Truncate(t.Context(), 3*mib))
+	wrote(t)(noise.Overwrite(t.Context(), 8*mib, []byte("behind a hole")))
+	backUpBoth()
+	wrote(t)(noise.Overwrite(t.Context(), mib, []byte("patch")))
 	backUpBoth()
 	for name, file := range snapshotOf(t, connect(t, cluster)).Files {
 		for place, key := range map[string]string{plain: "", encrypted: key} {

@@ -1,11 +1,9 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/timeindex"
@@ -62,6 +60,9 @@ type Wanted struct {
 	SkipBytes            bool
 	// AllTimes asks for the times of the bytes that are not sent too. Those may be of a later version.
 	AllTimes bool
+	// The caller has the whole of a version of File with this rewrite version and Info.AsOf, unless that is zero.
+	EarlierRewrite uint64
+	EarlierAsOf    int64
 }
 
 // Exported is what a caller lacks of a file's current version, with the description of that version.
@@ -69,6 +70,8 @@ type Exported struct {
 	*Reader
 	Description *entry.Description
 	Times       timeindex.Index
+	// The caller has the bytes that were written before knownBefore.
+	knownBefore int64
 }
 
 // export opens no more than the longest range.
@@ -99,40 +102,10 @@ func (s *Service) export(ctx context.Context, w Wanted, longest int64, open func
 			return Exported{}, err
 		}
 		if from == 0 || w.SkipBytes || r.Info.File == w.File && r.Info.RewriteVersion == w.RewriteVersion && r.Info.Size >= from {
-			return Exported{Reader: r, Description: r.version.first.Description}, nil
+			return Exported{Reader: r, Description: r.version.first.Description, knownBefore: w.knownBefore(r.Info)}, nil
 		}
 		r.Close()
 	}
-}
-
-// Holes returns the long gaps in a reader's range, which no extent covers, so that a sparse file costs no more than its bytes.
-// If there are any, the snapshot reads the parts between them. It lasts as long as the reader.
-func (r *Reader) Holes() (holes []Range, _ *Snapshot, _ error) {
-	const shortestHole, mostHoles = 4 << 20, 1 << 15
-	snapshot, reached := &Snapshot{Info: r.Info, fetcher: r.fetcher, version: r.version}, r.Range.From
-	note := func(next int64) {
-		if next-reached >= shortestHole {
-			holes = append(holes, Range{reached, next})
-		}
-		if len(holes) == 2*mostHoles { // The longest stay.
-			slices.SortFunc(holes, func(a, b Range) int { return cmp.Compare(b.To-b.From, a.To-a.From) })
-			holes = holes[:mostHoles]
-			slices.SortFunc(holes, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
-		}
-	}
-	for nextPage := r.version.pages(); r.Range.To-r.Range.From >= shortestHole; {
-		page, err := nextPage()
-		if len(page.GetExtents()) == 0 {
-			note(r.Range.To)
-			return holes, snapshot, err
-		}
-		for _, x := range page.Extents {
-			note(x.Offset)
-			reached = x.End()
-		}
-		snapshot.pageEnds = append(snapshot.pageEnds, reached)
-	}
-	return nil, nil, nil
 }
 
 // pastOfPut is nil for a link, which has no dates of its own.

@@ -63,6 +63,9 @@ func (x *exchange) export() error {
 	wanted := make([]files.Wanted, len(request.Files))
 	for i, w := range request.Files {
 		wanted[i] = files.Wanted{Name: w.Name, File: w.FileID, RewriteVersion: w.RewriteVersion, Size: w.Size, SkipBytes: w.SkipBytes, AllTimes: w.AllTimes}
+		if w.Earlier != nil {
+			wanted[i].EarlierRewrite, wanted[i].EarlierAsOf = w.Earlier.RewriteVersion, w.Earlier.AsOf
+		}
 	}
 	x.w.Header().Set("Content-Type", defaultType)
 	x.w.WriteHeader(http.StatusOK)
@@ -84,29 +87,35 @@ func (x *exchange) export() error {
 }
 
 func sendExported(ctx context.Context, file files.Exported, out *bufio.Writer) error {
-	holes, snapshot, err := file.Holes()
+	gaps, err := file.Gaps()
 	if err != nil {
 		return err
 	}
 	info := file.Info
 	exported := client.Exported{
 		Content: client.Content{FileID: info.File, RewriteVersion: info.RewriteVersion, Size: info.Size}, Stamp: catalog.StampOf(file.Description),
-		From: min(file.Range.From, info.Size), Times: file.Times, Description: exportedDescription(file.Description),
+		From: min(file.Range.From, info.Size), AsOf: info.AsOf, Times: file.Times, Description: exportedDescription(file.Description),
 	}
-	for _, hole := range holes {
-		exported.Holes = append(exported.Holes, client.ByteRange{Offset: hole.From, Length: hole.To - hole.From})
-	}
+	exported.Holes, exported.Unchanged = byteRanges(gaps.Holes), byteRanges(gaps.Unchanged)
+	omitted := exported.Omitted()
 	if err := json.NewEncoder(out).Encode(exported); err != nil {
 		return err
-	} else if len(holes) == 0 {
+	} else if len(omitted) == 0 {
 		_, err := file.WriteTo(out)
 		return err
 	}
 	buffer := make([]byte, 256<<10)
-	for part := range client.Between(exported.Holes, exported.From, info.Size) {
-		if _, err := io.CopyBuffer(struct{ io.Writer }{out}, snapshot.Section(ctx, files.Range{From: part.Offset, To: part.Offset + part.Length}), buffer); err != nil {
+	for part := range client.Between(omitted, exported.From, info.Size) {
+		if _, err := io.CopyBuffer(struct{ io.Writer }{out}, gaps.Between.Section(ctx, files.Range{From: part.Offset, To: part.Offset + part.Length}), buffer); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func byteRanges(ranges []files.Range) (all []client.ByteRange) {
+	for _, r := range ranges {
+		all = append(all, client.ByteRange{Offset: r.From, Length: r.To - r.From})
+	}
+	return all
 }

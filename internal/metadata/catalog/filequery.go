@@ -73,7 +73,7 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 	a := &Answer{Result: &Result{Info: v.describeAs(e, link)}, Origin: link.GetOrigin(), From: q.From, To: min(q.To, e.Size)}
 	a.Result.Info.Attributes, a.Result.Info.BeforeAppends, a.Result.Info.OtherNames = e.Attributes, e.BeforeAppends, otherNames(e)
 	if q.Describe {
-		a.Description = v.description(e)
+		a.Description, a.Result.Info.RecoveredVersion, a.Result.Info.AsOf = v.description(e), v.recoveredVersion(e), v.summary.Now
 	}
 	switch {
 	case q.Resume && e.Progress.Cursor != 0:

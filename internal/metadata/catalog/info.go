@@ -9,10 +9,14 @@ import (
 // rewriteVersion is what readers are told. A recovery may have taken appends from any older file, and
 // other bytes then take their place. The file's later versions all lie above that floor (raiseVersion).
 func (c *core) rewriteVersion(e *entry.Entry) uint64 {
+	return max(e.RewriteVersion, c.recoveredVersion(e))
+}
+
+func (c *core) recoveredVersion(e *entry.Entry) uint64 {
 	if floor := c.summary.RecoveredFloor; e.Id <= entry.NewID(c.Shard, floor) {
-		return max(e.RewriteVersion, floor)
+		return floor
 	}
-	return e.RewriteVersion
+	return 0
 }
 
 func (c *core) describe(e *entry.Entry) *Info { return c.describeAs(e, nil) }

@@ -989,7 +989,11 @@ type Info struct {
 	SizedEtag     bool           `protobuf:"varint,40,opt,name=sized_etag,json=sizedEtag,proto3" json:"sized_etag,omitempty"`
 	BeforeAppends *entry.Content `protobuf:"bytes,41,opt,name=before_appends,json=beforeAppends,proto3" json:"before_appends,omitempty"`
 	// How many other names the file has. Only in the answer to a FileQuery, and in a listing.
-	OtherNames    uint32 `protobuf:"varint,210,opt,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`
+	OtherNames uint32 `protobuf:"varint,210,opt,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`
+	// Only beside a description: versions below this one may be of a history that a recovery has given up.
+	RecoveredVersion uint64 `protobuf:"varint,220,opt,name=recovered_version,json=recoveredVersion,proto3" json:"recovered_version,omitempty"`
+	// Likewise: the log's time. No later change has an earlier one.
+	AsOf          int64 `protobuf:"varint,221,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1150,20 @@ func (x *Info) GetBeforeAppends() *entry.Content {
 func (x *Info) GetOtherNames() uint32 {
 	if x != nil {
 		return x.OtherNames
+	}
+	return 0
+}
+
+func (x *Info) GetRecoveredVersion() uint64 {
+	if x != nil {
+		return x.RecoveredVersion
+	}
+	return 0
+}
+
+func (x *Info) GetAsOf() int64 {
+	if x != nil {
+		return x.AsOf
 	}
 	return 0
 }
@@ -2897,7 +2915,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\apointer\x18\x01 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1b\n" +
 	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x12F\n" +
 	"\x0fprevious_shards\x18\x03 \x03(\v2\x1d.quarry.catalog.PreviousShardR\x0epreviousShards\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xd4\x04\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\x98\x05\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -2923,7 +2941,9 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"sized_etag\x18( \x01(\bR\tsizedEtag\x12<\n" +
 	"\x0ebefore_appends\x18) \x01(\v2\x15.quarry.entry.ContentR\rbeforeAppends\x12 \n" +
 	"\vother_names\x18\xd2\x01 \x01(\rR\n" +
-	"otherNames\"}\n" +
+	"otherNames\x12,\n" +
+	"\x11recovered_version\x18\xdc\x01 \x01(\x04R\x10recoveredVersion\x12\x14\n" +
+	"\x05as_of\x18\xdd\x01 \x01(\x03R\x04asOf\"}\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +

@@ -265,6 +265,8 @@ func (m *Info) CloneVT() *Info {
 	r.LastNamedAt = m.LastNamedAt
 	r.SizedEtag = m.SizedEtag
 	r.OtherNames = m.OtherNames
+	r.RecoveredVersion = m.RecoveredVersion
+	r.AsOf = m.AsOf
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -1293,6 +1295,12 @@ func (this *Info) EqualVT(that *Info) bool {
 		return false
 	}
 	if this.OtherNames != that.OtherNames {
+		return false
+	}
+	if this.RecoveredVersion != that.RecoveredVersion {
+		return false
+	}
+	if this.AsOf != that.AsOf {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2882,6 +2890,20 @@ func (m *Info) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AsOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AsOf))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.RecoveredVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredVersion))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.OtherNames != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherNames))
@@ -4985,6 +5007,12 @@ func (m *Info) SizeVT() (n int) {
 	}
 	if m.OtherNames != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OtherNames))
+	}
+	if m.RecoveredVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveredVersion))
+	}
+	if m.AsOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsOf))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7889,6 +7917,44 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OtherNames |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredVersion", wireType)
+			}
+			m.RecoveredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsOf", wireType)
+			}
+			m.AsOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AsOf |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14300,6 +14366,44 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OtherNames |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveredVersion", wireType)
+			}
+			m.RecoveredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveredVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsOf", wireType)
+			}
+			m.AsOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AsOf |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
