@@ -25,7 +25,9 @@ func (l *latency) value() time.Duration { return time.Duration(l.estimate.Load()
 
 func (l *latency) note(took time.Duration, now time.Time) {
 	const enoughAnswers, recent = 60, time.Second
-	l.mu.Lock()
+	if !l.mu.TryLock() { // So many answers come that this one is not worth a wait.
+		return
+	}
 	defer l.mu.Unlock()
 	if now.Sub(l.last) > recent {
 		l.answers /= 2

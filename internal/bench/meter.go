@@ -2,10 +2,11 @@ package bench
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // histogram holds durations of up to two minutes, to within one percent.
@@ -41,7 +42,7 @@ type meter struct {
 	connections int
 	pace        func(elapsedSeconds float64) float64
 
-	mu       sync.Mutex
+	mu       task.BriefMutex
 	seconds  []*counts
 	lateness histogram // of the driver itself
 	refusals histogram // from the due time to a 429

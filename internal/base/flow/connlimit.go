@@ -5,7 +5,8 @@ import (
 	"io"
 	"math/bits"
 	"net/netip"
-	"sync"
+
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // ConnLimit bounds the connections of a server. A Limit cannot do that: nobody knows whose a
@@ -20,7 +21,7 @@ import (
 type ConnLimit struct {
 	capacity int64
 
-	mu     sync.Mutex
+	mu     task.BriefMutex
 	held   int64
 	groups map[groupID]*connGroup
 	// heaviest is a heap of the groups.

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
@@ -60,7 +59,7 @@ type Limit struct {
 	rt     task.Runtime
 	config Config
 
-	mu    sync.Mutex
+	mu    task.BriefMutex
 	total holding
 	// unkeyed is the account of NoKey, and accounts has those of the keys that hold or wait.
 	unkeyed  account

@@ -2,7 +2,6 @@ package flow
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +21,7 @@ type Shedder struct {
 	// shedding spares Sheds the mutex while there is no overload.
 	shedding atomic.Bool
 
-	mu       sync.Mutex
+	mu       task.BriefMutex
 	overload overload
 	// inFlight has the keys that have requests in the Limit or waiting for it.
 	inFlight map[Key]int

@@ -2,7 +2,6 @@ package task
 
 import (
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -27,7 +26,7 @@ type Batcher[T any] struct {
 	limits BatchLimits
 	run    func(worker int, batch []T)
 
-	mu   sync.Mutex
+	mu   BriefMutex
 	busy []bool
 	// gathering is set while some worker is about to take a batch.
 	gathering bool

@@ -10,7 +10,7 @@ type Workers[Job any] struct {
 	serve   func(Job)
 	running sync.WaitGroup
 
-	mu      sync.Mutex
+	mu      BriefMutex
 	idle    []chan Job
 	stopped bool
 }

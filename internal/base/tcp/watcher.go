@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
@@ -27,7 +29,7 @@ type Watcher struct {
 	// running goes from the end of the last pause to ranAt. It spares most reads the mutex, at which a flood would queue.
 	running atomic.Pointer[Span]
 
-	dueMu sync.Mutex
+	dueMu task.BriefMutex
 	due   []*Inbox
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"strconv"
+	"sync"
 )
 
 // The ways in which a log can differ from its ledger. Each wraps ErrWrong, which
@@ -80,10 +81,15 @@ func (e Expectation) Verify(content io.Reader) error {
 	return nil
 }
 
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 2*longMax) }}
+
 // parse compares each record in content with a regenerated one, and returns
 // their offsets by sequence number.
 func (l *Ledger) parse(content io.Reader, offset int64, overwritten int, arrived func(uint32, int64)) (map[uint32]int64, error) {
-	in := bufio.NewReaderSize(content, max(2*longMax, int(l.size)))
+	usual := readers.Get().(*bufio.Reader)
+	defer readers.Put(usual)
+	usual.Reset(content)
+	in := bufio.NewReaderSize(usual, int(l.size)) // It is the same, unless the records are longer.
 	offsets := map[uint32]int64{}
 	var want []byte
 	for {

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/client/balance"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
@@ -52,7 +53,7 @@ type server struct {
 	waiting atomic.Int64 // requests
 	watched sync.Once
 
-	mu   sync.Mutex
+	mu   task.BriefMutex
 	idle []*connection // by age; using the youngest keeps few of them in the caches
 	// The connections close when life ends.
 	life    context.Context

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"hash/maphash"
 	"slices"
-	"sync"
+
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // An awaited append on a kept connection waits for no other write, and so must not wait for the line's mutex either. The first
@@ -19,7 +20,7 @@ var nameSeed = maphash.MakeSeed()
 
 // aside is some of the appends of a line that stand aside, in no order. Its mutex is taken after the line's.
 type aside struct {
-	mu      sync.Mutex
+	mu      task.BriefMutex
 	appends []bystander
 }
 

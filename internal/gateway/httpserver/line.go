@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // mostStamps is how many of the latest stamps are kept at least.
@@ -18,7 +19,7 @@ const mostStamps = 16 << 10
 
 // lines has a line for each address that has a connection.
 type lines struct {
-	mu          sync.Mutex
+	mu          task.BriefMutex
 	byAddress   map[flow.Key]*line
 	connections uint64
 	// stamps are those of the last writes that nobody waited for or that lay unread, by a hash of their target.
