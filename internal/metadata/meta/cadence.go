@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 // A leader whose rounds follow each other faster than they commit puts its host on a cadence. The interval
@@ -42,14 +41,15 @@ func (t *roundTimes) end(took, cadence time.Duration) {
 	t.commit.Note(min(took-cadence, longestCadence))
 }
 
-// timeRound sets the cadence for a round that is about to be proposed, and has one of its entries report its time.
-func (s *Server) timeRound(times *roundTimes, entries []raftgroup.Proposal) {
+// timeRound sets and returns the cadence for a round that is about to be proposed, and has one of its proposals report its time.
+func (s *Server) timeRound(times *roundTimes, proposals []proposal) time.Duration {
 	began := s.rt.Elapsed()
-	cadence, sample := times.begin(began), &entries[s.rt.Random()%uint64(len(entries))]
+	cadence, sample := times.begin(began), &proposals[s.rt.Random()%uint64(len(proposals))]
 	s.host.KeepCadence(cadence)
-	done := sample.Done
-	sample.Done = func(result any, err error) {
+	done := sample.done
+	sample.done = func(response *Response) {
 		times.end(s.rt.Elapsed()-began, cadence)
-		done(result, err)
+		done(response)
 	}
+	return cadence
 }

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -22,10 +23,26 @@ const mergedBytes = 256 << 10
 func (s *Server) newMerger() *task.Batcher[[]proposal] {
 	limits := task.BatchLimits{Workers: 1, BatchWeight: 1 << 20, QueueWeight: 64 << 20, Pace: s.mergePace}
 	times := newRoundTimes()
+	var mu sync.Mutex
+	var gathered []proposal
+	propose := func() {
+		mu.Lock()
+		proposals := gathered
+		gathered = nil
+		mu.Unlock()
+		s.proposeWitnessed(mergeByShard(proposals))
+	}
 	return task.NewBatcher(s.rt, limits, func(_ int, rounds [][]proposal) {
-		entries := mergeByShard(slices.Concat(rounds...))
-		s.timeRound(times, entries)
-		s.proposeWitnessed(entries)
+		proposals := slices.Concat(rounds...)
+		cadence := s.timeRound(times, proposals)
+		mu.Lock()
+		gathered = append(gathered, proposals...)
+		// On a cadence nothing leaves before the next write, so all that comes until then can share an entry.
+		if mu.Unlock(); cadence > 0 {
+			s.host.BeforeNextWrite(propose)
+		} else {
+			propose()
+		}
 	})
 }
 

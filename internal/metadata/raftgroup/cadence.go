@@ -20,6 +20,15 @@ type cadence struct {
 	wake task.Signal
 	// interval holds until lapsesAt. Both are durations.
 	interval, lapsesAt atomic.Int64
+	// gather is called before the next write, unless it is nil.
+	gather atomic.Pointer[func()]
+}
+
+// BeforeNextWrite has a host that keeps a cadence call propose, once, as late as it can without delaying the proposals.
+// That must not block. It replaces one that is still to be called.
+func (h *Host) BeforeNextWrite(propose func()) {
+	h.cadence.gather.Store(&propose)
+	h.cadence.wake.Notify()
 }
 
 // KeepCadence has the host write and send only once in each interval, for the next cadenceLasts.
@@ -40,6 +49,9 @@ func (c *cadence) current() time.Duration {
 func (c *cadence) run(ctx context.Context) {
 	h := c.host
 	for h.rt.Wait(ctx, c.wake, task.Forever) && ctx.Err() == nil {
+		if propose := c.gather.Swap(nil); propose != nil {
+			(*propose)()
+		}
 		h.config.Flushed()
 		// Messages leave after the group commit. If that takes the whole interval, they leave without waiting for it.
 		if !h.wal.Flush() {
