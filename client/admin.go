@@ -34,7 +34,9 @@ type Status struct {
 	Repack         RepackStatus   `json:"repack"`
 	Cold           ColdStatus     `json:"cold"`
 	Backups        []BackupStatus `json:"backups"`
-	Version        VersionStatus  `json:"version"`
+	// Cells has one element unless the cluster has ten meta nodes or more.
+	Cells   []CellStatus  `json:"cells"`
+	Version VersionStatus `json:"version"`
 }
 
 // ColdStatus is the state of the cold tier.

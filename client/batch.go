@@ -38,12 +38,21 @@ type AppendResult struct {
 func (c *Client) AppendAll(ctx context.Context, appends []Append) []AppendResult {
 	entries := make([]*batchEntry, len(appends))
 	for i, a := range appends {
-		entries[i] = &batchEntry{encoded: a.encode()}
+		entries[i] = &batchEntry{append: &appends[i], name: a.File.String(), encoded: a.encode()}
 	}
+	c.inEachCell(entries, func(part []*batchEntry) { c.appendInOrder(ctx, part) })
+	results := make([]AppendResult, len(entries))
+	for i, e := range entries {
+		results[i] = e.AppendResult
+	}
+	return results
+}
+
+func (c *Client) appendInOrder(ctx context.Context, entries []*batchEntry) {
 	var gaveUp error
 	for next := 0; next < len(entries); {
 		count := fitting(entries[next:], maxBatchBytes)
-		switch a, e := appends[next], entries[next]; {
+		switch a, e := entries[next].append, entries[next]; {
 		case gaveUp != nil:
 			e.Err, count = fmt.Errorf("not sent, as the cluster is %w: %s", ErrUnavailable, gaveUp.Error()), 1
 		case count == 0:
@@ -56,15 +65,13 @@ func (c *Client) AppendAll(ctx context.Context, appends []Append) []AppendResult
 		}
 		next += count
 	}
-	results := make([]AppendResult, len(entries))
-	for i, e := range entries {
-		results[i] = e.AppendResult
-	}
-	return results
 }
 
 // batchEntry is an append on its way, and in the end its result.
 type batchEntry struct {
+	// append is set if it may have to go in a request of its own.
+	append  *Append
+	name    string
 	encoded []byte
 	doubt   doubt
 	stalls  int

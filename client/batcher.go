@@ -29,7 +29,7 @@ func (b *Batcher) Append(ctx context.Context, file File, data []byte, options ..
 	if err := ctx.Err(); err != nil {
 		return Appended{}, err
 	}
-	e := &batchEntry{encoded: Append{file, data, options}.encode(), done: make(chan struct{})}
+	e := &batchEntry{name: file.String(), encoded: Append{file, data, options}.encode(), done: make(chan struct{})}
 	if e.encoded == nil {
 		return file.Append(ctx, data, options...)
 	}
@@ -68,11 +68,13 @@ func (b *Batcher) withdraw(e *batchEntry) bool {
 
 func (b *Batcher) send() {
 	for batch := b.take(); len(batch) > 0; batch = b.take() {
-		// A batch belongs to no one caller, so only RetryFor ends it.
-		_ = b.client.sendBatch(context.Background(), batch) // Each entry has the error.
-		for _, e := range batch {
-			close(e.done)
-		}
+		b.client.inEachCell(batch, func(part []*batchEntry) {
+			// A batch belongs to no one caller, so only RetryFor ends it.
+			_ = b.client.sendBatch(context.Background(), part) // Each entry has the error.
+			for _, e := range part {
+				close(e.done)
+			}
+		})
 	}
 }
 

@@ -105,6 +105,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 		return nil, errors.New("the cluster has no gateway")
 	}
 	c.balancer = balance.New(len(c.gateways), c.probe)
+	c.balancer.RouteByCell(c.gateways, c.askCells)
 	return c, nil
 }
 

@@ -65,6 +65,7 @@ func (f File) request(method, query string) *request {
 // change is a request that must be applied at most once.
 func (f File) change(method, query string, options []WriteOption) *request {
 	r := f.request(method, query)
+	r.writesTo = f.String()
 	r.header.Set(idempotencyHeader, rand.Text())
 	for _, option := range options {
 		option(r)

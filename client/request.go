@@ -31,6 +31,8 @@ type request struct {
 	token  string
 	header http.Header
 	body   payload
+	// writesTo is a name in whose cell all of the request's writes lie, if there is one.
+	writesTo string
 	// progress, if set, hears how much of the body the current attempt has sent.
 	progress func(sentBytes int64)
 	// slowAnswer and quietBody say where silence is no sign of a stalled gateway. Such requests are safe to repeat.
@@ -107,7 +109,7 @@ func (c *Client) pickAndAttempt(ctx context.Context, r *request) (*balance.Gatew
 	const mostRounds = 8 // Concurrent requests take turns too, so this one may meet a gateway again.
 	untrusted := map[int]bool{}
 	for try := 1; ; try++ {
-		gateway, began := c.balancer.Pick(), time.Now()
+		gateway, began := c.pick(r), time.Now()
 		result := c.attempt(ctx, gateway, r)
 		if _, refused := errors.AsType[*tls.CertificateVerificationError](result.err); !refused || !result.transient {
 			return gateway, began, result

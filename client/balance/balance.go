@@ -3,7 +3,8 @@
 // a circuit breaker. Package client uses it, and so may a program that brings its own HTTP client.
 //
 // Requests that are under way together spread over the gateways. Requests that come one
-// after another stay with one, which differs from one Balancer to the next.
+// after another stay with one, which differs from one Balancer to the next. In a cluster of
+// several cells, writes do both among the gateways of their name's cell: see [Balancer.PickFor].
 package balance
 
 import (
@@ -28,7 +29,8 @@ type Balancer struct {
 	gateways []*Gateway
 	turn     atomic.Uint64
 	// usual is the gateways' median latency. It is found once in a round of turns, in which it can hardly move.
-	usual atomic.Int64
+	usual  atomic.Int64
+	router router
 }
 
 // New returns a Balancer for gateways that are numbered from zero. There must be at least one.
@@ -45,19 +47,20 @@ func New(gateways int, probe Probe) *Balancer {
 func (b *Balancer) Pick() *Gateway {
 	best := b.gateways[0]
 	if len(b.gateways) > 1 {
-		best = b.choose()
+		best, _ = b.choose(b.gateways)
 	}
 	best.inFlight.Add(1)
 	return best
 }
 
-func (b *Balancer) choose() *Gateway {
-	turn, count := b.turn.Add(1), uint64(len(b.gateways))
-	if turn%count == 0 {
+// choose also reports whether it has gone by turns, and not by cost.
+func (b *Balancer) choose(among []*Gateway) (_ *Gateway, byTurns bool) {
+	turn, count := b.turn.Add(1), uint64(len(among))
+	if turn%uint64(len(b.gateways)) == 0 {
 		b.findUsual()
 	}
 	soundest := silent
-	for _, g := range b.gateways {
+	for _, g := range among {
 		soundest = min(soundest, g.currentHealth())
 	}
 	// If all have failed, round-robin takes a repeated request to another gateway.
@@ -70,15 +73,15 @@ func (b *Balancer) choose() *Gateway {
 	var best *Gateway
 	usual := time.Duration(b.usual.Load())
 	for i := range count {
-		next := b.gateways[(first+i)%count]
+		next := among[(first+i)%count]
 		if health(next.health.Load()) <= soundest && (best == nil || !byTurns && next.cost(usual) < best.cost(usual)) {
 			best = next
 		}
 	}
 	if best == nil { // The soundest has failed just now.
-		return b.gateways[turn%count]
+		return among[turn%count], true
 	}
-	return best
+	return best, byTurns
 }
 
 // findUsual takes the lower median, so that of two gateways one can be slow.

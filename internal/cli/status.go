@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +27,7 @@ func (a *app) statusCommand() *cobra.Command {
 			err = a.print(cmd, status, func(w io.Writer) {
 				describeHealth(w, status)
 				describeNodes(w, status.Nodes)
+				describeCells(w, status.Cells)
 				describeVersion(w, status.Version)
 				describeRepacking(w, status)
 				describeCold(w, status.Cold)
@@ -82,6 +84,19 @@ func describeNodes(w io.Writer, nodes []client.NodeStatus) {
 		}
 		fmt.Fprintf(w, "%s\t%s\tup\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, role, leads, stored, free,
 			formatBytes(node.MemoryBytes), formatSeconds(node.CPUSeconds), node.Release)
+	}
+}
+
+func describeCells(w io.Writer, cells []client.CellStatus) {
+	if len(cells) < 2 {
+		return
+	}
+	for number, cell := range cells {
+		fmt.Fprintf(w, "\ncell %d has %s", number, formatCount(int64(cell.Shards), "shard"))
+		if cell.ShardsAway > 0 {
+			fmt.Fprintf(w, ", %d with replicas in other cells for now", cell.ShardsAway)
+		}
+		fmt.Fprintf(w, "\n  meta nodes\t%s\n  panel\t%s\n", strings.Join(cell.MetaNodes, " "), strings.Join(cell.Panel, " "))
 	}
 }
 

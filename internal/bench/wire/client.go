@@ -14,7 +14,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,7 +118,7 @@ func (c *Client) Prepare(connections int) {
 // may be nil, and turns any other status into a *StatusError.
 func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, error) {
 	now := time.Now()
-	choice := c.balancer.Pick()
+	choice := c.pick(request)
 	defer choice.Done()
 	target := c.servers[choice.Number]
 	target.watched.Do(func() { go c.watch(target, choice) })
@@ -145,6 +147,21 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 		target.fail(choice, time.Since(now))
 	}
 	return response, err
+}
+
+// RouteByCell sends writes to the gateways of their names' cells, as the public client does. The token lets it ask for the cells.
+func (c *Client) RouteByCell(urls []string, token string) {
+	c.balancer.RouteByCell(urls, func(_ context.Context, read func(io.Reader) error) error {
+		_, err := c.Do(&Request{Method: http.MethodGet, Path: balance.CellsPath, Token: token}, read)
+		return err
+	})
+}
+
+func (c *Client) pick(request *Request) *balance.Gateway {
+	if name, isFile := strings.CutPrefix(request.Path, "/v1/files/"); isFile && request.Method != http.MethodGet && request.Method != http.MethodHead {
+		return c.balancer.PickFor(name)
+	}
+	return c.balancer.Pick()
 }
 
 // makeRoom closes an idle connection, if there are too many.

@@ -42,7 +42,7 @@ func (o observation) unsoundPanels() []Problem {
 	if slices.ContainsFunc(o.roster.Witnesses(), func(store *roster.Node) bool { return !store.Serving() }) {
 		return nil // That is the problem, then.
 	}
-	candidates, unsound := o.roster.PanelCandidates(func(*roster.Node) witness.Fitness { return witness.Fit }), 0
+	candidates, unsound := o.roster.PanelCandidates(0, func(*roster.Node) witness.Fitness { return witness.Fit }), 0
 	for _, leader := range Leaders(o.reports) {
 		if leader.Panel != nil && (witness.IsJoint(leader.Panel) || !witness.IsSound(leader.Panel.Members, candidates)) {
 			unsound++

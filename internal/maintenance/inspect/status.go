@@ -37,6 +37,7 @@ type Status struct {
 	Cold           ColdStatus            `json:"cold"`
 	Backups        []client.BackupStatus `json:"backups"`
 	Version        VersionStatus         `json:"version"`
+	Cells          []client.CellStatus   `json:"cells"`
 }
 
 // NodeStatus is one node.
@@ -99,7 +100,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 	status.Buckets, status.Version = seen.roster.Buckets, seen.version()
 	scans, _ := seen.slabScans()
 	status.EndangeredSlabs = scans.UnderReplicatedSlabs
-	status.Backups = backupsOf(seen.summaries[0])
+	status.Backups, status.Cells = backupsOf(seen.summaries[0]), cellsOf(seen.roster)
 	for _, report := range Objections(seen.roster, seen.reports) {
 		if report.Objection >= timeline.Objection_OBJECTION_OUTDATED {
 			status.OutdatedGroups++

@@ -65,6 +65,12 @@ func (b Balancer) planGroups(ctx context.Context) {
 				downFor[n.Id] = before[n.Id] + 1
 			}
 		}
+		if cells := placement.PlanCells(current); cells != nil {
+			if _, err := b.Meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_PlanCells{PlanCells: cells}}); err == nil {
+				b.Logger.Info("planned the cells", "count", max(len(cells.Cells), 1))
+			}
+			return
+		}
 		moves := placement.PlanGroups(current, func(n *roster.Node) bool { return downFor[n.Id] > graceChecks })
 		if len(moves) == 0 {
 			if len(downFor) == 0 {

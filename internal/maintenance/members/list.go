@@ -89,7 +89,8 @@ func (o Operator) List(ctx context.Context) (Membership, error) {
 			list.MovingGroups++
 		}
 	}
-	list.GroupsSettled = list.MovingGroups == 0 && len(placement.PlanGroups(current, func(*roster.Node) bool { return false })) == 0
+	list.GroupsSettled = list.MovingGroups == 0 && placement.PlanCells(current) == nil &&
+		len(placement.PlanGroups(current, func(*roster.Node) bool { return false })) == 0
 	list.UnevenBytes = placement.Surplus(current.Rebalance)
 	return list, nil
 }

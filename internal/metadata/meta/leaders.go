@@ -102,7 +102,10 @@ func (s *Server) spreadLeaders() {
 // nextLeader is a group's first replica, unless that is behind, or excused because it is slow.
 // Then it is the present leader, unless that is excused too.
 func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []uint64) uint64 {
-	metas := current.WithRole(config.Meta)
+	replicas := current.Groups[group].Replicas
+	metas := slices.DeleteFunc(current.WithRole(config.Meta), func(n *roster.Node) bool { // Other cells cannot relieve this one.
+		return !current.InCell(n.Id, current.HomeOf(group)) && !slices.Contains(replicas, n.Id)
+	})
 	slow := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !n.Slow || n.Down })
 	if len(slow) > max(len(metas)/4, 1) {
 		slow = nil // It is the load, and the others could not take more.
@@ -110,7 +113,6 @@ func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []
 	excused := func(id uint64) bool {
 		return slices.ContainsFunc(slow, func(n *roster.Node) bool { return n.Id == id })
 	}
-	replicas := current.Groups[group].Replicas
 	fit := slices.DeleteFunc(slices.Clone(replicas), func(id uint64) bool { return excused(id) || id != leader && !slices.Contains(caughtUp, id) })
 	switch {
 	case slices.Contains(fit, replicas[0]):

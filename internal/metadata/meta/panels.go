@@ -58,20 +58,20 @@ func (s *Server) planPanels(ctx context.Context, stores map[string]*informed, no
 	if _, leading := s.host.Leading(roster.RootGroup); !leading {
 		return
 	}
-	current := s.applied.Load()
-	for cell := range current.Cells() {
+	for cell := range s.applied.Load().Cells() {
+		current := s.applied.Load() // It has the plans for the cells before, whose stores this one avoids.
 		members := current.PlannedPanel(cell)
-		if members == nil {
+		if len(current.Panels) == 0 {
 			members = s.host.Panel(roster.RootGroup).GetMembers()
 		}
-		best := witness.Choose(members, current.PanelCandidates(func(store *roster.Node) witness.Fitness {
+		best := witness.Choose(members, current.PanelCandidates(cell, func(store *roster.Node) witness.Fitness {
 			if slices.Contains(members, store.Name) {
 				return stores[store.Name].fitness(notedAt - replaceAfter)
 			}
 			return stores[store.Name].fitness(notedAt)
 		}))
 		if len(best) < len(members) { // No member that answers is to lose its seat to one that may only be restarting.
-			best = witness.Choose(members, current.PanelCandidates(func(store *roster.Node) witness.Fitness {
+			best = witness.Choose(members, current.PanelCandidates(cell, func(store *roster.Node) witness.Fitness {
 				if slices.Contains(best, store.Name) {
 					return min(stores[store.Name].fitness(notedAt), witness.Leaving)
 				}
@@ -164,7 +164,7 @@ func (s *Server) Groups() []raftgroup.GroupStatus {
 // newPanel returns a group's first panel, or with a number that of a recovery. It is nil if no store answers.
 func newPanel(known *roster.Roster, answers []raftgroup.Witness, group, recoveries uint32) *timeline.Panel {
 	cell := known.CellOf(group)
-	members := witness.ChooseAnswering(known.PlannedPanel(cell), known.PanelCandidates(func(store *roster.Node) witness.Fitness {
+	members := witness.ChooseAnswering(known.PlannedPanel(cell), known.PanelCandidates(cell, func(store *roster.Node) witness.Fitness {
 		switch i := slices.IndexFunc(answers, func(w raftgroup.Witness) bool { return w.Name == store.Name }); {
 		case i >= 0 && !answers[i].Seen.Unsaved:
 			return witness.Fit

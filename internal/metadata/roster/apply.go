@@ -104,6 +104,8 @@ func (r *Roster) change(command *Command) bool {
 		return c.ExcuseWitnesses.GetVersion()+1 == r.Version
 	case *Command_PlanPanel:
 		return r.planPanel(c.PlanPanel)
+	case *Command_PlanCells:
+		return r.planCells(c.PlanCells)
 	case *Command_KeepOut:
 		return r.keepOut(c.KeepOut)
 	default:

@@ -45,13 +45,7 @@ func (r *Roster) CheckDrain(name string) error {
 
 // outliveARack reports whether so many replicas fit on some nodes with no majority in one rack.
 func outliveARack(nodes []*Node, replicas int) bool {
-	inRack, seats := map[string]int{}, 0
-	for _, n := range nodes {
-		if inRack[n.Rack]++; inRack[n.Rack] <= replicas/2 {
-			seats++
-		}
-	}
-	return seats >= replicas
+	return Seats(nodes, replicas/2) >= replicas
 }
 
 // CheckReplicas says why the groups cannot have so many replicas.

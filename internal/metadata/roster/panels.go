@@ -7,12 +7,6 @@ import (
 	"fernhill.example/quarry/internal/metadata/witness"
 )
 
-// Cells is how many sets of groups have a panel of their own.
-func (r *Roster) Cells() uint32 { return 1 }
-
-// CellOf returns the cell of a group.
-func (r *Roster) CellOf(group uint32) uint32 { return group % r.Cells() }
-
 // PlannedPanel returns the stores that are to witness a cell's groups, or nil before the first plan.
 func (r *Roster) PlannedPanel(cell uint32) []string {
 	if int(cell) >= len(r.Panels) {
@@ -26,14 +20,22 @@ func (r *Roster) Witnesses() []*Node {
 	return slices.DeleteFunc(r.WithRole(config.Store), func(n *Node) bool { return n.Down && r.WasRemoved(n.Name) })
 }
 
-// PanelCandidates returns those stores, each as fit as it is judged to be, unless it is being drained.
-func (r *Roster) PanelCandidates(judge func(*Node) witness.Fitness) (candidates []witness.Candidate) {
+// PanelCandidates returns those stores for a cell's panel, each as fit as it is judged to be, unless it is being drained.
+func (r *Roster) PanelCandidates(cell uint32, judge func(*Node) witness.Fitness) (candidates []witness.Candidate) {
+	otherSeats := map[string]int{}
+	for _, plan := range r.Panels {
+		if plan.Cell != cell {
+			for _, member := range plan.Members {
+				otherSeats[member]++
+			}
+		}
+	}
 	for _, store := range r.Witnesses() {
 		fitness := judge(store)
 		if store.Draining() {
 			fitness = max(fitness, witness.Leaving)
 		}
-		candidates = append(candidates, witness.Candidate{Name: store.Name, Rack: store.Rack, Fitness: fitness})
+		candidates = append(candidates, witness.Candidate{Name: store.Name, Rack: store.Rack, Fitness: fitness, OtherSeats: otherSeats[store.Name]})
 	}
 	return candidates
 }
@@ -54,7 +56,7 @@ func (r *Roster) planPanel(plan *PanelPlan) bool {
 // isEdit is false of what the cluster notes or plans by itself, and would again. Only edits wait for the root group's panel.
 func isEdit(c *Command) bool {
 	switch c.Kind.(type) {
-	case *Command_Node, *Command_PlanPanel, *Command_Moves, *Command_Progress:
+	case *Command_Node, *Command_PlanPanel, *Command_PlanCells, *Command_Moves, *Command_Progress:
 		return false
 	default:
 		return true

@@ -14,6 +14,17 @@ func Racks(nodes []*Node) int {
 	return len(racks)
 }
 
+// Seats counts the nodes that can be taken without more than so many from one rack.
+func Seats(nodes []*Node, mostInRack int) (seats int) {
+	inRack := map[string]int{}
+	for _, n := range nodes {
+		if inRack[n.Rack]++; inRack[n.Rack] <= mostInRack {
+			seats++
+		}
+	}
+	return seats
+}
+
 // AlternateRacks reorders nodes so that neighbours are in different racks as far
 // as possible. It spreads each rack evenly over the whole order, so that a large
 // rack leaves no long run at the end.

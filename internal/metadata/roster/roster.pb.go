@@ -221,6 +221,8 @@ type Roster struct {
 	// been down for so long that they no longer counted, and in a large cluster those that were told of changes first.
 	ExcusedWitnesses []string `protobuf:"bytes,40,rep,name=excused_witnesses,json=excusedWitnesses,proto3" json:"excused_witnesses,omitempty"`
 	ToldFirst        []string `protobuf:"bytes,110,rep,name=told_first,json=toldFirst,proto3" json:"told_first,omitempty"`
+	// Unset in a cluster that has always been one cell.
+	CellPlan *CellPlan `protobuf:"bytes,132,opt,name=cell_plan,json=cellPlan,proto3" json:"cell_plan,omitempty"`
 	// Indexed by cell. Each group moves its own panel to its cell's.
 	Panels []*PanelPlan `protobuf:"bytes,130,rep,name=panels,proto3" json:"panels,omitempty"`
 	// The version of the last edit, which is any change but what the cluster notes or plans by itself. Zero until there is a plan.
@@ -381,6 +383,13 @@ func (x *Roster) GetExcusedWitnesses() []string {
 func (x *Roster) GetToldFirst() []string {
 	if x != nil {
 		return x.ToldFirst
+	}
+	return nil
+}
+
+func (x *Roster) GetCellPlan() *CellPlan {
+	if x != nil {
+		return x.CellPlan
 	}
 	return nil
 }
@@ -1217,6 +1226,7 @@ type Command struct {
 	//	*Command_KeepOut
 	//	*Command_ExcuseWitnesses
 	//	*Command_PlanPanel
+	//	*Command_PlanCells
 	//	*Command_RevokeIdentity
 	//	*Command_RaiseVersion
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
@@ -1467,6 +1477,15 @@ func (x *Command) GetPlanPanel() *PanelPlan {
 	return nil
 }
 
+func (x *Command) GetPlanCells() *CellPlan {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PlanCells); ok {
+			return x.PlanCells
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRevokeIdentity() *Node {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_RevokeIdentity); ok {
@@ -1690,6 +1709,10 @@ type Command_PlanPanel struct {
 	PlanPanel *PanelPlan `protobuf:"bytes,130,opt,name=plan_panel,json=planPanel,proto3,oneof"`
 }
 
+type Command_PlanCells struct {
+	PlanCells *CellPlan `protobuf:"bytes,132,opt,name=plan_cells,json=planCells,proto3,oneof"`
+}
+
 type Command_RevokeIdentity struct {
 	// Removes a node that has an identity and has never joined.
 	RevokeIdentity *Node `protobuf:"bytes,80,opt,name=revoke_identity,json=revokeIdentity,proto3,oneof"`
@@ -1740,9 +1763,119 @@ func (*Command_ExcuseWitnesses) isCommand_Kind() {}
 
 func (*Command_PlanPanel) isCommand_Kind() {}
 
+func (*Command_PlanCells) isCommand_Kind() {}
+
 func (*Command_RevokeIdentity) isCommand_Kind() {}
 
 func (*Command_RaiseVersion) isCommand_Kind() {}
+
+// CellPlan divides the meta nodes and the groups into cells. Without any, the cluster is one cell.
+type CellPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One more than that of the plan that it was made from.
+	Round uint64  `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Cells []*Cell `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
+	// Indexed by group: the cell that is to have all its replicas.
+	Homes         []uint32 `protobuf:"varint,3,rep,packed,name=homes,proto3" json:"homes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellPlan) Reset() {
+	*x = CellPlan{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellPlan) ProtoMessage() {}
+
+func (x *CellPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellPlan.ProtoReflect.Descriptor instead.
+func (*CellPlan) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CellPlan) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *CellPlan) GetCells() []*Cell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *CellPlan) GetHomes() []uint32 {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
+type Cell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ids of meta nodes, sorted.
+	Nodes         []uint64 `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cell) Reset() {
+	*x = Cell{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cell) ProtoMessage() {}
+
+func (x *Cell) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cell.ProtoReflect.Descriptor instead.
+func (*Cell) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Cell) GetNodes() []uint64 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
 
 // PanelPlan names the stores that are to witness the groups of a cell.
 type PanelPlan struct {
@@ -1756,7 +1889,7 @@ type PanelPlan struct {
 
 func (x *PanelPlan) Reset() {
 	*x = PanelPlan{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1901,7 @@ func (x *PanelPlan) String() string {
 func (*PanelPlan) ProtoMessage() {}
 
 func (x *PanelPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1914,7 @@ func (x *PanelPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelPlan.ProtoReflect.Descriptor instead.
 func (*PanelPlan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PanelPlan) GetCell() uint32 {
@@ -1810,7 +1943,7 @@ type ExcuseWitnesses struct {
 
 func (x *ExcuseWitnesses) Reset() {
 	*x = ExcuseWitnesses{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1955,7 @@ func (x *ExcuseWitnesses) String() string {
 func (*ExcuseWitnesses) ProtoMessage() {}
 
 func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1968,7 @@ func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcuseWitnesses.ProtoReflect.Descriptor instead.
 func (*ExcuseWitnesses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExcuseWitnesses) GetStores() []string {
@@ -1872,7 +2005,7 @@ type LostRosters struct {
 
 func (x *LostRosters) Reset() {
 	*x = LostRosters{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2017,7 @@ func (x *LostRosters) String() string {
 func (*LostRosters) ProtoMessage() {}
 
 func (x *LostRosters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2030,7 @@ func (x *LostRosters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRosters.ProtoReflect.Descriptor instead.
 func (*LostRosters) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LostRosters) GetRosters() []*Roster {
@@ -1928,7 +2061,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2073,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2086,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Receipt) GetKey() []byte {
@@ -1998,7 +2131,7 @@ type PutBucket struct {
 
 func (x *PutBucket) Reset() {
 	*x = PutBucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2143,7 @@ func (x *PutBucket) String() string {
 func (*PutBucket) ProtoMessage() {}
 
 func (x *PutBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2156,7 @@ func (x *PutBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucket.ProtoReflect.Descriptor instead.
 func (*PutBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutBucket) GetBucket() string {
@@ -2086,7 +2219,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2231,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2244,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Remove) GetName() string {
@@ -2137,7 +2270,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2282,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2295,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Moves) GetMoves() []*Move {
@@ -2185,7 +2318,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2330,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2343,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Move) GetGroup() uint32 {
@@ -2246,7 +2379,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2391,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2404,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Progress) GetGroup() uint32 {
@@ -2299,7 +2432,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\x8a\b\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xc1\b\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -2318,7 +2451,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\trotations\x18\x15 \x01(\x04R\trotations\x12+\n" +
 	"\x11excused_witnesses\x18( \x03(\tR\x10excusedWitnesses\x12\x1d\n" +
 	"\n" +
-	"told_first\x18n \x03(\tR\ttoldFirst\x121\n" +
+	"told_first\x18n \x03(\tR\ttoldFirst\x125\n" +
+	"\tcell_plan\x18\x84\x01 \x01(\v2\x17.quarry.roster.CellPlanR\bcellPlan\x121\n" +
 	"\x06panels\x18\x82\x01 \x03(\v2\x18.quarry.roster.PanelPlanR\x06panels\x12\x1c\n" +
 	"\tedited_at\x18\x83\x01 \x01(\x04R\beditedAt\x129\n" +
 	"\tleftovers\x182 \x03(\v2\x1b.quarry.roster.DeleteIntentR\tleftovers\x12\x1d\n" +
@@ -2398,7 +2532,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xee\f\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xa9\r\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -2423,7 +2557,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\bkeep_out\x18( \x01(\v2\x1a.quarry.roster.LostRostersH\x00R\akeepOut\x12K\n" +
 	"\x10excuse_witnesses\x18) \x01(\v2\x1e.quarry.roster.ExcuseWitnessesH\x00R\x0fexcuseWitnesses\x12:\n" +
 	"\n" +
-	"plan_panel\x18\x82\x01 \x01(\v2\x18.quarry.roster.PanelPlanH\x00R\tplanPanel\x12>\n" +
+	"plan_panel\x18\x82\x01 \x01(\v2\x18.quarry.roster.PanelPlanH\x00R\tplanPanel\x129\n" +
+	"\n" +
+	"plan_cells\x18\x84\x01 \x01(\v2\x17.quarry.roster.CellPlanH\x00R\tplanCells\x12>\n" +
 	"\x0frevoke_identity\x18P \x01(\v2\x13.quarry.roster.NodeH\x00R\x0erevokeIdentity\x12&\n" +
 	"\rraise_version\x18\xc8\x01 \x01(\rH\x00R\fraiseVersion\x12*\n" +
 	"\x10founding_version\x18\xc9\x01 \x01(\rR\x0ffoundingVersion\x12$\n" +
@@ -2446,7 +2582,13 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aprocess\x18| \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18} \x01(\x03R\x05began\x12\x18\n" +
 	"\aawaited\x18~ \x01(\x03R\aawaitedB\x06\n" +
-	"\x04kind\"9\n" +
+	"\x04kind\"a\n" +
+	"\bCellPlan\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
+	"\x05cells\x18\x02 \x03(\v2\x13.quarry.roster.CellR\x05cells\x12\x14\n" +
+	"\x05homes\x18\x03 \x03(\rR\x05homes\"\x1c\n" +
+	"\x04Cell\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\x04R\x05nodes\"9\n" +
 	"\tPanelPlan\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\"b\n" +
@@ -2523,7 +2665,7 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(Disk)(0),                    // 0: quarry.roster.Disk
 	(Right)(0),                   // 1: quarry.roster.Right
@@ -2539,17 +2681,19 @@ var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(*ClusterKey)(nil),           // 11: quarry.roster.ClusterKey
 	(*SetClusterKey)(nil),        // 12: quarry.roster.SetClusterKey
 	(*Command)(nil),              // 13: quarry.roster.Command
-	(*PanelPlan)(nil),            // 14: quarry.roster.PanelPlan
-	(*ExcuseWitnesses)(nil),      // 15: quarry.roster.ExcuseWitnesses
-	(*LostRosters)(nil),          // 16: quarry.roster.LostRosters
-	(*Receipt)(nil),              // 17: quarry.roster.Receipt
-	(*PutBucket)(nil),            // 18: quarry.roster.PutBucket
-	(*Remove)(nil),               // 19: quarry.roster.Remove
-	(*Moves)(nil),                // 20: quarry.roster.Moves
-	(*Move)(nil),                 // 21: quarry.roster.Move
-	(*Progress)(nil),             // 22: quarry.roster.Progress
-	(*entry.RuleSet)(nil),        // 23: quarry.entry.RuleSet
-	(*entry.BucketSettings)(nil), // 24: quarry.entry.BucketSettings
+	(*CellPlan)(nil),             // 14: quarry.roster.CellPlan
+	(*Cell)(nil),                 // 15: quarry.roster.Cell
+	(*PanelPlan)(nil),            // 16: quarry.roster.PanelPlan
+	(*ExcuseWitnesses)(nil),      // 17: quarry.roster.ExcuseWitnesses
+	(*LostRosters)(nil),          // 18: quarry.roster.LostRosters
+	(*Receipt)(nil),              // 19: quarry.roster.Receipt
+	(*PutBucket)(nil),            // 20: quarry.roster.PutBucket
+	(*Remove)(nil),               // 21: quarry.roster.Remove
+	(*Moves)(nil),                // 22: quarry.roster.Moves
+	(*Move)(nil),                 // 23: quarry.roster.Move
+	(*Progress)(nil),             // 24: quarry.roster.Progress
+	(*entry.RuleSet)(nil),        // 25: quarry.entry.RuleSet
+	(*entry.BucketSettings)(nil), // 26: quarry.entry.BucketSettings
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	8,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
@@ -2558,41 +2702,44 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	6,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
 	9,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
 	4,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
-	23, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
+	25, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
 	11, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
-	14, // 8: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
-	4,  // 9: quarry.roster.Roster.leftovers:type_name -> quarry.roster.DeleteIntent
-	7,  // 10: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
-	0,  // 11: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
-	1,  // 12: quarry.roster.Key.right:type_name -> quarry.roster.Right
-	9,  // 13: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
-	11, // 14: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
-	8,  // 15: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	18, // 16: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
-	4,  // 17: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
-	4,  // 18: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
-	19, // 19: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	20, // 20: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
-	6,  // 21: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	22, // 22: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
-	10, // 23: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	12, // 24: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
-	16, // 25: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
-	15, // 26: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
-	14, // 27: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
-	8,  // 28: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
-	17, // 29: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	3,  // 30: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
-	3,  // 31: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
-	2,  // 32: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	23, // 33: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	24, // 34: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
-	21, // 35: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	14, // 8: quarry.roster.Roster.cell_plan:type_name -> quarry.roster.CellPlan
+	16, // 9: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
+	4,  // 10: quarry.roster.Roster.leftovers:type_name -> quarry.roster.DeleteIntent
+	7,  // 11: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
+	0,  // 12: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
+	1,  // 13: quarry.roster.Key.right:type_name -> quarry.roster.Right
+	9,  // 14: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	11, // 15: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
+	8,  // 16: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	20, // 17: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
+	4,  // 18: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
+	4,  // 19: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
+	21, // 20: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	22, // 21: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	6,  // 22: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
+	24, // 23: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	10, // 24: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	12, // 25: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
+	18, // 26: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
+	17, // 27: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
+	16, // 28: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
+	14, // 29: quarry.roster.Command.plan_cells:type_name -> quarry.roster.CellPlan
+	8,  // 30: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
+	19, // 31: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	15, // 32: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
+	3,  // 33: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 34: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 35: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	25, // 36: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	26, // 37: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
+	23, // 38: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -2621,6 +2768,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_KeepOut)(nil),
 		(*Command_ExcuseWitnesses)(nil),
 		(*Command_PlanPanel)(nil),
+		(*Command_PlanCells)(nil),
 		(*Command_RevokeIdentity)(nil),
 		(*Command_RaiseVersion)(nil),
 	}
@@ -2630,7 +2778,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_roster_roster_proto_rawDesc), len(file_internal_metadata_roster_roster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,11 +29,13 @@ const (
 type Candidate struct {
 	Name, Rack string
 	Fitness    Fitness
+	// OtherSeats counts the panels of other cells that it is in.
+	OtherSeats int
 }
 
 // Choose returns the sorted members of the best panel. It is odd, as large as can be, and spread evenly over the racks.
 // With three racks or more it has a majority without any one of them, even if that leaves stores out.
-// Where all else is equal it keeps the current members.
+// Within that bound it shares as few stores with other cells as it can. Where all else is equal it keeps the current members.
 func Choose(current []string, candidates []Candidate) (members []string) {
 	size, mostInRack := dimensions(candidates)
 	left, inRack := slices.Clone(candidates), map[string]int{}
@@ -45,7 +47,8 @@ func Choose(current []string, candidates []Candidate) (members []string) {
 	}
 	for len(members) < size && len(left) > 0 {
 		best := slices.MinFunc(left, func(a, b Candidate) int {
-			return cmp.Or(cmp.Compare(a.Fitness, b.Fitness), inRack[a.Rack]-inRack[b.Rack], newcomer(a)-newcomer(b), cmp.Compare(a.Name, b.Name))
+			return cmp.Or(cmp.Compare(a.Fitness, b.Fitness), a.OtherSeats-b.OtherSeats, inRack[a.Rack]-inRack[b.Rack],
+				newcomer(a)-newcomer(b), cmp.Compare(a.Name, b.Name))
 		})
 		members = append(members, best.Name)
 		inRack[best.Rack]++

@@ -17,15 +17,15 @@ const (
 )
 
 // PlanGroups returns the next moves towards groups that have the wanted number of
-// replicas, none on a node that is draining or lost, over as many racks as can be,
-// and with replicas and leaders spread evenly. A move changes one replica. An
-// empty plan means that there is nothing to do, or nothing more just now.
+// replicas, none on a node that is draining or lost, all in the group's cell, over as many of
+// its racks as can be, and with replicas and leaders spread evenly. A cell that has lost a node borrows
+// others. A move changes one replica. An empty plan means that there is nothing to do, or nothing more just now.
 func PlanGroups(r *roster.Roster, lost func(*roster.Node) bool) []*roster.Move {
 	p := newGroupPlan(r, lost)
-	for _, improve := range []func(*roster.Group) []uint64{p.restore, p.even} {
+	for _, improve := range []func(groupChoice, *roster.Group) []uint64{groupChoice.restore, groupChoice.even} {
 		for group, g := range r.Groups {
 			if p.planned[group] == nil && p.hasMajority(g) {
-				p.adopt(group, improve(g))
+				p.adopt(group, improve(groupChoice{p, uint32(group)}, g))
 			}
 		}
 	}
@@ -93,8 +93,14 @@ func (p *groupPlan) adopt(group int, replicas []uint64) {
 	}
 }
 
+// groupChoice weighs sets of replicas for one group.
+type groupChoice struct {
+	*groupPlan
+	group uint32
+}
+
 // restore returns better replicas for a group that has too few, too many or an unfit one.
-func (p *groupPlan) restore(g *roster.Group) []uint64 {
+func (p groupChoice) restore(g *roster.Group) []uint64 {
 	gone := func(id uint64) bool { return p.isUnfit(id) && p.isDown(id) }
 	switch wanted := p.roster.WantedReplicas(); {
 	case slices.ContainsFunc(g.Joining, p.isUnfit):
@@ -111,8 +117,8 @@ func (p *groupPlan) restore(g *roster.Group) []uint64 {
 	return nil
 }
 
-// even returns replicas that crowd racks or nodes less, if the throttle allows.
-func (p *groupPlan) even(g *roster.Group) []uint64 {
+// even returns replicas that are nearer home or crowd racks or nodes less, if the throttle allows.
+func (p groupChoice) even(g *roster.Group) []uint64 {
 	if g.Moving || p.moving >= max(leastMoves, len(p.able)) || slices.ContainsFunc(g.Replicas, p.isDown) {
 		return nil
 	}
@@ -121,8 +127,11 @@ func (p *groupPlan) even(g *roster.Group) []uint64 {
 		choices = append(choices, p.additions(fewer, g)...)
 	}
 	best := p.best(choices)
+	if best == nil || p.away(best) > 0 && p.compareNeeds(best, g.Replicas) == 0 { // A replica is not worth copying from one stopgap to another.
+		return nil
+	}
 	// The receiving node's count lacks this group. If it is only one lower, the move would be undone.
-	if best == nil || cmp.Or(cmp.Compare(p.crowding(best), p.crowding(g.Replicas)), cmp.Compare(p.load(best)+1, p.load(g.Replicas))) >= 0 {
+	if cmp.Or(p.comparePlaces(best, g.Replicas), cmp.Compare(p.load(best)+1, p.load(g.Replicas))) >= 0 {
 		return nil
 	}
 	return best
@@ -135,9 +144,9 @@ func (p *groupPlan) reductions(replicas []uint64) (choices [][]uint64) {
 	return choices
 }
 
-// additions leaves out busy nodes only after the choice among racks, so that the
+// additions leaves out busy nodes only after the choice among cells and racks, so that the
 // throttle delays a move, and never makes it a worse one.
-func (p *groupPlan) additions(replicas []uint64, g *roster.Group) (choices [][]uint64) {
+func (p groupChoice) additions(replicas []uint64, g *roster.Group) (choices [][]uint64) {
 	for _, n := range p.able {
 		if !slices.Contains(g.Replicas, n.Id) {
 			choices = append(choices, append(slices.Clone(replicas), n.Id))
@@ -145,24 +154,52 @@ func (p *groupPlan) additions(replicas []uint64, g *roster.Group) (choices [][]u
 	}
 	best := p.best(choices)
 	return slices.DeleteFunc(choices, func(choice []uint64) bool {
-		return p.joining[choice[len(choice)-1]] >= joinsPerNode || p.crowding(choice) > p.crowding(best)
+		return p.joining[choice[len(choice)-1]] >= joinsPerNode || p.comparePlaces(choice, best) > 0
 	})
 }
 
-func (p *groupPlan) best(choices [][]uint64) []uint64 {
+func (p groupChoice) best(choices [][]uint64) []uint64 {
 	if len(choices) == 0 {
 		return nil
 	}
 	return slices.MinFunc(choices, func(a, b []uint64) int {
 		return cmp.Or(cmp.Compare(count(a, p.isUnfit), count(b, p.isUnfit)), cmp.Compare(count(a, p.isDown), count(b, p.isDown)),
-			cmp.Compare(p.crowding(a), p.crowding(b)), cmp.Compare(p.load(a), p.load(b)))
+			p.comparePlaces(a, b), cmp.Compare(p.load(a), p.load(b)))
 	})
+}
+
+// compareNeeds puts outliving a rack before staying at home.
+func (p groupChoice) compareNeeds(a, b []uint64) int {
+	return cmp.Or(cmp.Compare(p.exposure(a), p.exposure(b)), cmp.Compare(p.away(a), p.away(b)))
+}
+
+func (p groupChoice) comparePlaces(a, b []uint64) int {
+	if order := p.compareNeeds(a, b); order != 0 {
+		return order
+	}
+	return cmp.Compare(p.crowding(a), p.crowding(b))
+}
+
+func (p groupChoice) away(replicas []uint64) int { return p.roster.AwayFromHome(p.group, replicas) }
+
+// exposure counts the replicas that the fullest rack has beyond half of them.
+func (p *groupPlan) exposure(replicas []uint64) (beyond int) {
+	for i := range replicas {
+		beyond = max(beyond, p.earlierInRack(replicas, i)+1-len(replicas)/2)
+	}
+	return beyond
+}
+
+// earlierInRack counts the replicas before one that share its rack.
+func (p *groupPlan) earlierInRack(replicas []uint64, i int) int {
+	rack := p.nodes[replicas[i]].GetRack()
+	return count(replicas[:i], func(other uint64) bool { return p.nodes[other].GetRack() == rack })
 }
 
 // crowding counts the pairs of replicas that share a rack.
 func (p *groupPlan) crowding(replicas []uint64) (pairs int) {
-	for i, id := range replicas {
-		pairs += count(replicas[:i], func(other uint64) bool { return p.nodes[other].GetRack() == p.nodes[id].GetRack() })
+	for i := range replicas {
+		pairs += p.earlierInRack(replicas, i)
 	}
 	return pairs
 }
