@@ -70,11 +70,12 @@ func (c *Client) appendInOrder(ctx context.Context, entries []*batchEntry) {
 // batchEntry is an append on its way, and in the end its result.
 type batchEntry struct {
 	// append is set if it may have to go in a request of its own.
-	append  *Append
-	name    string
-	encoded []byte
-	doubt   doubt
-	stalls  int
+	append *Append
+	// name is its own, and goesWith that by which its batch finds a gateway.
+	name, goesWith string
+	encoded        []byte
+	doubt          doubt
+	stalls         int
 	// done is closed when a Batcher has the result.
 	done chan struct{}
 	AppendResult

@@ -90,7 +90,7 @@ func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outc
 	body, sending := slices.Concat(encoded...), c.now()
 	r := &request{
 		method: http.MethodPost, path: batchPath, token: c.cluster.Token, header: http.Header{}, body: bytesPayload(body),
-		doubt: oldest, stalls: entries[0].stalls, writesTo: c.nameForAll(entries),
+		doubt: oldest, stalls: entries[0].stalls, writesTo: entries[0].goesWith,
 	}
 	gateway, began, whole := c.pickAndAttempt(ctx, r)
 	if refusal, refused := errors.AsType[*Error](whole.err); refused && refusal.Status == http.StatusRequestEntityTooLarge && len(entries) > 1 && !whole.inDoubt {

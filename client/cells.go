@@ -4,15 +4,10 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"slices"
-	"sync"
 	"time"
 
 	"fernhill.example/quarry/client/balance"
 )
-
-// appendsWorthARequest is how many appends a batch must have for each cell before it is split by cell.
-const appendsWorthARequest = 16
 
 // CellStatus is a group of meta nodes that has its own shards and its own panel of stores.
 type CellStatus struct {
@@ -40,33 +35,11 @@ func (c *Client) askCells(ctx context.Context, read func(io.Reader) error) error
 	return read(result.response.Body)
 }
 
-// inEachCell sends the entries of all cells side by side, and keeps the order within each. A few are sent together.
 func (c *Client) inEachCell(entries []*batchEntry, send func([]*batchEntry)) {
-	cells := c.balancer.Cells()
-	if cells.Count() == 1 || len(entries) < appendsWorthARequest*cells.Count() {
-		send(entries)
-		return
-	}
-	parts := make([][]*batchEntry, cells.Count())
-	for _, e := range entries {
-		cell := cells.Of(e.name)
-		parts[cell] = append(parts[cell], e)
-	}
-	var sending sync.WaitGroup
-	for _, part := range parts {
-		if len(part) > 0 {
-			sending.Go(func() { send(part) })
+	balance.InEachCell(c.balancer, entries, func(e *batchEntry) string { return e.name }, func(part []*batchEntry, name string) {
+		for _, e := range part {
+			e.goesWith = name
 		}
-	}
-	sending.Wait()
-}
-
-// nameForAll returns a name that shares its cell with all the entries, or "".
-func (c *Client) nameForAll(entries []*batchEntry) string {
-	cells := c.balancer.Cells()
-	first := cells.Of(entries[0].name)
-	if slices.ContainsFunc(entries, func(e *batchEntry) bool { return cells.Of(e.name) != first }) {
-		return ""
-	}
-	return entries[0].name
+		send(part)
+	})
 }

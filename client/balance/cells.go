@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 	// A write leaves its cell's gateways if the best of them has spillFactor times as
 	// many requests as the other gateways have on average, and spillSlack more for chance.
 	spillFactor, spillSlack = 1.3, 4
+	writesWorthARequest     = 16
 )
 
 // AskCells sends a GET for [CellsPath] to any gateway, and hands the body of a success to read.
@@ -39,31 +41,19 @@ type router struct {
 	ask AskCells
 	// ordered has the gateways in an order on which all clients agree.
 	ordered []*Gateway
-	cells   atomic.Pointer[Cells]
+	cells   atomic.Pointer[cellMap]
 	writes  atomic.Int64
 	askAt   atomic.Int64
 }
 
-// Cells tells the cell of each name. It never changes, and nil is a cluster of one cell.
-type Cells struct {
+// cellMap has two cells or more, and never changes.
+type cellMap struct {
 	ofShard []int
 	// gateways has those of each cell, in the Balancer's order of preference.
 	gateways [][]*Gateway
 }
 
-// Count returns the number of cells.
-func (c *Cells) Count() int {
-	if c == nil {
-		return 1
-	}
-	return len(c.gateways)
-}
-
-// Of returns the cell of "bucket/key". Cells count from zero.
-func (c *Cells) Of(name string) int {
-	if c == nil {
-		return 0
-	}
+func (c *cellMap) of(name string) int {
 	return c.ofShard[xxhash.Sum64String(name)%uint64(len(c.ofShard))]
 }
 
@@ -78,20 +68,42 @@ func (b *Balancer) RouteByCell(urls []string, ask AskCells) {
 	}
 }
 
-// Cells returns what is known of them now.
-func (b *Balancer) Cells() *Cells { return b.router.cells.Load() }
-
 // PickFor is [Balancer.Pick] for a write to "bucket/key", or to several names if that is empty. It prefers
 // the gateways of the name's cell, unless those have failed, or are slower or busier than the others.
 func (b *Balancer) PickFor(name string) *Gateway {
 	b.askForCellsIfDue()
-	if cells := b.Cells(); cells != nil && name != "" {
-		if best := b.chooseInCell(cells.gateways[cells.Of(name)]); best != nil {
+	if cells := b.router.cells.Load(); cells != nil && name != "" {
+		if best := b.chooseInCell(cells.gateways[cells.of(name)]); best != nil {
 			best.inFlight.Add(1)
 			return best
 		}
 	}
 	return b.Pick()
+}
+
+// InEachCell splits a batch of writes by cell, keeps the order within each part, and sends the parts side by side.
+// Each comes with the name for [Balancer.PickFor]. A batch that is too small to be worth more requests stays whole.
+func InEachCell[Write any](b *Balancer, batch []Write, nameOf func(Write) string, send func(part []Write, name string)) {
+	cells := b.router.cells.Load()
+	if cells == nil {
+		send(batch, "")
+		return
+	}
+	parts := make([][]Write, len(cells.gateways))
+	for _, write := range batch {
+		cell := cells.of(nameOf(write))
+		parts[cell] = append(parts[cell], write)
+	}
+	parts = slices.DeleteFunc(parts, func(part []Write) bool { return part == nil })
+	if len(parts) > 1 && len(batch) < writesWorthARequest*len(parts) {
+		send(batch, "")
+		return
+	}
+	var sending sync.WaitGroup
+	for _, part := range parts {
+		sending.Go(func() { send(part, nameOf(part[0])) })
+	}
+	sending.Wait()
 }
 
 // chooseInCell returns nil if another gateway would do better.
@@ -118,13 +130,15 @@ func (b *Balancer) askForCellsIfDue() {
 		return
 	}
 	now, due := time.Since(b.began), r.askAt.Load()
-	if int64(now) < due || !r.askAt.CompareAndSwap(due, int64(now+askPause)) {
+	if int64(now) < due || !r.askAt.CompareAndSwap(due, int64(now+askTimeout)) {
 		return
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
 		defer cancel()
-		_ = r.ask(ctx, b.readCells) // Any gateway serves any name, so old cells or none will do until the next time.
+		if r.ask(ctx, b.readCells) == nil { // Any gateway serves any name, so old cells or none will do meanwhile.
+			r.askAt.Store(int64(now + askPause))
+		}
 	}()
 }
 
@@ -140,13 +154,13 @@ func (b *Balancer) readCells(from io.Reader) error {
 }
 
 // divide lays the gateways end to end, and gives each cell a stretch of them in proportion to its shards.
-func (b *Balancer) divide(shardCells []int) *Cells {
+func (b *Balancer) divide(shardCells []int) *cellMap {
 	const least = 1.0 / 8 // of a stretch, or half a gateway: a smaller overlap is not worth the calls to another cell.
 	numbers := slices.Compact(slices.Sorted(slices.Values(shardCells)))
 	if len(numbers) < 2 {
 		return nil
 	}
-	cells, shards := &Cells{gateways: make([][]*Gateway, len(numbers))}, make([]int, len(numbers))
+	cells, shards := &cellMap{gateways: make([][]*Gateway, len(numbers))}, make([]int, len(numbers))
 	for _, number := range shardCells {
 		cell, _ := slices.BinarySearch(numbers, number)
 		cells.ofShard = append(cells.ofShard, cell)

@@ -28,21 +28,42 @@ type batchedRecord struct {
 func inDoubt(r batchedRecord) bool    { return !r.acknowledged && r.fate == ledger.Unknown }
 func anyFailure(r batchedRecord) bool { return !r.acknowledged }
 
-// appendBatch is the operation that adds count records in one request, each to the
+// appendBatch is the operation that adds count records in one request for each cell, each to the
 // log that begin gives. Like a single append, a batch that had to be repeated counts
 // as failed: all of it, even if only one record was in doubt.
 func (s *session) appendBatch(ctx context.Context, count int, repeatAfter func(batchedRecord) bool, begin func() *archivedLog) (time.Time, error) {
+	logs := make([]*archivedLog, count)
+	for i := range logs {
+		logs[i] = begin()
+	}
+	var mu sync.Mutex
+	var failures error
+	answered := true
+	balance.InEachCell(s.gateway.Balancer(), logs, nameOf, func(part []*archivedLog, name string) {
+		finished, err := s.appendInOneRequest(ctx, part, name, repeatAfter)
+		mu.Lock()
+		defer mu.Unlock()
+		answered, failures = answered && finished, errors.Join(failures, err)
+	})
+	if !answered {
+		return time.Time{}, failures
+	}
+	return time.Now(), failures
+}
+
+func nameOf(log *archivedLog) string { return strings.TrimPrefix(log.path, "/v1/files/") }
+
+func (s *session) appendInOneRequest(ctx context.Context, logs []*archivedLog, goesWith string, repeatAfter func(batchedRecord) bool) (finished bool, _ error) {
 	body, _ := s.buffers.Get().(*[]byte)
 	defer s.buffers.Put(body)
 	*body = (*body)[:0]
-	records := make([]batchedRecord, count)
+	records := make([]batchedRecord, len(logs))
 	var text []byte
-	for i := range records {
-		log := begin()
+	for i, log := range logs {
 		sequence := log.Issue()
 		text = log.Record(text[:0], sequence)
 		records[i] = batchedRecord{log: log, sequence: sequence, length: len(text), fate: ledger.Refused}
-		*body = fmt.Appendf(*body, "%s %d\nIdempotency-Key: %s\n", strings.TrimPrefix(log.path, "/v1/files/"), len(text), idempotencyKey())
+		*body = fmt.Appendf(*body, "%s %d\nIdempotency-Key: %s\n", nameOf(log), len(text), idempotencyKey())
 		for _, header := range log.headers {
 			*body = append(append(*body, header...), '\n')
 		}
@@ -56,13 +77,13 @@ func (s *session) appendBatch(ctx context.Context, count int, repeatAfter func(b
 			r.log.endWrite()
 		}
 	}()
-	failure := s.attemptBatch(*body, records)
-	for err, giveUp := failure, time.Now().Add(retryTimeout); err != nil; err = s.attemptBatch(*body, records) {
+	failure := s.attemptBatch(*body, goesWith, records)
+	for err, giveUp := failure, time.Now().Add(retryTimeout); err != nil; err = s.attemptBatch(*body, goesWith, records) {
 		if !slices.ContainsFunc(records, repeatAfter) || errors.Is(err, ledger.ErrWrong) || time.Now().After(giveUp) || sleep(ctx, retryPause) != nil {
-			return time.Time{}, err
+			return false, err
 		}
 	}
-	return time.Now(), failure
+	return true, failure
 }
 
 type batchAnswer struct {
@@ -74,9 +95,9 @@ type batchAnswer struct {
 }
 
 // attemptBatch sends a batch once, and fails unless all its records are acknowledged.
-func (s *session) attemptBatch(body []byte, records []batchedRecord) error {
+func (s *session) attemptBatch(body []byte, goesWith string, records []batchedRecord) error {
 	var answer batchAnswer
-	_, err := s.do(&wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body}, decodeInto(&answer))
+	_, err := s.do(&wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body, GoesWith: goesWith}, decodeInto(&answer))
 	if err == nil && len(answer.Results) != len(records) {
 		err = fmt.Errorf("%w: %d results for a batch of %d", ledger.ErrWrong, len(answer.Results), len(records))
 	}

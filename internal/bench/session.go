@@ -49,6 +49,7 @@ func (s *session) connect(ctx context.Context) error {
 	s.buffers.New = func() any { return new([]byte) }
 	s.gateway, err = wire.NewClient(ctx, s.Cluster.Gateways, trust)
 	if err == nil {
+		s.gateway.RouteByCell(s.Cluster.Gateways, s.Cluster.Token)
 		s.allowConnections(Connections)
 	}
 	return err

@@ -15,20 +15,26 @@ import (
 	"fernhill.example/quarry/internal/storage/placement"
 )
 
-// reshaped holds that the groups are where the roster says, by the replicas' own
-// disks: each has the wanted number of voters, in as many racks as there can be,
-// and no other node keeps a replica or goes on running after its removal.
-func (c *cluster) reshaped() error {
-	current, err := ask(c.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) (*roster.Roster, error) {
+func (c *cluster) roster() (*roster.Roster, error) {
+	return ask(c.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) (*roster.Roster, error) {
 		return g.Meta.RefreshRoster(ctx)
 	})
+}
+
+// reshaped holds that the groups are where the roster says, by the replicas' own
+// disks: each has the wanted number of voters, in its cell and in as many racks as that has,
+// and no other node keeps a replica or goes on running after its removal.
+func (c *cluster) reshaped() error {
+	current, err := c.roster()
 	if err != nil {
 		return err
 	}
 	metas := current.WithRole(config.Meta)
 	for group, g := range current.Groups {
 		holders := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !g.Involves(n.Id) })
-		if g.Moving || len(holders) != current.WantedReplicas() || roster.Racks(holders) < min(roster.Racks(metas), len(holders)) {
+		home := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !current.InCell(n.Id, current.HomeOf(uint32(group))) })
+		racks := max(roster.Racks(home), min(roster.Racks(metas), placement.Copies))
+		if g.Moving || len(holders) != current.WantedReplicas() || roster.Racks(holders) < min(racks, len(holders)) || current.AwayFromHome(uint32(group), g.Replicas) > 0 {
 			return fmt.Errorf("group %d is not where it should be: %v among %v", group, g, metas)
 		}
 		for _, m := range c.with(config.Meta) {

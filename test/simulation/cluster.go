@@ -64,7 +64,7 @@ func newCluster(world *sim.World, director *sim.Process, record *record, log io.
 
 func (c *cluster) add(role config.Role, count int) {
 	racks := count
-	if role == config.Store && count >= entry.Code_CODE_4_2.Width() {
+	if count >= entry.Code_CODE_4_2.Width() {
 		racks = oneOf(c.world, count, count, 4, 3)
 	}
 	for i := range count {

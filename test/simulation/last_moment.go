@@ -29,25 +29,12 @@ func RunLastMoment(seed uint64, log io.Writer) Result {
 
 // goBackByAWrite leaves the machines on their copies unless the status refuses those. The usual checkers then see whether the write is lost.
 func (n *nemesis) goBackByAWrite() {
-	metas := n.with(config.Meta)
 	n.awaitTrigger("meta.propose", config.Gateway)
-	folders, identities, copied := n.copyMetas(), []*sim.Disk(nil), n.record.nextEvent()
-	for _, m := range metas {
-		identities = append(identities, m.identity.Clone())
-	}
+	swap, copied := copyMachines(n.with(config.Meta)), n.record.nextEvent()
 	acknowledged := func(o *operation) bool { return o.kind == kindChange && o.answered > copied && o.err == nil }
 	recent := max(len(n.record.operations)-100, 0)
 	for waited := 0; waited < 2000 && !slices.ContainsFunc(n.record.operations[recent:], acknowledged); waited++ {
 		n.sleep(time.Millisecond)
-	}
-	swap := func() {
-		for _, m := range metas {
-			m.cutPower()
-		}
-		for i, m := range metas {
-			m.storage, folders[i], m.identity, identities[i] = folders[i], m.storage, identities[i], m.identity
-			m.start()
-		}
 	}
 	n.note("the machines go back by a write")
 	if swap(); n.world.Chance(0.5) {
@@ -56,6 +43,10 @@ func (n *nemesis) goBackByAWrite() {
 			m.start()
 		}
 	}
+	n.returnIfOutdated(swap)
+}
+
+func (n *nemesis) returnIfOutdated(swap func()) {
 	if n.sleep(10 * time.Second); n.saysOutdated() != nil {
 		n.record.exercised[wentOnFromTails]++
 		return
@@ -63,4 +54,22 @@ func (n *nemesis) goBackByAWrite() {
 	n.record.exercised[stoppedInstead]++
 	n.note("the right machines are back")
 	swap()
+}
+
+// copyMachines returns a function that restarts some meta nodes on copies of their present folders and identities. A second call undoes that.
+func copyMachines(metas []*machine) (swap func()) {
+	var folders []storage
+	var identities []*sim.Disk
+	for _, m := range metas {
+		folders, identities = append(folders, storage{m.disk.Clone(), m.state.Crash()}), append(identities, m.identity.Clone())
+	}
+	return func() {
+		for _, m := range metas {
+			m.cutPower()
+		}
+		for i, m := range metas {
+			m.storage, folders[i], m.identity, identities[i] = folders[i], m.storage, identities[i], m.identity
+			m.start()
+		}
+	}
 }

@@ -100,6 +100,20 @@ func TestLastMoment(t *testing.T) {
 	}
 }
 
+func TestCells(t *testing.T) {
+	count := seedsToRun()
+	if *seedCount == 0 && *firstSeed == 0 {
+		count = min(count/6, 12) // Each takes as long as five of the others.
+	}
+	ran, exercised := runSeeds(t, count, RunCells)
+	exercised[stoppedInstead] += exercised[wentOnFromTails]
+	for _, what := range []string{cellsChanged, cellWentBack, disjointPanels, stoppedInstead} {
+		if ran >= 12 && exercised[what] == 0 {
+			t.Errorf("never exercised: %s", what)
+		}
+	}
+}
+
 func TestUpgrading(t *testing.T) {
 	count := seedsToRun()
 	if *seedCount == 0 {

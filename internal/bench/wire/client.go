@@ -158,11 +158,16 @@ func (c *Client) RouteByCell(urls []string, token string) {
 }
 
 func (c *Client) pick(request *Request) *balance.Gateway {
-	if name, isFile := strings.CutPrefix(request.Path, "/v1/files/"); isFile && request.Method != http.MethodGet && request.Method != http.MethodHead {
+	if request.Method == http.MethodGet || request.Method == http.MethodHead {
+		return c.balancer.Pick()
+	} else if name, isFile := strings.CutPrefix(request.Path, "/v1/files/"); isFile {
 		return c.balancer.PickFor(name)
 	}
-	return c.balancer.Pick()
+	return c.balancer.PickFor(request.GoesWith)
 }
+
+// Balancer returns what chooses the client's servers.
+func (c *Client) Balancer() *balance.Balancer { return c.balancer }
 
 // makeRoom closes an idle connection, if there are too many.
 func (c *Client) makeRoom() {

@@ -19,6 +19,9 @@ type Request struct {
 	Body   []byte
 	Stream *io.LimitedReader // instead of Body, for one too large to hold
 
+	// GoesWith is the name by whose cell a batch finds its gateway.
+	GoesWith string
+
 	// Timeout is the longest silence to bear, if not the default of 30 s.
 	Timeout time.Duration
 }

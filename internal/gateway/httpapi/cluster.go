@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"net/http"
 	"strconv"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -57,6 +58,16 @@ func (x *exchange) status() error {
 	status := x.Inspector.Status(x.ctx)
 	turn.Release()
 	return x.answerReport(status)
+}
+
+// cells answers from this gateway's own roster, as clients need only a hint.
+func (x *exchange) cells() error {
+	known := x.Inspector.Meta.Roster()
+	cells := make([]uint32, known.Shards())
+	for i := range cells {
+		cells[i] = known.CellOf(uint32(i + 1))
+	}
+	return x.answerJSON(http.StatusOK, map[string]any{"shard_cells": cells})
 }
 
 func (x *exchange) fsck() error {

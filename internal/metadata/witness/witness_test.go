@@ -60,7 +60,9 @@ func TestEveryPanelIsOddAndSettledAndOutlivesARack(t *testing.T) {
 		var current []string
 		racks := 1 + random.IntN(6)
 		for i := range 3 + random.IntN(20) {
-			candidates = append(candidates, Candidate{fmt.Sprint(i), fmt.Sprint(random.IntN(1 + random.IntN(racks))), Fitness(max(random.IntN(8)-4, 0))})
+			candidates = append(candidates, Candidate{
+				Name: fmt.Sprint(i), Rack: fmt.Sprint(random.IntN(1 + random.IntN(racks))), Fitness: Fitness(max(random.IntN(8)-4, 0)), OtherSeats: i % racks,
+			})
 			if random.IntN(2) == 0 {
 				current = append(current, fmt.Sprint(i))
 			}

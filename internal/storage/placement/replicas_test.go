@@ -18,12 +18,7 @@ func metaNode(id, racks int) *roster.Node {
 
 // grown is a cluster that was founded with three meta nodes, and has more now.
 func grown(shards, metas, racks int) *roster.Roster {
-	cluster := config.Cluster{Shards: shards, Replicas: 3}
-	for id := 1; id <= 3; id++ {
-		n := metaNode(id, racks)
-		cluster.Founders = append(cluster.Founders, config.Founder{ID: n.Id, Name: n.Name, Role: config.Meta, Rack: n.Rack})
-	}
-	r := roster.Founding(cluster)
+	r := founded(shards, 3, racks, 3)
 	for id := 4; id <= metas; id++ {
 		r = r.Apply(&roster.Command{Kind: &roster.Command_Node{Node: metaNode(id, racks)}})
 	}
@@ -33,6 +28,10 @@ func grown(shards, metas, racks int) *roster.Roster {
 // settle carries out plan after plan, and counts the replicas that were copied.
 func settle(t rapid.TB, r *roster.Roster) (_ *roster.Roster, copied int) {
 	for range 5000 {
+		if cells := placement.PlanCells(r); cells != nil {
+			r = r.Apply(&roster.Command{Kind: &roster.Command_PlanCells{PlanCells: cells}})
+			continue
+		}
 		moves := placement.PlanGroups(r, func(n *roster.Node) bool { return n.Down })
 		if len(moves) == 0 {
 			return r, copied
@@ -63,9 +62,11 @@ func TestPlansEndWithGroupsThatOutliveARack(t *testing.T) {
 		}
 		r, _ = settle(t, r)
 		able := r.Able(config.Meta)
-		for _, g := range r.Groups {
+		for group, g := range r.Groups {
+			home := slices.DeleteFunc(slices.Clone(able), func(n *roster.Node) bool { return !r.InCell(n.Id, r.HomeOf(uint32(group))) })
+			within := max(roster.Racks(home), min(roster.Racks(able), 3))
 			holders := slices.DeleteFunc(slices.Clone(able), func(n *roster.Node) bool { return !g.Involves(n.Id) })
-			if len(holders) != r.WantedReplicas() || len(g.Replicas) != len(holders) || roster.Racks(holders) != min(roster.Racks(able), len(holders)) {
+			if len(holders) != r.WantedReplicas() || len(g.Replicas) != len(holders) || roster.Racks(holders) < min(within, len(holders)) {
 				t.Fatalf("%v among %v", g, able)
 			}
 			for _, n := range holders {
