@@ -9,8 +9,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"fernhill.example/quarry/client/balance"
 	"fernhill.example/quarry/internal/bench/ledger"
 	"fernhill.example/quarry/internal/bench/wire"
 )

@@ -36,6 +36,11 @@ func RunCells(seed uint64, log io.Writer) Result {
 		c.note("instead, two cells with %d replicas, %d stores, %d shards", c.config.Replicas, len(c.with(config.Store)), c.config.Shards)
 		return direct(c, func(n *nemesis) []func() error {
 			o := &operator{nemesis: n}
+			n.director.Go(func() {
+				if n.sleep(n.end + reclaimedWithin - n.world.Elapsed()); !o.over { // A command is repeated until it succeeds.
+					n.world.Fail(o.finished())
+				}
+			})
 			scenarios[seed%uint64(len(scenarios))](o)
 			return []func() error{o.finished, n.inCells(2), n.reshaped}
 		})
@@ -90,7 +95,7 @@ func (n *nemesis) cutStores(isCut func(store string) bool) (heal func()) {
 	for _, store := range n.with(config.Store) {
 		for _, meta := range n.with(config.Meta) {
 			if isCut(store.Name) {
-				ways = append(ways, direction{store.Address, meta.Address}, direction{meta.Address, store.Address})
+				ways = append(ways, direction{store, meta}, direction{meta, store})
 			}
 		}
 	}

@@ -35,7 +35,9 @@ func (r *Roster) PanelCandidates(cell uint32, judge func(*Node) witness.Fitness)
 		if store.Draining() {
 			fitness = max(fitness, witness.Leaving)
 		}
-		candidates = append(candidates, witness.Candidate{Name: store.Name, Rack: store.Rack, Fitness: fitness, OtherSeats: otherSeats[store.Name]})
+		candidates = append(candidates, witness.Candidate{
+			Name: store.Name, Rack: store.Rack, Fitness: fitness, OtherSeats: otherSeats[store.Name], HardDisk: store.HardDisk,
+		})
 	}
 	return candidates
 }

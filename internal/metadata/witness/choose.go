@@ -31,24 +31,21 @@ type Candidate struct {
 	Fitness    Fitness
 	// OtherSeats counts the panels of other cells that it is in.
 	OtherSeats int
+	HardDisk   bool
 }
 
 // Choose returns the sorted members of the best panel. It is odd, as large as can be, and spread evenly over the racks.
 // With three racks or more it has a majority without any one of them, even if that leaves stores out.
 // Within that bound it shares as few stores with other cells as it can. Where all else is equal it keeps the current members.
 func Choose(current []string, candidates []Candidate) (members []string) {
+	candidates = sparingHardDisks(candidates)
 	size, mostInRack := dimensions(candidates)
 	left, inRack := slices.Clone(candidates), map[string]int{}
-	newcomer := func(c Candidate) int {
-		if slices.Contains(current, c.Name) {
-			return 0
-		}
-		return 1
-	}
+	newcomer := func(c Candidate) int { return oneIf(!slices.Contains(current, c.Name)) }
 	for len(members) < size && len(left) > 0 {
 		best := slices.MinFunc(left, func(a, b Candidate) int {
-			return cmp.Or(cmp.Compare(a.Fitness, b.Fitness), a.OtherSeats-b.OtherSeats, inRack[a.Rack]-inRack[b.Rack],
-				newcomer(a)-newcomer(b), cmp.Compare(a.Name, b.Name))
+			return cmp.Or(cmp.Compare(a.Fitness, b.Fitness), oneIf(a.HardDisk)-oneIf(b.HardDisk), a.OtherSeats-b.OtherSeats,
+				inRack[a.Rack]-inRack[b.Rack], newcomer(a)-newcomer(b), cmp.Compare(a.Name, b.Name))
 		})
 		members = append(members, best.Name)
 		inRack[best.Rack]++
@@ -72,9 +69,31 @@ func ChooseAnswering(current []string, candidates []Candidate) []string {
 
 // IsSound reports whether a panel outlives as many stores, and a rack, as one from Choose would.
 func IsSound(members []string, candidates []Candidate) bool {
-	size, mostInRack := dimensions(candidates)
+	size, mostInRack := dimensions(sparingHardDisks(candidates))
 	own := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return !slices.Contains(members, c.Name) })
 	return len(members) == min(size, len(candidates)) && seats(usableByRack(own), mostInRack) >= min(size, seats(usableByRack(candidates), mostInRack))
+}
+
+// sparingHardDisks has the hard disks leave, if the other stores make a panel that outlives a rack as well. It may then be a smaller one.
+func sparingHardDisks(candidates []Candidate) []Candidate {
+	quick := usableByRack(slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.HardDisk }))
+	if seats(quick, smallestPanel) < smallestPanel || len(quick) < min(len(usableByRack(candidates)), smallestPanel) {
+		return candidates
+	}
+	candidates = slices.Clone(candidates)
+	for i, c := range candidates {
+		if c.HardDisk {
+			candidates[i].Fitness = max(c.Fitness, Leaving)
+		}
+	}
+	return candidates
+}
+
+func oneIf(holds bool) int {
+	if holds {
+		return 1
+	}
+	return 0
 }
 
 // dimensions returns how many members a panel is to have, and how many of them may stand in one rack.

@@ -75,7 +75,7 @@ func TestCellsFormGrowAndShrinkWithFewCopies(t *testing.T) {
 	}
 	step("forming", 5, 120)
 	r = recorded(r, metaNode(26, 3))
-	step("one node more", 5, 20)
+	step("one node more", 5, 25) // It takes a sixth of its cell's replicas, and the cell takes two more shards.
 	r = r.Apply(&roster.Command{Kind: &roster.Command_Drain{Drain: "meta-14"}})
 	step("another one less", 5, 40)
 	for id := 27; id <= 31; id++ {
