@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	cellsChanged   = "chore: a cell is dissolved and made again"
-	cellWentBack   = "check: one cell's machines go back, and it stops"
-	disjointPanels = "check: panels share no store"
+	cellsChanged       = "chore: a cell is dissolved and made again"
+	cellWentBack       = "check: one cell's machines go back, and it stops"
+	stoppedAfterASplit = "check: all machines go back to before a split, and stop"
+	wentOnAfterASplit  = "check: all machines go back to before a split, and go on"
+	disjointPanels     = "check: panels share no store"
 )
 
 // RunCells is Run on a cluster of two cells, which an operator keeps making one and two again. So shards
@@ -83,8 +85,19 @@ func (o *operator) goBackAcrossASplit() {
 		heal()
 		heal = o.cutStores(func(store string) bool { return !slices.Contains(former, store) })
 		o.sleep(15 * time.Second)
+		if status, _ := o.status(); status.OutdatedGroups > 0 {
+			o.record.exercised[stoppedAfterASplit]++
+			o.note("the right machines are back")
+			swap()
+			heal()
+			continue
+		}
+		// The former panel knows of nothing later, so nothing later may have been acknowledged. Other stores
+		// may yet object for what was only committed. A recovery silences those, and the checks allow it no loss.
+		o.record.exercised[wentOnAfterASplit]++
 		heal()
-		o.returnIfOutdated(swap)
+		o.sleep(15 * time.Second)
+		o.retry(members.Operator.AcceptLoss)
 	}
 	o.over = true
 }
@@ -111,14 +124,12 @@ func (o *operator) takeOneCellBack() {
 	o.note("the machines of cell %d go back", cell)
 	swap()
 	o.sleepBetween(0, time.Minute)
+	own := len(slices.DeleteFunc(slices.Clone(current.CellPlan.Homes), func(home uint32) bool { return home != cell }))
 	if err := o.await(o.world.Elapsed()+time.Minute, func() error {
-		return o.tell(func(ctx context.Context, g *node.Gateway) error {
-			own := len(slices.DeleteFunc(slices.Clone(current.CellPlan.Homes), func(home uint32) bool { return home != cell }))
-			if status := g.Inspector.Status(ctx); status.OutdatedGroups != own {
-				return fmt.Errorf("%d groups run on the wrong folders, but the status has %d: %+v", own, status.OutdatedGroups, status.Problems)
-			}
-			return nil
-		})
+		if status, _ := o.status(); status.OutdatedGroups != own {
+			return fmt.Errorf("a cell of %d groups has gone back, but the status has %d: %+v", own, status.OutdatedGroups, status.Problems)
+		}
+		return nil
 	}); err != nil {
 		o.world.Fail(err)
 	}

@@ -43,10 +43,6 @@ func (n *nemesis) goBackByAWrite() {
 			m.start()
 		}
 	}
-	n.returnIfOutdated(swap)
-}
-
-func (n *nemesis) returnIfOutdated(swap func()) {
 	if n.sleep(10 * time.Second); n.saysOutdated() != nil {
 		n.record.exercised[wentOnFromTails]++
 		return

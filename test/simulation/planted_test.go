@@ -36,6 +36,8 @@ const (
 	wrongFolders = `run on the wrong folders`
 	// No checker says this. It sends a bug to TestLastMoment.
 	lastMoment = `lost in the last moment`
+	// Nor this, which sends one to TestCells.
+	acrossCells = `lost between cells`
 )
 
 func plantedBugs() []plantedBug {
@@ -195,6 +197,16 @@ func plantedBugs() []plantedBug {
 		{"any tail passes for one that the log has", wrongAnswer + `|` + lastMoment, []edit{
 			{"metadata/raftgroup/tail.go", "t.LastIndex <= witnessed", "witnessed > 0"},
 		}},
+		{"a shard takes its new cell's panel in one step", wrongAnswer + `|` + acrossCells, []edit{
+			{"metadata/witness/panel.go", "Members: members, Former: current.Members}", "Members: members}"},
+		}},
+		{"the old cell's panel does not count during a move", wrongAnswer + `|` + acrossCells, []edit{
+			{"metadata/witness/quorum.go", "{p.GetMembers(), p.GetFormer()}", "{p.GetMembers()}"},
+		}},
+		{"a shard leaves the old panel before that has heard of it", wrongAnswer + `|` + acrossCells, []edit{
+			{"metadata/meta/panels.go", "s.trialPolls.Add(witness.QuorumOf(joint),", "s.trialPolls.Add(witness.Quorum{joint.Members},"},
+			{"metadata/meta/panels.go", " && s.witnessAll(ctx, group) && ", " && "},
+		}},
 		{"no pause grows", `a storm`, []edit{
 			{"base/task/wait.go", "b.last = min(max(2*b.last, b.First), b.Longest)", "b.last = b.First"},
 		}},
@@ -262,6 +274,8 @@ func TestPlantedBugs(t *testing.T) {
 				test = "TestWrongMetadata$"
 			} else if strings.Contains(bug.caughtAs, lastMoment) {
 				test = "TestLastMoment$"
+			} else if strings.Contains(bug.caughtAs, acrossCells) {
+				test = "TestCells$"
 			} else if i >= len(plantedBugs())+len(plantedOutageBugs()) {
 				test = "TestUpgrading$"
 			} else if i >= len(plantedBugs()) {

@@ -106,8 +106,7 @@ func TestCells(t *testing.T) {
 		count = min(count/6, 12) // Each takes as long as five of the others.
 	}
 	ran, exercised := runSeeds(t, count, RunCells)
-	exercised[stoppedInstead] += exercised[wentOnFromTails]
-	for _, what := range []string{cellsChanged, cellWentBack, disjointPanels, stoppedInstead} {
+	for _, what := range []string{cellsChanged, cellWentBack, disjointPanels, stoppedAfterASplit} {
 		if ran >= 12 && exercised[what] == 0 {
 			t.Errorf("never exercised: %s", what)
 		}

@@ -37,6 +37,7 @@ var attempts = []attempt{
 	{"batch", "POST /v1/appends", "{B}/file 1\nIdempotency-Key: k\n\nx", "", "append", "{B}"},
 	{"batch", "POST /v1/appends", "{A}/new 1\nquarry-ttl: 1000\n\nx", "", "write", "{A}"},
 	{"batch", "POST /v1/appends", "{A}/new 1\nQuarry-Expires-At: 2150-01-01T00:00:00Z\n\nx", "", "write", "{A}"},
+	{"cells", "GET /v1/cells", "", "", "append", ""},
 	{"ingest", "POST /v1/ingest/{A}?key=file", "more", "", "append", "{A}"},
 	{"ingest_otlp", "POST /v1/ingest/{A}/v1/logs?key=file", `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{}]}]}]}`, "", "append", "{A}"},
 	{"ingest_loki", "POST /v1/ingest/{B}/loki/api/v1/push?key=file", `{"streams":[{"values":[["0","more"]]}]}`, "", "append", "{B}"},

@@ -51,6 +51,7 @@ var routes = map[string][]route{
 	},
 	"/v1/shares/": {{"share", "POST", "", []string{"seconds"}, readsTheFile, (*exchange).share}},
 	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},
+	"/v1/cells":   {{"cells", "GET", "", nil, appendsSomewhere, (*exchange).cells}},
 	"/v1/backups/": {
 		{"report_backup", "PUT", "", nil, runsTheCluster, (*exchange).reportBackup},
 		{"forget_backup", "DELETE", "", nil, runsTheCluster, (*exchange).forgetBackup},

@@ -53,6 +53,7 @@ func TestOneRecoveryStartsABackupWhereverTheReplicasHaveMovedSince(t *testing.T)
 		"all of the root group":      {rig.Shape{Metas: 6, Replicas: 3, Shards: 5}, drainMetas(allMetas...)},
 		"five replicas to three":     {rig.Shape{Metas: 5, Replicas: 5, Shards: 2}, resizeGroups(3)},
 		"three replicas to five":     {rig.Shape{Metas: 5, Replicas: 3, Shards: 2}, resizeGroups(5)},
+		"two cells to one":           {rig.Shape{Metas: 10, Replicas: 3, Shards: 4, Stores: 18}, drainMetas("meta-1", "meta-2", "meta-3", "meta-4", "meta-5")},
 		"an outage": {rig.Shape{Metas: 4, Replicas: 3, Shards: 4}, func(c *rig.Cluster) {
 			c.CutPower("meta-1")
 			vacated(c, "meta-1")
