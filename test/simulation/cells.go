@@ -76,9 +76,14 @@ func (o *operator) goBackAcrossASplit() {
 		o.retryOn(m, members.Operator.Drain)
 		former := o.awaitCells(1).PlannedPanel(0)
 		o.retryOn(m, members.Operator.Undrain)
-		swap, hidden := copyMachines(o.with(config.Meta)), o.world.Chance(0.7)
-		o.sleepBetween(0, oneOf(o.world, 0, 4*time.Second))
-		heal := o.cutStores(func(store string) bool { return hidden && slices.Contains(former, store) })
+		swap, heal := copyMachines(o.with(config.Meta)), func() {}
+		if o.sleepBetween(0, 3*time.Second); o.world.Chance(0.8) {
+			heal = o.cutStores(func(store string) bool { return slices.Contains(former, store) })
+			o.sleep(100 * time.Millisecond)
+			if later := copyMachines(o.with(config.Meta)); o.allPanelsNeed(former) { // The former panel has nothing against this copy, unless it is told.
+				swap = later
+			}
+		}
 		o.sleepBetween(0, oneOf(o.world, time.Second, 40*time.Second))
 		o.note("the machines go back to before the split")
 		swap()
@@ -100,6 +105,18 @@ func (o *operator) goBackAcrossASplit() {
 		o.retry(members.Operator.AcceptLoss)
 	}
 	o.over = true
+}
+
+// allPanelsNeed reports whether no replica has left a panel for good.
+func (c *cluster) allPanelsNeed(stores []string) bool {
+	reports, err := ask(c.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) ([]*inspect.Report, error) {
+		return g.Inspector.Reports(ctx, g.Meta.Roster().WithRole(config.Meta)), nil
+	})
+	return err == nil && !slices.ContainsFunc(reports, func(r *inspect.Report) bool {
+		return slices.ContainsFunc(r.GetGroups(), func(g *inspect.GroupReport) bool {
+			return g.Panel != nil && !slices.Equal(g.Panel.Members, stores) && !slices.Equal(g.Panel.Former, stores)
+		})
+	})
 }
 
 // cutStores parts some stores from all meta nodes.
