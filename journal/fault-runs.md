@@ -1254,5 +1254,4 @@ All 14 cases of earlier faults in clients and proxies were right too. [The last 
 For the test's 672 MiB that is up to 2,016, and a disk of 2,048 gives users 1,792. So its writes race the deletions. The failed run's disks were not recorded; with disks of 1,600 MiB it fails in the same line.
 
 Commit a767ac37 let writes of 64 KiB to 1 MiB wait up to 45 s for room. That passed this test, but a cluster that was really full then refused them later than the Go client waits, and
-`TestAClusterFilledWithStagedBytesCanRepackThem` failed. It was taken back. **The fault is open,** as `burst-gets-507-while-it-is-repacked`, and the lifecycle test is unchanged, so it can fail again.
-The thing to try is to stop reserving room for a staged byte once it has been repacked.
+`TestAClusterFilledWithStagedBytesCanRepackThem` failed. It was taken back. Stores now [stop reserving room for what has been repacked](a-full-cluster.md#a-burst-counted-three-times).

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inspect"
@@ -43,10 +44,14 @@ func (n *Node) measureLostSlabs() prometheus.Collector {
 // tellSyncTime has the status and the metrics show how long the node's disk takes to save a write.
 func (n *Node) tellSyncTime(usual func() time.Duration) {
 	n.reporters = append(n.reporters, func(report *inspect.Report) { report.SyncSeconds = usual().Seconds() })
+	role := string(n.Config.Role)
+	if n.Config.Class == config.HDD {
+		role += "/hdd" // The alert compares disks of one role.
+	}
 	column := metrics.Number("quarry_disk_usual_sync_seconds", "How long a write to the Raft log, or a store's probe of its disk, has lately taken.", time.Duration.Seconds)
 	n.collectors = append(n.collectors, metrics.Table[time.Duration]{
 		Labels: []string{"role"}, Columns: []metrics.Column[time.Duration]{column},
-		Rows: func(yield func(time.Duration, ...string)) { yield(usual(), string(n.Config.Role)) },
+		Rows: func(yield func(time.Duration, ...string)) { yield(usual(), role) },
 	})
 }
 
