@@ -6,7 +6,7 @@ because repacks had freed the slabs that it named. [docs/backup.md](../docs/back
 ## Files, not slabs
 
 A copy of slabs would send each byte again with each repack, and need the cluster's code to be read. A file's id and rewrite version name a string of bytes that only grows,
-so a backup that knows its length asks for the rest. It pins nothing between requests. The price: an overwrite sends the whole file again, until shards record changed ranges.
+so a backup that knows its length asks for the rest. It pins nothing between requests. At first an overwrite sent the whole file again; [now it does not](change-feed.md#overwrites).
 
 ## Finding the changes
 
@@ -15,11 +15,11 @@ so a backup that knows its length asks for the rest. It pins nothing between req
 | a listing by name | a file that is renamed to a name which the listing has passed, as `tmp/x` to `data/x` |
 | a census by id, shard by shard | a name that is taken over by a file in a shard which the census has passed, as by write-and-rename |
 | both, and a second look at what they disagree on (chosen) | only a name that changes files at each of six looks |
-| a feed of changes from the shards | nothing, and it needs no scan; not built, since the shards' state was being rewritten |
+| a feed of changes from the shards | nothing, and it needs no scan; [added later](change-feed.md) |
 
 With the second look taken out, the fault test found names missing in two points.
 
-The scan costs 15 to 20 µs a file, so it bounds the lag from a few million files on. `changes` in `internal/backup` is where a feed goes.
+The scan costs 15 to 20 µs a file, so it bounds the lag from a few million files on.
 The census has a hash of each description and not the version, because rules move expiries and tiers without raising that. The hash leaves out the time of modification, so a
 round's line for a log that only grew has no description. Under load, both copies of the indexes took about 65 bytes a line together, first descriptions included.
 

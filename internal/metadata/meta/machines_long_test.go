@@ -3,6 +3,7 @@ package meta
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -52,6 +53,17 @@ func recordSecond(replicas []*replica, second int, files *rand.Zipf, random *ran
 	return logs
 }
 
+func writtenBytes(b *testing.B) (written int) {
+	counts, err := os.ReadFile("/proc/self/io")
+	if err == nil {
+		_, err = fmt.Sscanf(string(counts), "rchar: %d\nwchar: %d", new(int), &written)
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	return written
+}
+
 // BenchmarkApplyForLong prints, for each minute of the log's time, what a node that leads a third of its shards pays at
 // 120,000 appends a second, until its receipts have stopped piling up. Run it as BenchmarkApply. It takes 8 GB of disk.
 func BenchmarkApplyForLong(b *testing.B) {
@@ -64,7 +76,7 @@ func BenchmarkApplyForLong(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
 	files, live := rand.NewZipf(random, 1.1, 1, loadFiles-1), []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for minute := range longMinutes {
-		excluded := usedCPU()
+		excluded, wrote := usedCPU(), writtenBytes(b)
 		for second := 60 * minute; second < 60*(minute+1); second++ {
 			began := usedCPUBy(syscall.RUSAGE_THREAD)
 			logs := recordSecond(replicas, second, files, random)
@@ -78,7 +90,8 @@ func BenchmarkApplyForLong(b *testing.B) {
 		spent := usedCPU() - excluded
 		runtime.GC()
 		metrics.Read(live)
-		fmt.Printf("minute %d: %v an append, %d MiB live\n", minute+1, spent/time.Duration(60*secondRounds*longRoundAppends), live[0].Value.Uint64()>>20)
+		const appends = 60 * secondRounds * longRoundAppends
+		fmt.Printf("minute %d: %v and %d written bytes an append, %d MiB live\n", minute+1, spent/time.Duration(appends), (writtenBytes(b)-wrote)/appends, live[0].Value.Uint64()>>20)
 	}
 	began := usedCPU()
 	for _, r := range replicas {
