@@ -53,10 +53,7 @@ func OpenPebble(path string, splitPoints SplitPoints, logger *slog.Logger) (Stor
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	}
-	// What lasts ends up in the last level. Most of what the others hold is gone within minutes, and not worth compressing.
-	compression := pebble.DBCompressionNone
-	compression.Levels[len(compression.Levels)-1] = pebble.DBCompressionFastest.Levels[0]
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	db, err := pebble.Open(path, options)
 	if err != nil {
 		return nil, fmt.Errorf("open the key-value store in %s: %w", path, err)
