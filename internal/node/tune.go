@@ -65,6 +65,8 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 		headroomBytesPerCPUSecond = 1 << 30
 		// A starved machine makes any collection look dear.
 		mostHeadroomBytes = 3 << 29
+		// Scanning thousands of stacks delays all requests for 20 ms or more, which must be seldom enough for their p99.
+		secondsBetweenScans = 3
 	)
 	// GOGC is unset by default, as it turns this pacing off and a high value costs memory: with 400, a meta node
 	// took up to 10.4 GiB while loading (docs/scaling.md). It gained little: in one trial the p99 went from 29-114
@@ -73,11 +75,12 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 		return
 	}
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/gc/heap/allocs:bytes"},
 	}
 	var cycles uint64
 	var spent, cost float64
-	percent := 50
+	metrics.Read(samples)
+	allocated, percent := samples[3].Value.Uint64(), 50
 	debug.SetGCPercent(percent)
 	task.Every(ctx, rt, time.Second, func() {
 		metrics.Read(samples)
@@ -87,13 +90,14 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 			cycles, spent = nowCycles, nowSpent
 		}
 		headroom := live / 2 // A small heap without many stacks is mostly buffers.
-		switch {
-		case live > usualHeadroomBytes:
+		if live > usualHeadroomBytes {
 			headroom = min(max(cost*headroomBytesPerCPUSecond, usualHeadroomBytes), mostHeadroomBytes)
-		case runtime.NumGoroutine() >= manyGoroutines:
-			headroom = usualHeadroomBytes
 		}
-		if wanted := min(max(int(math.Ceil(4*headroom/live)), 1), 16) * 25; wanted != percent { // Each change stops the world.
+		lately := float64(samples[3].Value.Uint64() - allocated)
+		if allocated = samples[3].Value.Uint64(); runtime.NumGoroutine() >= manyGoroutines {
+			headroom = max(headroom, usualHeadroomBytes, min(secondsBetweenScans*lately, mostHeadroomBytes))
+		}
+		if wanted := min(max(int(math.Ceil(4*headroom/live)), 1), 24) * 25; wanted != percent { // Each change stops the world.
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
