@@ -10,7 +10,6 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
-	"fernhill.example/quarry/internal/storage/codec"
 )
 
 // MaxIngestBytes bounds a body of log records, once it is decompressed.
@@ -84,15 +83,4 @@ func (s *Service) FirstRouting(ctx context.Context, by *Ingest, bucket, request 
 		err = refusal(result)
 	}
 	return result.GetInfo().GetTag(), w.explain(err)
-}
-
-// compress has log records staged as the repacker would store them, because the disks limit a heavy ingest.
-func (b *body) compress() {
-	const leastBytes = 4 << 10 // Less saves no disk block.
-	if len(b.small) < leastBytes {
-		return
-	}
-	if stored, blocks := codec.Encode(b.small, entry.Tier_TIER_HOT); blocks != nil && codec.Verify(b.small, stored, blocks) == nil {
-		b.small, b.blocks = stored, blocks
-	}
 }

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"sync"
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
@@ -26,28 +25,11 @@ const (
 // readThrottle makes long reads yield to small writes. A few scans at full speed would
 // take all of a gateway's cores, and each write waits for one several times.
 type readThrottle struct {
-	mu sync.Mutex
-	// Small writes are counted by the second.
-	second          int64
-	current, before int
-	first, later    flow.Rate
+	smallWrites  tally
+	first, later flow.Rate
 }
 
-func (r *readThrottle) advance(now time.Duration) {
-	switch second := int64(now / time.Second); {
-	case second == r.second+1:
-		r.second, r.before, r.current = second, r.current, 0
-	case second > r.second:
-		r.second, r.before, r.current = second, 0, 0
-	}
-}
-
-func (r *readThrottle) noteWrites(now time.Duration, count int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.advance(now)
-	r.current += count
-}
+func (r *readThrottle) noteWrites(now time.Duration, count int) { r.smallWrites.add(now, count) }
 
 // reserve gives so many bytes of a long read their turn, and returns how long they must wait for it.
 func (r *readThrottle) reserve(now time.Duration, bytes int) time.Duration {
@@ -72,9 +54,4 @@ func (r *readThrottle) gap(now time.Duration, bytes int) time.Duration {
 }
 
 // writes is how many small writes a second there are.
-func (r *readThrottle) writes(now time.Duration) int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.advance(now)
-	return max(r.before, r.current)
-}
+func (r *readThrottle) writes(now time.Duration) int { return r.smallWrites.add(now, 0) }
