@@ -87,7 +87,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		})
 	}
 	if c.Role == config.Gateway || c.Role == config.Meta {
-		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime) })
+		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime, n.Config.Role) })
 	}
 	if c.Role == config.Gateway {
 		n.always(func(ctx context.Context) { paceThreads(ctx, n.Runtime) })

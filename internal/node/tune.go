@@ -58,14 +58,14 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 // paceCollector sets the heap's headroom by what a collection costs, and not by the
 // heap's size, since requests wait for collections. A meta node's heap may be mostly
 // bytes, which cost nothing; a gateway's is small, but every connection has a stack.
-func paceCollector(ctx context.Context, rt task.Runtime) {
+func paceCollector(ctx context.Context, rt task.Runtime, role config.Role) {
 	const (
 		manyGoroutines            = 1000
 		usualHeadroomBytes        = 320 << 20
 		headroomBytesPerCPUSecond = 1 << 30
 		// A starved machine makes any collection look dear.
 		mostHeadroomBytes = 3 << 29
-		// Scanning thousands of stacks delays all requests for 20 ms or more, which must be seldom enough for their p99.
+		// Scanning a gateway's stacks delays all requests for 20 ms or more, which must be seldom enough for their p99.
 		secondsBetweenScans = 3
 	)
 	// GOGC is unset by default, as it turns this pacing off and a high value costs memory: with 400, a meta node
@@ -95,7 +95,9 @@ func paceCollector(ctx context.Context, rt task.Runtime) {
 		}
 		lately := float64(samples[3].Value.Uint64() - allocated)
 		if allocated = samples[3].Value.Uint64(); runtime.NumGoroutine() >= manyGoroutines {
-			headroom = max(headroom, usualHeadroomBytes, min(secondsBetweenScans*lately, mostHeadroomBytes))
+			if headroom = max(headroom, usualHeadroomBytes); role == config.Gateway {
+				headroom = max(headroom, min(secondsBetweenScans*lately, mostHeadroomBytes))
+			}
 		}
 		if wanted := min(max(int(math.Ceil(4*headroom/live)), 1), 24) * 25; wanted != percent { // Each change stops the world.
 			percent = wanted
