@@ -11,6 +11,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [small slabs](small-slabs.md)
 - [followers](followers.md)
 - [later repacks](later-repacks.md)
+- [levelling the waves of repacks](levelling-repacks.md)
 - [order in a batch](order-in-a-batch.md)
 - [very long files](long-files.md)
 - [bounded commands](bounded-commands.md)
@@ -86,6 +87,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [the parts of a shard](shard-parts.md)
 - [the stall at each checkpoint](the-stall-at-each-checkpoint.md)
 - [the stall at 210 seconds](the-stall-at-210-seconds.md)
+- [the stall of new connections, and other convoys](the-stall-of-new-connections.md)
 - [reused staging files](reused-staging-files.md)
 - [large records and the disk](large-records-and-the-disk.md)
 - [the stores' and the repacker's CPU](stores-and-repacker-cpu.md)
