@@ -143,6 +143,9 @@ func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
 		return ""
 	}
 	takes := func(store string) bool { return p.round.Takes(store, slab.Id, slab.Length) }
+	if suits := p.picker.Suits(slab.Code); !suits(held.Store) {
+		takes = suits // What a few SSDs give may be less than a slab for each hard disk.
+	}
 	// A rack may take as many as toSpread would leave there, or a large one never got its share of the stripes.
 	return p.target(slab, held, takes, max(p.inRackOf(held.Store, slab, held), (len(slab.Copies)-1)/max(p.racks, 1)))
 }
