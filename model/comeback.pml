@@ -26,6 +26,9 @@
  * that clients have been told of. An entry that was committed and not witnessed may
  * now be lost, so replicas can fork. Only the first leader after a leap of the term seals, as in the root group.
  *
+ * With STORES, the panel is a store on each replica's machine, which forgets all when that machine goes back.
+ * A write, or an election with a quorum, may miss any one store. A bare majority must hear and seal them all.
+ *
  * Each WITHOUT_ flag takes one rule out, and must give a counterexample.
  */
 
@@ -51,6 +54,9 @@
 #define WIPES 0		/* On an empty disk, even while another is old. */
 #endif
 
+#ifdef STORES
+#define PANEL
+#endif
 #ifdef PANEL
 #define VOUCHING
 #endif
@@ -126,11 +132,40 @@ inline countFromZero() { EACH(k, 4) { counted[k] = 0 } }
 
 #define STANDING(i, j) (HAS(memory[i].vouched, j) -> CONFIRMED : memory[j].recoveryState)
 
-/* Sets agrees if a log has all that the panel has witnessed. */
-inline askPanel(i) {
+#ifdef STORES
+byte kept[N], sealOf[N];
+hidden byte heard, sealedBefore, committedBefore, store;
+#define RAISE(a, b) a = (b > a -> b : a)
+
+/* Between these two, the panel is all stores but one, which may be NOBODY. */
+inline callStores(missing) {
+	heard = 0; sealed = 0; committedBefore = committed;
+	EACH(store, N) { if :: store != missing -> RAISE(heard, kept[store]); RAISE(sealed, sealOf[store]) :: else fi };
+	sealedBefore = sealed
+}
+inline saveInStores(missing) {
+	EACH(store, N) {
+		kept[store] = (store != missing && committed > committedBefore -> committed : kept[store]);
+		sealOf[store] = (store != missing && sealed > sealedBefore -> sealed : sealOf[store])
+	};
+	EACH(store, N) { RAISE(sealed, sealOf[store]) }
+}
+inline forgetInStore(i) { kept[i] = 0; sealOf[i] = 0 }
+#define WITH_ALL_BUT(missing, guard, step) :: d_step { guard -> callStores(missing); step; saveInStores(missing); skip }
+#define WITH_MOST_STORES(guard, step) WITH_ALL_BUT(0, guard, step) WITH_ALL_BUT(1, guard, step) WITH_ALL_BUT(2, guard, step)
+#else
+#define heard committed
+#define forgetInStore(i) skip
+#define WITH_ALL_BUT(missing, guard, step) :: d_step { guard -> step; skip }
+#define WITH_MOST_STORES(guard, step) WITH_ALL_BUT(NOBODY, guard, step)
+#endif
+
+/* Sets agrees if a log has the first so many of the witnessed entries. */
+#define askPanel(i) compareWithHistory(i, heard)
+inline compareWithHistory(i, entries) {
 	agrees = true;
 #ifdef PANEL
-	EACH(k, committed) { agrees = agrees && history[k] == TERM(disk[i].log[k]) }
+	EACH(k, entries) { agrees = agrees && history[k] == TERM(disk[i].log[k]) }
 #endif
 }
 
@@ -276,7 +311,9 @@ inline witness(i) {
 	agrees = agrees && TERM(disk[i].log[memory[i].commit - 1]) >= sealed;
 #endif
 	if
-	:: agrees -> committed = memory[i].commit; EACH(k, committed) { history[k] = TERM(disk[i].log[k]) }
+	:: agrees ->
+		compareWithHistory(i, committed); assert(agrees);
+		committed = memory[i].commit; EACH(k, committed) { history[k] = TERM(disk[i].log[k]) }
 	:: else
 	fi
 }
@@ -479,7 +516,11 @@ end:	do
 	:: d_step { i < CANDIDATES && elections < ELECTIONS -> campaign(i, (disk[i].term / LEAP + 1) * LEAP) }
 	:: d_step { i < CANDIDATES && elections < ELECTIONS && sealed > disk[i].term -> campaign(i, sealed + LEAP) }
 #endif
-	:: d_step { memory[i].role == CANDIDATE -> countVouchedVotes(i); skip }
+#ifdef WITHOUT_WHOLE_PANEL
+	WITH_MOST_STORES(memory[i].role == CANDIDATE, countVouchedVotes(i))
+#else
+	WITH_ALL_BUT(NOBODY, memory[i].role == CANDIDATE, countVouchedVotes(i))
+#endif
 #else
 	:: d_step { i < CANDIDATES && disk[i].term < TERMS -> campaign(i, disk[i].term + 1); REMEMBER }
 #endif
@@ -487,13 +528,13 @@ end:	do
 #if N == 5
 	TALK(3) TALK(4)
 #endif
-	:: d_step { memory[i].role == CANDIDATE -> countVotes(i); skip }
+	WITH_MOST_STORES(memory[i].role == CANDIDATE, countVotes(i))
 	:: d_step { memory[i].role == LEADER && disk[i].length < ENTRIES -> propose(i) }
 	:: d_step { memory[i].role == LEADER -> advanceCommit(i); skip }
 #ifdef PANEL
-	:: d_step { memory[i].role == LEADER && memory[i].commit > committed -> witness(i); skip }
+	WITH_MOST_STORES(memory[i].role == LEADER && memory[i].commit > committed, witness(i))
 	/* No leader from the term of a witnessed entry on lacks it. Reads ask the panel, which witnesses.pml checks. */
-	:: d_step { memory[i].role == LEADER && committed > 0 && disk[i].term >= history[committed - 1] -> askPanel(i); assert(agrees) }
+	:: d_step { memory[i].role == LEADER && committed > 0 && disk[i].term >= history[committed - 1] -> compareWithHistory(i, committed); assert(agrees) }
 #else
 	:: d_step { memory[i].role == LEADER && memory[i].commit > 0 &&
 	            TERM(disk[i].log[memory[i].commit - 1]) == disk[i].term -> read(i) }
@@ -506,11 +547,11 @@ end:	do
 		backupOf = i; copyDisk(i, BACKUP); skip
 	}
 	:: d_step { MAY_ROLL_BACK(i) && (backupOf == i || backupOf == NOBODY) ->
-		rollbacks++; stale = stale | BIT(i);
+		rollbacks++; stale = stale | BIT(i); forgetInStore(i);
 		beforeRollback(i); copyDisk(BACKUP, i); afterRollback(i); erase(BACKUP, 1); backupOf = NOBODY; restart(i, UNCONFIRMED); skip
 	}
 	:: d_step { MAY_ROLL_BACK(i) && backupOf == NOBODY ->
-		rollbacks++; stale = stale | BIT(i); beforeRollback(i); erase(i, 0); afterRollback(i); restart(i, EMPTY); skip
+		rollbacks++; stale = stale | BIT(i); forgetInStore(i); beforeRollback(i); erase(i, 0); afterRollback(i); restart(i, EMPTY); skip
 	}
 	:: d_step { wipes < WIPES -> wipes++; erase(i, 0); restart(i, EMPTY); skip }
 	od
