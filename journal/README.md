@@ -39,6 +39,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [all disks stale at once](witnesses.md)
 - [panels](panels.md)
 - [the model of panels](model-of-panels.md)
+- [cells](cells.md)
 - [vouching for a restarted replica](vouching.md)
 - [silent leaders](silent-leaders.md)
 - [faster failover](failover.md)

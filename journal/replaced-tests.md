@@ -1216,3 +1216,8 @@ The gaps of d7b4895d:
 `TestARecoveryDoesNotBringBackAnEndedSalt` revoked an identity, put the meta folders back, and waited for the status to call them an old copy. In 8 of 25 worlds that never came:
 the cluster was healthy, and still had the revocation. That is right for folders that lack only one write, which the marks hold. So the test passed by the luck of its one world.
 It now makes a second change before the folders go back, and reaches its recovery in 40 worlds of 40. Its checks are the same. Nobody else has read this yet.
+
+## A group spans the racks of its cell
+
+`TestPlansEndWithGroupsThatOutliveARack` and the simulation's `reshaped` demanded that a group span as many racks as all meta nodes do. With [cells](cells.md) they demand as many
+as its cell has, and three if the cluster has three. `reshaped` also demands that all replicas are in that cell. Below ten meta nodes both ask what they did before. No second reader has checked this yet.

@@ -73,4 +73,4 @@ in the 100 s that it was given, so `TestABareMajorityOutlivesRestarts` looks at 
 
 Four restarted replicas of five are a quorum without any vouching, and asked only most of the panel. So two machines that went back with a witness lost a write, while its third replica and its other witness were down
 (`TestFourOfFiveLoseNothingThoughTwoMachinesAndAStoreHaveForgotten`). There is now one rule for both sizes: a majority that rests on restarted replicas needs either every voter or every store of the panel.
-The price: after a power cut that a meta node and a store of its panel do not survive, the group waits until one is back, the meta node even on an empty folder. The model does not have this rule, as its panel never goes back.
+The price: after a power cut that a meta node and a store of its panel do not survive, the group waits until one is back, the meta node even on an empty folder. `model/comeback.pml -DSTORES` has this rule for three replicas, each with a store on its machine. It does not have five.
