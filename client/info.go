@@ -24,6 +24,8 @@ type Info struct {
 	Mtime time.Time `json:"mtime,omitzero"`
 	// Expires is zero for a permanent file.
 	Expires time.Time `json:"expires,omitzero"`
+	// OtherNames counts the file's further links. Only reads report it.
+	OtherNames int `json:"other_names,omitempty"`
 	// Extents is how many separately stored pieces the file has. Only reads report it.
 	Extents int64 `json:"extents,omitempty"`
 	// Only reads report the headers that the file was written with. Its bytes are read as
@@ -48,7 +50,7 @@ func parseInfo(header http.Header) (Info, error) {
 	if mediaType := header.Get("Content-Type"); mediaType != "application/octet-stream" { // That is what a file without one gets.
 		info.ContentType = mediaType
 	}
-	var errs [7]error
+	var errs [8]error
 	info.Version, errs[0] = strconv.ParseInt(header.Get("Quarry-Version"), 10, 64)
 	info.Size, errs[1] = strconv.ParseInt(header.Get("Quarry-Size"), 10, 64)
 	info.Modified, errs[2] = http.ParseTime(header.Get("Last-Modified"))
@@ -60,6 +62,9 @@ func parseInfo(header http.Header) (Info, error) {
 	}
 	if rewritten := header.Get("Quarry-Rewrite-Version"); rewritten != "" {
 		info.RewriteVersion, errs[5] = strconv.ParseInt(rewritten, 10, 64)
+	}
+	if others := header.Get("Quarry-Other-Names"); others != "" {
+		info.OtherNames, errs[7] = strconv.Atoi(others)
 	}
 	if mtime := header.Get(mtimeHeader); mtime != "" {
 		info.Mtime, errs[6] = time.Parse(time.RFC3339Nano, mtime)

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"os/signal"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/mirror"
+	"fernhill.example/quarry/internal/mount"
+)
+
+// mountRetryFor outlasts a restart of the cluster: few programs try again after an error from a file.
+const mountRetryFor = 5 * time.Minute
+
+func (a *app) mountCommand() *cobra.Command {
+	var options mount.Options
+	cmd := &cobra.Command{
+		Use:   "mount BUCKET[/PREFIX] FOLDER",
+		Short: "Show a bucket as a folder",
+		Long: `Mount a bucket on an empty folder, and stay in the foreground. Any number of hosts
+may append to one file at once. fsync and close return once the writes are durable.
+
+SIGTERM or SIGINT sends what is buffered, and unmounts. While the cluster is out
+of reach, programs wait for five minutes, or for --retry-for, and then get EIO.`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			bucket, prefix, err := cutPrefix(args[0])
+			if err != nil {
+				return err
+			}
+			options.Bucket, options.Prefix = bucket, mirror.AsFolder(prefix)
+			options.Warn = func(err error) { warnf(cmd, "%v", err) }
+			// A wrong cluster, bucket or key is reported with the usual patience.
+			if err := a.withClient(func(c *client.Client) error {
+				_, err := c.ListPage(cmd.Context(), bucket, options.Prefix, "", 1)
+				return err
+			}); err != nil {
+				return err
+			}
+			if !cmd.Flags().Changed("retry-for") {
+				a.retryFor = mountRetryFor
+			}
+			return a.withClient(func(c *client.Client) error { return serveMount(cmd, c, args[1], options) })
+		},
+	}
+	cmd.Flags().BoolVar(&options.ReadOnly, "read-only", false, "refuse all changes")
+	cmd.Flags().BoolVar(&options.AllowOther, "allow-other", false, "let this machine's other users read the files")
+	return cmd
+}
+
+func serveMount(cmd *cobra.Command, c *client.Client, path string, options mount.Options) error {
+	ctx, stop := signal.NotifyContext(cmd.Context(), endingSignals()...)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends the process.
+	mounted, err := mount.Start(cmd.Context(), c, path, options)
+	if err != nil {
+		return err
+	}
+	cmd.PrintErrln("mounted at", printableName(path))
+	return mounted.Serve(ctx)
+}

@@ -1,0 +1,42 @@
+package mount
+
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+
+	"fernhill.example/quarry/client"
+)
+
+var errGone = errors.New("the file was deleted or replaced while it was open")
+
+var errnos = []struct {
+	cause error
+	errno syscall.Errno
+}{
+	{errGone, syscall.ESTALE},
+	{client.ErrChanged, syscall.ESTALE},
+	{fs.ErrNotExist, syscall.ENOENT},
+	{fs.ErrExist, syscall.EEXIST},
+	{client.ErrPreconditionFailed, syscall.EEXIST}, // The only condition whose failure gets this far is that a name be free.
+	{fs.ErrPermission, syscall.EACCES},
+	{client.ErrNoSpace, syscall.ENOSPC},
+	{client.ErrTooLarge, syscall.EFBIG},
+}
+
+// errno translates an error, and reports those of which the errno says too little.
+func (m *Mount) errno(err error) syscall.Errno {
+	if err == nil {
+		return 0
+	}
+	for _, known := range errnos {
+		if errors.Is(err, known.cause) {
+			return known.errno
+		}
+	}
+	m.options.Warn(err)
+	if errors.Is(err, client.ErrBadRequest) {
+		return syscall.EINVAL
+	}
+	return syscall.EIO
+}

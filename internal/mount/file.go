@@ -1,0 +1,121 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"fernhill.example/quarry/client"
+)
+
+// file is the inode of a file, under all of its names.
+type file struct {
+	fs.Inode
+	m  *Mount
+	id string
+}
+
+var _ interface {
+	fs.NodeOpener
+	fs.NodeGetattrer
+	fs.NodeSetattrer
+} = (*file)(nil)
+
+// newFile answers a lookup. The library takes the inode that it has for the same id instead, if there is one.
+func (d *folder) newFile(info client.Info, out *fuse.EntryOut) *fs.Inode {
+	describe(info, &out.Attr)
+	out.SetEntryTimeout(cacheTime)
+	if d.m.open.find(info.FileID) == nil {
+		out.SetAttrTimeout(cacheTime)
+	}
+	return d.NewInode(d.m.ctx, &file{m: d.m, id: info.FileID}, identityOf(info.FileID))
+}
+
+func identityOf(id string) fs.StableAttr {
+	sum := sha256.Sum256([]byte(id))
+	// Folders get their numbers from 1<<63 on.
+	return fs.StableAttr{Mode: syscall.S_IFREG, Ino: binary.BigEndian.Uint64(sum[:]) >> 1, Gen: uint64(binary.BigEndian.Uint32(sum[8:]))}
+}
+
+func describe(info client.Info, out *fuse.Attr) {
+	const blockBytes = 512
+	changed := info.Modified.Truncate(time.Second) // Only a listing has fractions.
+	modified := cmp.Or(info.Mtime, changed)
+	out.SetTimes(&modified, &modified, &changed)
+	out.Mode, out.Nlink = 0o644, uint32(1+info.OtherNames)
+	// Programs size their buffers by Blksize.
+	out.Size, out.Blocks, out.Blksize = uint64(info.Size), uint64(info.Size+blockBytes-1)/blockBytes, longPieceBytes/2
+}
+
+// request is that of openFile. If the file is not open and its name has gone, errGone makes the kernel look the name up again.
+func (f *file) request(do func(client.File) error) error {
+	if open := f.m.open.find(f.id); open != nil {
+		open.writes.settle()
+		return open.request(do)
+	}
+	if err := do(f.m.file(f.m.keyOf(&f.Inode))); !isElsewhere(err) {
+		return err
+	}
+	return errGone
+}
+
+// Open asks the cluster, as the name and the size that the kernel has may be out of date.
+func (f *file) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	key := f.m.keyOf(&f.Inode)
+	info, err := f.m.statOf(f.m.file(key), f.id)
+	if isElsewhere(err) {
+		err = errGone
+	}
+	if err != nil {
+		return nil, 0, f.m.errno(err)
+	}
+	if errno := f.NotifyContent(-1, 0); errno != 0 {
+		return nil, 0, errno
+	}
+	return f.m.newHandle(key, info, flags), fuse.FOPEN_DIRECT_IO, 0
+}
+
+func (f *file) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	return f.m.errno(f.request(func(name client.File) error {
+		info, err := f.m.statOf(name, f.id)
+		describe(info, &out.Attr)
+		return err
+	}))
+}
+
+// Setattr passes over modes and owners, which are not kept: "cp -p", rsync, tar and logrotate would fail otherwise.
+func (f *file) Setattr(ctx context.Context, h fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
+	defer f.m.changed.note(f.id)
+	var err error
+	if size, ok := in.GetSize(); ok {
+		err = f.truncate(int64(size))
+	} else if moment, ok := in.GetMTime(); ok {
+		err = f.request(func(name client.File) error {
+			_, err := name.SetMtime(f.m.ctx, moment, client.IfFileID(f.id))
+			return err
+		})
+	}
+	if err != nil {
+		return f.m.errno(err)
+	}
+	return f.Getattr(ctx, h, out)
+}
+
+func (f *file) truncate(size int64) error {
+	err := f.request(func(name client.File) error {
+		_, err := name.Truncate(f.m.ctx, size, client.IfFileID(f.id))
+		return err
+	})
+	if open := f.m.open.find(f.id); open != nil && !errors.Is(err, errGone) {
+		open.truncations.Add(1)
+		open.writes.size.Store(size)
+	}
+	return err
+}

@@ -1,0 +1,132 @@
+// Package mount shows a bucket as a folder, through FUSE and the public client.
+// docs/mount.md says what it promises.
+//
+// No content passes through the kernel's page cache, which would split appends at
+// its pages' ends, and mix versions in a read.
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+
+	"fernhill.example/quarry/client"
+)
+
+const (
+	// cacheTime is how long the kernel may keep a name, and the attributes of a file that is not open.
+	cacheTime = 500 * time.Millisecond
+	// The kernel cuts a call into pieces of at most pieceBytes. After one of longPieceBytes, the call may go on.
+	pieceBytes     = 1 << 20
+	longPieceBytes = pieceBytes / 2
+	// unsentBytes bounds the writes of all files that the cluster has yet to confirm.
+	unsentBytes = 256 << 20
+)
+
+// Options say what to mount, and how.
+type Options struct {
+	Bucket string
+	// Prefix is empty, or ends in a slash.
+	Prefix               string
+	ReadOnly, AllowOther bool
+	// Warn is told the cause of a failure, of which a program gets only the errno.
+	Warn func(error)
+}
+
+// Mount is a mounted bucket.
+type Mount struct {
+	options Options
+	// ctx is that of every request. The kernel's own ends at any signal to the caller, which would leave a change in doubt.
+	ctx    context.Context
+	client *client.Client
+	path   string
+	server *fuse.Server
+	began  time.Time
+
+	unsent  *semaphore.Weighted
+	open    openFiles
+	changed recentChanges
+	// renames is shared by those in progress, so that an open file can wait for them.
+	renames sync.RWMutex
+}
+
+// Start mounts at a folder. Requests to the cluster fail once ctx has ended.
+func Start(ctx context.Context, c *client.Client, path string, options Options) (*Mount, error) {
+	path, err := mountPoint(path)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mount{options: options, ctx: ctx, client: c, path: path, began: time.Now(), unsent: semaphore.NewWeighted(unsentBytes)}
+	settings := fs.Options{UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), RootStableAttr: &fs.StableAttr{Ino: 1}}
+	settings.MountOptions = fuse.MountOptions{
+		Name: "quarry", FsName: options.Bucket, AllowOther: options.AllowOther, Options: []string{"default_permissions"},
+		MaxWrite: pieceBytes, DisableXAttrs: true, DirectMount: true,
+	}
+	if options.ReadOnly {
+		settings.Options = append(settings.Options, "ro")
+	}
+	if m.server, err = fuse.NewServer(appendMarker{fs.NewNodeFS(&folder{m: m}, &settings)}, path, &settings.MountOptions); err != nil {
+		return nil, fmt.Errorf("mount at %s, which needs /dev/fuse and the package fuse3: %w", path, err)
+	}
+	go m.server.Serve()
+	return m, m.server.WaitMount()
+}
+
+// mountPoint returns the real path of an empty folder.
+func mountPoint(path string) (string, error) {
+	switch hidden, err := os.ReadDir(path); {
+	case errors.Is(err, syscall.ENOTCONN):
+		return "", fmt.Errorf("%s has a dead mount: remove that with \"fusermount3 -u\"", path)
+	case err != nil:
+		return "", err
+	case len(hidden) > 0:
+		return "", fmt.Errorf("%s is not empty, and a mount would hide its files", path)
+	}
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
+}
+
+// Serve returns when the folder has been unmounted, which it does itself once ctx ends.
+// By then every write that was accepted is durable, or there is an error.
+func (m *Mount) Serve(ctx context.Context) (err error) {
+	unmounted := make(chan struct{})
+	go func() {
+		m.server.Wait()
+		close(unmounted)
+	}()
+	select {
+	case <-unmounted:
+	case <-ctx.Done():
+		err = m.detach()
+	}
+	return errors.Join(err, m.open.finish())
+}
+
+// detach unmounts even if programs have files open.
+func (m *Mount) detach() error {
+	command := exec.CommandContext(m.ctx, "fusermount3", "-uz", "--", m.path)
+	if os.Geteuid() == 0 {
+		command = exec.CommandContext(m.ctx, "umount", "-lc", "--", m.path)
+	}
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %s: %w: %s", m.path, err, output)
+	}
+	return nil
+}
+
+func (m *Mount) file(key string) client.File { return m.client.File(m.options.Bucket, key) }
+
+func (m *Mount) keyOf(node *fs.Inode) string { return m.options.Prefix + node.Path(node.Root()) }

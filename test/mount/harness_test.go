@@ -1,0 +1,108 @@
+//go:build tools
+
+// Package mount_test uses real mounts of real clusters. Each mount stands for a host.
+package mount_test
+
+import (
+	"bufio"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"fernhill.example/quarry/test/testcluster"
+)
+
+var shared = &testcluster.Shared{}
+
+func TestMain(m *testing.M) { testcluster.Main(m, shared) }
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// host is a running "quarry mount" of the prefix that has the test's name.
+type host struct {
+	t   testing.TB
+	dir string
+	// stop sends SIGTERM, and returns how the process has ended.
+	stop func() error
+}
+
+func mount(t testing.TB, cluster *testcluster.Cluster, flags ...string) host {
+	t.Helper()
+	h := host{t: t, dir: t.TempDir()}
+	command := exec.Command(testcluster.Binary(t), append([]string{"--cluster", cluster.Dir, "mount", "default/" + t.Name(), h.dir}, flags...)...)
+	pipe, err := command.StderrPipe()
+	check(t, err)
+	check(t, command.Start())
+	messages := bufio.NewReader(pipe)
+	if first, _ := messages.ReadString('\n'); !strings.HasPrefix(first, "mounted") {
+		rest, _ := io.ReadAll(messages)
+		if err := command.Wait(); !strings.Contains(first+string(rest), "needs /dev/fuse") {
+			t.Fatalf("%v: %s%s", err, first, rest)
+		}
+		t.Skipf("this machine has no FUSE: %s%s", first, rest)
+	}
+	rest := make(chan []byte, 1)
+	go func() {
+		all, _ := io.ReadAll(messages)
+		rest <- all
+	}()
+	h.stop = sync.OnceValue(func() error {
+		_ = command.Process.Signal(syscall.SIGTERM)
+		t.Logf("the mount has said: %s", <-rest)
+		return command.Wait()
+	})
+	t.Cleanup(func() { _ = h.stop() })
+	return h
+}
+
+func (h host) path(name string) string { return filepath.Join(h.dir, name) }
+
+func (h host) open(name string, flags int) *os.File {
+	h.t.Helper()
+	file, err := os.OpenFile(h.path(name), flags, 0o644)
+	check(h.t, err)
+	h.t.Cleanup(func() { _ = file.Close() })
+	return file
+}
+
+func (h host) appender(name string) *os.File {
+	return h.open(name, os.O_RDWR|os.O_CREATE|os.O_APPEND)
+}
+
+func (h host) command(script string) *exec.Cmd {
+	command := exec.CommandContext(h.t.Context(), "bash", "-eo", "pipefail", "-c", script)
+	command.Dir = h.dir
+	return command
+}
+
+func (h host) shell(script string) string {
+	h.t.Helper()
+	output, err := h.command(script).CombinedOutput()
+	if err != nil {
+		h.t.Fatalf("%s: %v\n%s", script, err, output)
+	}
+	return string(output)
+}
+
+func (h host) want(script, output string) {
+	h.t.Helper()
+	if got := h.shell(script); got != output {
+		h.t.Fatalf("%s prints %.300q, want %.300q", script, got, output)
+	}
+}
+
+func write(t testing.TB, file *os.File, text string) {
+	t.Helper()
+	_, err := file.WriteString(text)
+	check(t, err)
+}

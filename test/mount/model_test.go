@@ -1,0 +1,141 @@
+//go:build tools
+
+package mount_test
+
+import (
+	"crypto/sha256"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"fernhill.example/quarry/test/testcluster"
+)
+
+var seeds = flag.Uint64("seeds", 3, "how many random histories to compare with a local folder's")
+
+// tree is a folder in which random calls are made, and the files that those have open.
+type tree struct {
+	dir    string
+	random *rand.Rand
+	open   [3]*os.File
+}
+
+func (r *tree) path() string {
+	path := r.dir
+	for range 1 + r.random.IntN(3)*r.random.IntN(2) {
+		path = filepath.Join(path, string(rune('a'+r.random.IntN(4))))
+	}
+	return path
+}
+
+func (r *tree) size() int { return r.random.IntN(1 << (1 + r.random.IntN(22))) }
+
+func digest(data []byte, err error) (string, error) {
+	return fmt.Sprintf("%d bytes, %.4x", len(data), sha256.Sum256(data)), err
+}
+
+func describe(info fs.FileInfo, err error) (string, error) {
+	if err != nil || info.IsDir() {
+		return "no file", err
+	}
+	status, _ := info.Sys().(*syscall.Stat_t)
+	return fmt.Sprintf("%d bytes, %d names", info.Size(), status.Nlink), nil
+}
+
+func (r *tree) callOnNames() (string, error) {
+	path, other := r.path(), r.path()
+	switch r.random.IntN(9) {
+	case 0:
+		return "mkdir", syscall.Mkdir(path, 0o755)
+	case 1:
+		return "rmdir", syscall.Rmdir(path)
+	case 2:
+		return "unlink", syscall.Unlink(path)
+	case 3:
+		return "rename", syscall.Rename(path, other)
+	case 4:
+		return "link", syscall.Link(path, other)
+	case 5:
+		return "truncate", syscall.Truncate(path, int64(r.size()))
+	case 6:
+		return describe(os.Stat(path))
+	case 7:
+		entries, err := os.ReadDir(filepath.Dir(path))
+		return fmt.Sprint(entries), err
+	default:
+		return digest(os.ReadFile(path))
+	}
+}
+
+func (r *tree) callOnFile() (_ string, err error) {
+	slot := r.random.IntN(len(r.open))
+	file, data, offset := r.open[slot], testcluster.Content(fmt.Sprint(r.random.Int()), r.size()), int64(r.size())
+	switch call := r.random.IntN(8); {
+	case file == nil:
+		flags := os.O_RDWR | os.O_CREATE | []int{0, os.O_APPEND, os.O_TRUNC, os.O_EXCL}[call%4]
+		r.open[slot], err = os.OpenFile(r.path(), flags, 0o644)
+		return "open", err
+	case call == 0:
+		r.open[slot] = nil
+		return "close", file.Close()
+	case call == 1:
+		_, err = syscall.Pwrite(int(file.Fd()), data, offset)
+		return "pwrite", err
+	case call == 2:
+		return digest(io.ReadAll(io.NewSectionReader(file, offset, int64(len(data)))))
+	case call == 3:
+		n, err := io.ReadFull(file, data)
+		return digest(data[:n], err)
+	case call == 4:
+		return "ftruncate", file.Truncate(offset)
+	case call == 5:
+		return describe(file.Stat())
+	default:
+		_, err = file.Write(data)
+		return "write", err
+	}
+}
+
+func (r *tree) call() string {
+	outcome, err := []func() (string, error){r.callOnNames, r.callOnFile}[r.random.IntN(2)]()
+	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		err = errno
+	}
+	if errors.Is(err, fs.ErrExist) { // POSIX allows either of two errnos for a folder that is not empty.
+		err = fs.ErrExist
+	}
+	return fmt.Sprint(outcome, ": ", err)
+}
+
+func TestRandomCallsDoWhatTheyDoInALocalFolder(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := mount(t, shared.Get(t))
+			model, mounted := &tree{dir: t.TempDir()}, &tree{dir: h.dir}
+			model.random, mounted.random = rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 0))
+			const steps = 1000
+			for step := range steps {
+				if got, want := mounted.call(), model.call(); got != want {
+					t.Fatalf("step %d: got %s, want %s", step, got, want)
+				}
+				for slot, file := range model.open {
+					// Unlike a local one, a file on the mount goes with its last name.
+					if status := new(syscall.Stat_t); file != nil && (step == steps-1 || syscall.Fstat(int(file.Fd()), status) == nil && status.Nlink == 0) {
+						check(t, errors.Join(file.Close(), mounted.open[slot].Close()))
+						model.open[slot], mounted.open[slot] = nil, nil
+					}
+				}
+			}
+			mount(t, shared.Get(t)).shell("diff -r . " + model.dir)
+		})
+	}
+}
