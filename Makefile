@@ -9,8 +9,8 @@ TOOLS         = $(CURDIR)/bin/tools
 # They show that real programs work with Quarry; there is no gain to measure. The tag is off because they need
 # those packages. Turn it on ("make test-tools") after a change to the APIs, the console or the metrics. No
 # journal entry treats the tag: see test/README.md.
-TOOL_TESTS    = ./test/backup ./test/console ./test/ffmpeg ./test/monitoring ./test/proxies ./test/release ./test/s3tools ./test/shippers
-TOOL_PACKAGES = age curl jq zstd chromium ffmpeg prometheus awscli rclone nginx libnginx-mod-stream haproxy
+TOOL_TESTS    = ./test/backup ./test/console ./test/ffmpeg ./test/monitoring ./test/mount ./test/proxies ./test/release ./test/s3tools ./test/shippers
+TOOL_PACKAGES = age curl fuse3 logrotate rsync jq zstd chromium ffmpeg prometheus awscli rclone nginx libnginx-mod-stream haproxy
 HLS_JS        = 1.7.5
 
 # Debian's rsyslog and syslog-ng exclude each other, and each would become the machine's logger.
@@ -84,6 +84,7 @@ bin/hls/hls.min.js:
 
 test-tools: shippers bin/hls/hls.min.js
 	$(call install,$(TOOL_PACKAGES))
+	@[ -w /dev/fuse ] || echo "This machine has no FUSE, so the tests of the mount are skipped."
 	$(GO_TEST) -tags tools $(TOOL_TESTS)
 
 # The module compare/, of which "lint" sees only the parts that build without Ceph's headers.
