@@ -68,8 +68,10 @@ func (l *layoutEditor) layBehind(e *entry.Entry, offset int64, change *Change) {
 // remaining ones.
 func (l *layoutEditor) splice(e *entry.Entry, w window, laid []*entry.Extent) {
 	for _, x := range w.inside {
-		countExtent(e, x, -1)
-		l.holds.loseBytes(x.Clip(w.from, w.to))
+		if countExtent(e, x, -1); x.Offset < w.from || x.End() > w.to { // Clipping allocates.
+			x = x.Clip(w.from, w.to)
+		}
+		l.holds.loseBytes(x)
 	}
 	left, right := w.overhangs()
 	inside := slices.Concat(left, laid, right)

@@ -38,6 +38,11 @@ func (s *Shard) timesFor(c *Change, e *entry.Entry) (_ timeindex.Index, wantedTo
 	case len(c.Chunks) == 0 || c.Offset >= e.Size:
 		return nil, 0
 	}
+	return s.timesUnder(c, e)
+}
+
+// timesUnder is timesFor for an overwrite. Its variables move to the heap, which an append must not pay for.
+func (s *Shard) timesUnder(c *Change, e *entry.Entry) (_ timeindex.Index, wantedTo int64) {
 	var kept timeindex.Builder
 	length, seen, most := totalLength(c.Chunks), 0, s.allowance()
 	if c.Times.File == e.Id && c.Times.Version >= e.CutVersion && c.Times.Version <= e.Version {
