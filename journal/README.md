@@ -114,6 +114,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [earlier figures](earlier-figures.md)
 - [its hot path](the-gateways-hot-path.md)
 - [appends as rows](appends-as-rows.md)
+- [applying for a quarter of an hour](applying-for-long.md)
 
 ## Operating it
 

@@ -60,7 +60,7 @@ finding the name and the entry is 13 %, writing into the buffer 17 %, Pebble's b
 Staged extents and receipts still reach Pebble once, and a dead page leaves a tombstone there. Next, in this order: one record for a name and its entry in the cache, prefetched for all rows of an entry;
 longer pages for staged extents; reusing a buffer's blocks; and receipts in plain files, which snapshots would have to carry.
 
-The receipts' index still takes six bytes a receipt: by arithmetic 650 MB for 15 minutes at 120,000 a second on three meta nodes. A finished layer could be packed to 4.2 bytes with a bitmap.
+The receipts' index still takes six bytes a receipt: by arithmetic 650 MB for 15 minutes at 120,000 a second on three meta nodes. [It takes 4.5 now](applying-for-long.md).
 
 ## Room for two features
 

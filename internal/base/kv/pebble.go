@@ -117,7 +117,10 @@ type pebbleStore struct {
 	db *pebble.DB
 }
 
-func (p *pebbleStore) NewBatch() Batch { return &pebbleBatch{store: p, batch: p.db.NewBatch()} }
+func (p *pebbleStore) NewBatch() Batch {
+	batch := p.db.NewIndexedBatch()
+	return pebbleBatch{pebbleReader{batch, p.compactor}, batch}
+}
 
 func (p *pebbleStore) NewSnapshot() Snapshot {
 	return pebbleSnapshot{pebbleReader{p.db.NewSnapshot(), p.compactor}}
@@ -134,41 +137,22 @@ type pebbleSnapshot struct{ pebbleReader }
 
 func (p pebbleSnapshot) Close() { must(p.reader.Close()) }
 
-// pebbleBatch gets an index when it is first read. One that drains a buffer never is.
 type pebbleBatch struct {
-	store *pebbleStore
+	pebbleReader
 	batch *pebble.Batch
 }
 
-func (p *pebbleBatch) reader() pebbleReader {
-	if blind := p.batch; !blind.Indexed() {
-		p.batch = p.store.db.NewIndexedBatch()
-		must(errors.Join(p.batch.Apply(blind, nil), blind.Close()))
-	}
-	return pebbleReader{p.batch, p.store.compactor}
-}
+func (p pebbleBatch) Set(key, value []byte) { must(p.batch.Set(key, value, nil)) }
 
-func (p *pebbleBatch) Get(key []byte, use func(value []byte)) bool { return p.reader().Get(key, use) }
+func (p pebbleBatch) Delete(key []byte) { must(p.batch.Delete(key, nil)) }
 
-func (p *pebbleBatch) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	p.reader().Scan(from, to, visit)
-}
-
-func (p *pebbleBatch) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
-	p.reader().SkipScan(from, to, visit)
-}
-
-func (p *pebbleBatch) Set(key, value []byte) { must(p.batch.Set(key, value, nil)) }
-
-func (p *pebbleBatch) Delete(key []byte) { must(p.batch.Delete(key, nil)) }
-
-func (p *pebbleBatch) DeleteRange(from, to []byte) {
+func (p pebbleBatch) DeleteRange(from, to []byte) {
 	if bytes.Compare(from, to) < 0 {
 		must(p.batch.DeleteRange(from, to, nil))
 	}
 }
 
-func (p *pebbleBatch) Commit() {
+func (p pebbleBatch) Commit() {
 	must(p.batch.Commit(pebble.NoSync))
 	must(p.batch.Close())
 }

@@ -15,20 +15,6 @@ type entryTable struct {
 	rules   *ruleTable
 }
 
-// decodeToChange takes one piece of memory for the entry and its progress, and leaves room in the last page.
-func decodeToChange(key, value []byte) *entry.Entry {
-	memory := &struct {
-		entry    entry.Entry
-		progress entry.Progress
-	}{}
-	e := &memory.entry
-	e.Progress, e.LastPage = &memory.progress, make([]byte, 0, min(len(value), 2*defaultLimits.PageBytes))
-	if err := e.UnmarshalVT(value); err != nil {
-		damaged(key, err)
-	}
-	return e
-}
-
 // get returns an entry that has followed all changes of rules.
 func (t *entryTable) get(file uint64) *entry.Entry {
 	e := t.records.get(t.r, file)
@@ -74,7 +60,7 @@ func (v *View) scanEntries(from uint64, visit func(*entry.Entry) bool) {
 func (t *entryTable) put(file uint64, e *entry.Entry) {
 	if feed := (changeFeed{t.core}); feed.running() {
 		before, _ := t.records.lookUp(file) // Only a new file has not been read.
-		feed.noteFile(file, before, e)
+		feed.noteFile(file, before.record, e)
 	}
 	t.records.put(file, e)
 }

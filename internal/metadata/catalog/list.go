@@ -79,7 +79,7 @@ func otherNames(e *entry.Entry) uint32 { return uint32(max(len(e.Links)-1, 0)) }
 
 // describeName returns nil for a name that is free.
 func (v *View) describeName(name string, binding *Binding) *Listed {
-	v.names.records.remember(name, binding)
+	v.names.records.remember(name, decoded[*Binding]{record: binding})
 	switch e, link, redirect := v.locate(&Target{Name: name}); {
 	case redirect != nil || e != nil && e.MayExpireAt() <= v.latest:
 		return &Listed{Name: name}

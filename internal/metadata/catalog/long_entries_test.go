@@ -61,7 +61,7 @@ func TestAFileWithManyNamesIsTurnedAwayUnreadAndHoldsUpNoOther(t *testing.T) {
 			t.Errorf("command %d ended with %v", i, result.Outcome)
 		}
 	}
-	if _, read := m.shard.entries.records.places[last]; read {
+	if _, read := m.shard.entries.records.decoded[last]; read {
 		t.Error("a file was decoded only to be turned away")
 	}
 	if result := m.apply(commands[files-1])[0]; result.Outcome != done {

@@ -26,46 +26,38 @@ type encodable interface {
 // hundreds of appends. Scans do not see changes before that.
 type table[K cmp.Ordered, V any, P message[V]] struct {
 	appendKey func([]byte, K) []byte
-	// decode, if set, takes the place of the function of that name.
-	decode func(key, value []byte) P
 	// cached is nil if the table reads straight from the store.
 	cached  *cacheUser
-	decoded []decoded[K, P]
-	places  map[K]int32
-	// changed has the ids of the records that await a flush, and unflushed their places.
-	changed   []K
-	unflushed []int32
-	// last is the place that was used last. A command asks for the same record again and again.
-	last int32
+	decoded map[K]decoded[P]
+	changed []K
+	// last is the decoded record that was used last, under lastID. A command asks for the same one again and again.
+	last   decoded[P]
+	lastID K
 	// These are buffers.
 	key, encoded []byte
 }
 
-type decoded[K, P any] struct {
-	id     K
-	record P // Nil if it is known to be absent.
-	// reused is set if it has been wanted again since the table last forgot any.
-	changed, reused bool
+type decoded[P any] struct {
+	record  P // Nil if it is known to be absent.
+	changed bool
 }
 
 func (t *table[K, V, P]) get(r kv.Reader, id K) P {
-	record, known := t.lookUp(id)
-	if !known {
-		record = t.load(r, id)
-		t.remember(id, record)
+	d, ok := t.lookUp(id)
+	if !ok {
+		d.record = t.load(r, id)
+		t.remember(id, d)
 	}
-	return record
+	return d.record
 }
 
-// lookUp leaves the place of a known record in last.
-func (t *table[K, V, P]) lookUp(id K) (record P, known bool) {
-	if int(t.last) >= len(t.decoded) || t.decoded[t.last].id != id {
-		if t.last, known = t.places[id]; !known {
-			return nil, false
-		}
-		t.decoded[t.last].reused = true
+func (t *table[K, V, P]) lookUp(id K) (d decoded[P], ok bool) {
+	if t.last.record != nil && t.lastID == id {
+		return t.last, true
 	}
-	return t.decoded[t.last].record, true
+	d, ok = t.decoded[id]
+	t.last, t.lastID = d, id
+	return d, ok
 }
 
 // load ignores the decoded records.
@@ -75,60 +67,44 @@ func (t *table[K, V, P]) load(r kv.Reader, id K) P {
 	if t.encoded, exists = t.cached.read(r, t.key, t.encoded[:0]); !exists {
 		return nil
 	}
-	if t.decode != nil {
-		return t.decode(t.key, t.encoded)
-	}
 	return decode[V, P](t.key, t.encoded)
 }
 
-func (t *table[K, V, P]) remember(id K, record P) {
-	if t.places == nil {
-		t.places = map[K]int32{}
+func (t *table[K, V, P]) remember(id K, d decoded[P]) {
+	if t.decoded == nil {
+		t.decoded = map[K]decoded[P]{}
 	}
-	t.last = int32(len(t.decoded))
-	t.places[id], t.decoded = t.last, append(t.decoded, decoded[K, P]{id: id, record: record})
+	t.decoded[id], t.last, t.lastID = d, d, id
 }
 
 // put notes a new or changed record; nil deletes it.
 func (t *table[K, V, P]) put(id K, record P) {
-	if _, known := t.lookUp(id); !known {
-		t.remember(id, record)
+	d, _ := t.lookUp(id)
+	if !d.changed {
+		t.changed = append(t.changed, id)
 	}
-	d := &t.decoded[t.last]
-	if d.record = record; !d.changed {
-		d.changed, t.changed, t.unflushed = true, append(t.changed, id), append(t.unflushed, t.last)
+	if !d.changed || d.record != record {
+		t.remember(id, decoded[P]{record, true})
 	}
 }
 
-// flush also forgets decoded records, if there are more than most.
+// flush also forgets all decoded records, if there are more than most.
 func (t *table[K, V, P]) flush(w kv.Writer, most int) {
-	// The store finds a key's place faster from the one before.
-	slices.SortFunc(t.unflushed, func(a, b int32) int { return cmp.Compare(t.decoded[a].id, t.decoded[b].id) })
-	for _, place := range t.unflushed {
-		d := &t.decoded[place]
-		if t.key, t.encoded, d.changed = t.appendKey(t.key[:0], d.id), t.encoded[:0], false; d.record != nil {
-			t.encoded = appendEncoded(t.encoded, d.record)
+	slices.Sort(t.changed) // The store finds a key's place faster from the one before.
+	for _, id := range t.changed {
+		record := t.decoded[id].record
+		t.decoded[id] = decoded[P]{record: record}
+		if t.key, t.encoded = t.appendKey(t.key[:0], id), t.encoded[:0]; record != nil {
+			t.encoded = appendEncoded(t.encoded, record)
 			w.Set(t.key, t.encoded)
 		} else {
 			w.Delete(t.key)
 		}
-		t.cached.write(t.key, t.encoded, d.record != nil)
+		t.cached.write(t.key, t.encoded, record != nil)
 	}
-	if t.changed, t.unflushed = t.changed[:0], t.unflushed[:0]; len(t.decoded) > most {
-		t.keepReused(most / 2)
+	if t.changed, t.last = t.changed[:0], (decoded[P]{}); len(t.decoded) > most {
+		clear(t.decoded)
 	}
-}
-
-func (t *table[K, V, P]) keepReused(most int) {
-	all := t.decoded
-	clear(t.places)
-	t.decoded = all[:0]
-	for _, d := range all {
-		if d.reused && len(t.decoded) < most {
-			t.remember(d.id, d.record)
-		}
-	}
-	clear(all[len(t.decoded):])
 }
 
 // load returns the record under a key, or nil.
