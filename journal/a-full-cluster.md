@@ -40,3 +40,21 @@ filled again never emptied its backlog (`TestAStoreThatRestartsKeepsRoomToRepack
 | **ask about each home's newest copies, until 256 in a row are not staged** | chosen; and a store asks nothing while it has room to repack all that it started with |
 
 It can miss old staged bytes behind many newer slabs. Then things are as they were before.
+
+## A burst counted three times
+
+A booking lasted until its staging slab was deleted, which needs every file to have left it. Meanwhile a repacked byte counted as staged, as booked and as repacked,
+so a burst of a third of the room got 507 ([how it showed](fault-runs.md#a-burst-of-appends-got-507-from-disks-that-were-half-empty)).
+
+| | |
+|---|---|
+| writes wait for room | built and taken back: a cluster that was really full refused them later than clients wait |
+| a pack's bytes pay off bookings on the store that takes them | not built: that is seldom the store that booked them, and the swap may be refused |
+| the repacker tells the stores after each swap | not built: calls from every repacker to every store, though few disks are ever short of room |
+| **a store that is short of room asks the shards for their holds** | chosen. It needs no new message, and also counts what was deleted. A shard that is silent keeps its share booked |
+
+With the lifecycle test's disks cut from 2,048 to 1,750 MiB, the old program got 507 in three runs of three, and the new one passed all three.
+The price is that stores may read holds, which name no file. A burst still counts twice.
+
+*The wrong guess* was that four rounds a second cost nothing. In a simulated full cluster of ten stores with repacking paused, the check for storms of messages caught
+3,433 calls to witnesses in 30 s. A store now asks only if that could give it room, and ever more rarely, down to every 4 s, while nothing changes.

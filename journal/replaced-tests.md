@@ -1221,3 +1221,12 @@ It now makes a second change before the folders go back, and reaches its recover
 
 `TestPlansEndWithGroupsThatOutliveARack` and the simulation's `reshaped` demanded that a group span as many racks as all meta nodes do. With [cells](cells.md) they demand as many
 as its cell has, and three if the cluster has three. `reshaped` also demands that all replicas are in that cell. Below ten meta nodes both ask what they did before. No second reader has checked this yet.
+## With the classes of disk, and the release of reserved room
+
+Nobody else has checked these yet.
+
+| test | change |
+|---|---|
+| `TestAStoreAsksNothingThatNamesAFile` | Stores may now ask for `holds`. A hold has a slab's id and counts of bytes, and no name |
+| the planted bug "a rack takes too many fragments" | The same edit, of a line that has moved |
+| the simulation's `tiered` | A cold piece's code must lie between what the hard disks allow and what all stores allow. Without hard disks those are one code, as before |
