@@ -3,11 +3,17 @@ package backup_test
 import (
 	"errors"
 	"maps"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/backup"
+	"fernhill.example/quarry/internal/backup/store"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -52,6 +58,38 @@ func TestOnlyTheFirstRoundLooksAtEveryFile(t *testing.T) {
 	wantExit(t, cluster, 0, "restore", place, "--to", folder)
 	if got := readFolder(t, folder+"/default"); !maps.Equal(got, want) {
 		t.Errorf("restored %v", got)
+	}
+}
+
+// replacedFile loses its name to a new file after the round has found its changes, and before it reads them.
+func replacedFile(t *testing.T, cluster *testcluster.Cluster, file client.File, place string) {
+	backUp(t, cluster, place)
+	wrote(t)(file.Put(t.Context(), strings.NewReader("old")))
+	gateway, err := url.Parse(cluster.Gateways[0])
+	must(t, err)
+	successor := connect(t, cluster).File("default", "successor")
+	replace := sync.OnceValue(func() error {
+		_, putErr := successor.Put(t.Context(), strings.NewReader("new"))
+		_, renameErr := successor.Rename(t.Context(), file)
+		return errors.Join(putErr, renameErr)
+	})
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		if r.SetURL(gateway); r.In.URL.Path == "/v1/exports" {
+			_ = replace() // Its error is checked below.
+		}
+	}})
+	defer proxy.Close()
+	c, err := client.New(client.Cluster{Gateways: []string{proxy.URL}, AdminToken: cluster.AdminToken, Token: cluster.Token}, client.Options{})
+	must(t, err)
+	defer c.Close()
+	archive, err := backup.OpenOrCreate(t.Context(), store.Folder(place), nil)
+	must(t, err)
+	summary, err := (&backup.Job{Archive: archive, Client: c, RetryFor: time.Minute}).Round(t.Context())
+	must(t, errors.Join(err, replace()))
+	folder := t.TempDir()
+	wantExit(t, cluster, 0, "restore", place, "--to", folder)
+	if got := readFolder(t, folder); summary.Scanned || got["default/replaced"] != "new" {
+		t.Errorf("a round of %+v has %v", summary, got)
 	}
 }
 

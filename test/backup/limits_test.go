@@ -26,7 +26,10 @@ func TestHardFiles(t *testing.T) {
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *testcluster.Cluster, client.File, string)
-	}{{"sparse", sparseFile}, {"rewritten", rewrittenFile}, {"interrupted", interruptedFile}, {"damaged", damagedFile}, {"expired", expiredFiles}, {"lost", lostFile}} {
+	}{
+		{"sparse", sparseFile}, {"rewritten", rewrittenFile}, {"replaced", replacedFile}, {"interrupted", interruptedFile},
+		{"damaged", damagedFile}, {"expired", expiredFiles}, {"lost", lostFile},
+	} {
 		t.Run(test.name, func(t *testing.T) {
 			file := connect(t, cluster).File("default", test.name)
 			test.run(t, cluster, file, t.TempDir())
