@@ -21,7 +21,6 @@ func (s *Stager) runBatch(slab *chunks.SlabWriter, requests []*request) (writeTi
 		}
 	}
 	var notice meta.Notice
-	notes := s.notes.take()
 	if len(batch) > 0 {
 		notice = s.meta.Announce(shardsOf(batch))
 		began := s.rt.Elapsed()
@@ -30,9 +29,14 @@ func (s *Stager) runBatch(slab *chunks.SlabWriter, requests []*request) (writeTi
 		if writeTime = s.rt.Elapsed() - began; err != nil {
 			refuse(batch, err)
 			batch = nil
+		} else {
+			batch = holdBack(batch, requests, notice)
 		}
 	}
-	if batch = append(batch, notes...); len(batch) > 0 {
+	if writeTime > noticeForNotes {
+		notice = 0
+	}
+	if batch = append(batch, s.notes.take(notice)...); len(batch) > 0 {
 		s.submit(batch, notice)
 	}
 	return writeTime

@@ -108,9 +108,10 @@ func (s *Stager) Commit(key flow.Key, writes ...Write) {
 	}
 }
 
-// CommitIngested is Commit for a log shipper, which can wait longer for company.
-func (s *Stager) CommitIngested(key flow.Key, writes ...Write) {
+// CommitIngested is Commit for a log shipper, which can wait longer for company. The gate may be nil.
+func (s *Stager) CommitIngested(key flow.Key, gate Gate, writes ...Write) {
 	r := newRequest(writes)
+	r.gate = gate
 	s.serve(r, &s.ingested, key, 8*r.commandBytes)
 }
 
@@ -124,15 +125,27 @@ func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
 	q.pacer.begin()
 	defer q.pacer.end()
 	if r.bytes == 0 {
-		s.notes.add(r.writes)
-		q.Add(nil, 1) // If the queue is full, a batch comes anyway.
+		s.addNotes(r, q)
 	} else if !q.Add(r, r.bytes+r.commandBytes) {
 		refuse(r.writes, flow.ErrOverloaded)
 	}
 	// The chunks must be released even if the client has gone, so this waits for them.
 	s.rt.Wait(context.Background(), r.done, task.Forever)
+	if r.heldUnder != 0 {
+		if err := r.gate.Wait(); err != nil {
+			refuse(r.writes, err)
+		} else {
+			s.addNotes(r, q)
+		}
+		s.rt.Wait(context.Background(), r.done, task.Forever)
+	}
 	*r = request{done: r.done}
 	requests.Put(r)
+}
+
+func (s *Stager) addNotes(r *request, q *queue) {
+	s.notes.add(r.writes)
+	q.Add(nil, 1) // If the queue is full, a batch comes anyway.
 }
 
 // request is the writes of one call. Nobody else may touch it once they are all answered.
@@ -141,6 +154,9 @@ type request struct {
 	bytes, commandBytes int
 	unanswered          atomic.Int32
 	done                task.Signal
+	gate                Gate
+	// heldUnder is the notice of its batch, if the gate has kept it from committing with that.
+	heldUnder meta.Notice
 	// single spares most requests a slice of their own.
 	single [1]planned
 }

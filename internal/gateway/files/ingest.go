@@ -1,13 +1,17 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -27,6 +31,8 @@ type Ingest struct {
 	Settings *entry.BucketSettings
 	// next is the revision after theirs. It is zero if they need no check.
 	next uint64
+	// gate, if set, holds back the commits of appends.
+	gate appends.Gate
 }
 
 func (i *Ingest) rulesBelow() uint64 {
@@ -66,9 +72,39 @@ func (s *Service) WithRecords(ctx context.Context, body io.Reader, length int64,
 	return use(data, &memory.claim)
 }
 
+var errOtherRouting = errors.New("an earlier attempt has sorted the records in another way")
+
+// routingGate opens once a shard has recorded a request's own routing.
+type routingGate struct {
+	first *task.Future[string]
+	open  atomic.Bool
+}
+
+func (g *routingGate) IsOpen() bool { return g.open.Load() }
+
+func (g *routingGate) Wait() error {
+	if _, err := g.first.Result(); !g.IsOpen() {
+		return cmp.Or(err, errOtherRouting)
+	}
+	return nil
+}
+
 // FirstRouting is FirstChoice for the way in which a request's records are given to files. It fails with ErrKeyReused if the first
 // attempt had another fingerprint. Each attempt renews the choice, because any of them may be the one that stores a line.
-func (s *Service) FirstRouting(ctx context.Context, by *Ingest, bucket, request string, fingerprint uint64, routing string) (string, error) {
+//
+// Meanwhile it calls store. The appends that this makes by the given settings commit only if the routing is the one that is returned.
+func (s *Service) FirstRouting(ctx context.Context, by *Ingest, bucket, request string, fingerprint uint64, routing string, store func(*Ingest)) (string, error) {
+	gate := new(routingGate)
+	gate.first = task.Start(s.rt, func() (string, error) {
+		first, err := s.noteRouting(ctx, by, bucket, request, fingerprint, routing)
+		gate.open.Store(err == nil && first == routing)
+		return first, err
+	})
+	store(&Ingest{Settings: by.Settings, gate: gate}) // The note has the settings checked.
+	return gate.first.Result()
+}
+
+func (s *Service) noteRouting(ctx context.Context, by *Ingest, bucket, request string, fingerprint uint64, routing string) (string, error) {
 	name := bucket + "/" + request
 	w := &write{router: s.router, request: &Request{Name: name, sender: keyring.From(ctx), ingest: by}, route: route{target: &catalog.Target{Name: name}}}
 	w.note = &catalog.Remember{

@@ -96,14 +96,9 @@ func (a *attempt) run(ctx context.Context) error {
 	}
 	a.AwaitTurn(len(a.batch.files), func(i int) string { return a.Bucket + "/" + a.batch.files[i].key })
 	if len(a.batch.files) > 0 && (a.IdempotencyKey != "" || a.Protocol.hasExactTimes && !a.batch.undated) {
-		if err := a.followFirstAttempt(ctx, ours); err != nil {
-			return err
-		}
+		return a.followFirstAttempt(ctx, ours)
 	}
-	if a.batch.refusePublic(a.by.Settings) && a.by.MayBeStale() {
-		return files.ErrStaleSettings // No shard would check the settings for these records.
-	}
-	return a.store(ctx)
+	return a.store(ctx, a.by)
 }
 
 // sort decodes the body into a new batch. A routing is a time of arrival and a template, with a space between.
@@ -124,7 +119,7 @@ func (a *attempt) sort(ctx context.Context, routing string) error {
 	return a.Protocol.fill(a.batch, a.data, a.ContentType)
 }
 
-// followFirstAttempt has a shard record the routing before any line is stored, and takes over that of an earlier attempt.
+// followFirstAttempt has a shard record the routing before any line commits, and takes over that of an earlier attempt.
 // A retry then makes the same appends with the same idempotency keys, through any gateway and in any hour, and their receipts do the rest.
 func (a *attempt) followFirstAttempt(ctx context.Context, ours string) error {
 	sum := sha256.Sum256(a.data)
@@ -133,12 +128,18 @@ func (a *attempt) followFirstAttempt(ctx context.Context, ours string) error {
 		identity = append(identity, sum[:]...)
 	}
 	a.identity = fmt.Sprintf("%.16x", sha256.Sum256(identity))
-	first, err := a.service.FirstRouting(ctx, a.by, a.Bucket, a.identity, binary.LittleEndian.Uint64(sum[:]), ours)
+	var stored error
+	first, err := a.service.FirstRouting(ctx, a.by, a.Bucket, a.identity, binary.LittleEndian.Uint64(sum[:]), ours, func(by *files.Ingest) {
+		stored = a.store(ctx, by)
+	})
 	if err != nil {
 		return err
+	} else if first == ours {
+		return stored
 	}
-	if a.by.Confirm(); first != ours {
-		return a.sort(ctx, first)
+	if err := a.sort(ctx, first); err != nil {
+		return err
 	}
-	return nil
+	a.by.Confirm()
+	return a.store(ctx, a.by)
 }

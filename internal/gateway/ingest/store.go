@@ -19,8 +19,11 @@ var lastingRefusals = []error{files.ErrEncodedFile, files.ErrTooLarge, keyring.E
 
 // store appends the batch's pieces, in rounds that keep to the bounds of files.AppendAll.
 // It stops after a round that has failed, so that no piece overtakes an earlier one of its file.
-func (a *attempt) store(ctx context.Context) error {
-	waiting, changed := a.appends(), false
+func (a *attempt) store(ctx context.Context, by *files.Ingest) error {
+	if a.batch.refusePublic(by.Settings) && by.MayBeStale() {
+		return files.ErrStaleSettings // No shard would check the settings for these records.
+	}
+	waiting, changed := a.appends(by), false
 	for len(waiting) > 0 {
 		round := waiting[:nextRound(waiting)]
 		var stale []files.Append
@@ -46,7 +49,7 @@ func (a *attempt) store(ctx context.Context) error {
 		case failure != nil:
 			return failure
 		case changed:
-			a.by.Confirm()
+			by.Confirm()
 		case stale != nil:
 			return files.ErrStaleSettings
 		}
@@ -66,13 +69,13 @@ func (e *IncompleteError) Error() string {
 
 func (*IncompleteError) Unwrap() error { return files.ErrUncertain }
 
-func (a *attempt) appends() (all []files.Append) {
+func (a *attempt) appends(by *files.Ingest) (all []files.Append) {
 	for _, f := range a.batch.files {
 		if f.refusal != nil {
 			continue
 		}
 		for i, piece := range f.pieces {
-			one := files.Append{Name: a.Bucket + "/" + f.key, Data: *piece, Decoded: true, Ingest: a.by}
+			one := files.Append{Name: a.Bucket + "/" + f.key, Data: *piece, Decoded: true, Ingest: by}
 			if a.identity != "" {
 				one.IdempotencyKey = a.identity + "\n" + strconv.Itoa(i) // No header has a line feed, so no plain append has this key.
 			}
