@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -125,6 +127,8 @@ func (m *move) copyAndResume(isEarlier bool) {
 	m.sync(0, fmt.Sprintf("Copied and verified 0 names (0 B). %d were here already", len(m.names)))
 	if isEarlier {
 		m.sync(0, "    default/mortal\n", "--quick")
+	} else {
+		m.compareTimes()
 	}
 
 	// The sliding expiry still slides, and the other still follows its rule.
@@ -139,6 +143,18 @@ func (m *move) copyAndResume(isEarlier bool) {
 		m.t.Errorf("a rule that is an hour longer has added %v", longer)
 	}
 	m.do(m.to, "DELETE", fixed, nil)
+}
+
+func (m *move) compareTimes() {
+	for name := range m.names {
+		wanted, _ := json.Marshal(map[string][]client.Wanted{"files": {{Name: name, SkipBytes: true, AllTimes: true}}}) // It cannot fail.
+		var original, copied client.Exported
+		m.do(m.from, "POST", "/v1/exports", wanted).Decode(m.t, &original)
+		m.do(m.to, "POST", "/v1/exports", wanted).Decode(m.t, &copied)
+		if !slices.Equal(original.Times, copied.Times) || len(copied.Times) == 0 && copied.Size > 0 {
+			m.t.Errorf("%q had the times %v, and has %v", name, original.Times, copied.Times)
+		}
+	}
 }
 
 // bringChanges is the last run, after the writers have stopped.
