@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/ingest"
@@ -93,4 +94,26 @@ func TestRetriesCompleteWhatWasStoredInPart(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each attempt's bytes are on the stores before it knows whether it is the first. With slow commits, they wait there for that.
+func TestOfAttemptsAtOnceOnlyOneRoutingIsStored(t *testing.T) {
+	for _, commitDelay := range []time.Duration{0, 50 * time.Millisecond} {
+		rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+			const requests, attempts = 40, 3
+			setTemplate(c, "{hour}")
+			c.CommitDelay = commitDelay
+			task.Each(c.Runtime, requests*attempts, 30, func(i int) {
+				c.Must(send(c, ingest.Lines, (i+i/attempts)%attempts, fmt.Sprint(i/attempts), fmt.Sprintf("line %d.", i/attempts)))
+			})
+			var all string
+			for hour := range attempts {
+				c.Must(c.Append(fmt.Sprint("default/0", hour), nil))
+				all += string(c.Read(fmt.Sprint("default/0", hour)))
+			}
+			for i := range requests {
+				c.Check(strings.Count(all, fmt.Sprintf("line %d.", i)) == 1, "line %d is not there once: %q", i, all)
+			}
+		})
+	}
 }
