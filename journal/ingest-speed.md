@@ -71,4 +71,21 @@ Three runs each, and no record failed. The first two rows ran alternately, for 2
 | Loki | 33, 34, 34 | 57, 57, 62 | 18.2, 17.8, 17.9 |
 | `_bulk` | 32, 34, 30 | 64, 70, 56 | 18.5, 18.0, 19.2 |
 
-No pace brings the p99 under 50 ms, and each halving costs CPU. A request still makes two commits in a row, so a quicker commit, or a note that needs none of its own, is the next thing to try.
+No pace brings the p99 under 50 ms, and each halving costs CPU.
+
+## Storing while the note commits
+
+A request made two commits in a row. And since leaders check the time during the stores' write, a batch took its notes along before that write, so a note waited for the stores again.
+Now a batch takes the notes after its write, and a request's bytes go to the stores while its note is under way. A gate keeps them from committing before the note has.
+If the note names an earlier attempt's routing, the bytes are garbage and the request starts over, so a retry may be staged twice.
+
+These are simulated times, for 2,000 requests a second of one line, with 6 ms added to each write to a store and 3 to each commit. The two changes were not measured apart.
+
+| p50 and p99, ms | without a note | with one |
+|---|---|---|
+| before | 17.4, 20.1 | 33.1, 39.7 |
+| **after** | 17.4, 20.1 | 17.0, 21.1 |
+| after, with a pace of 6 ms | 18.3, 22.1 | 20.3, 25.4 |
+
+So a note now adds next to no time. It saves no CPU. In a profile at 100,000 records a second, zstd and its check were 44 % of the gateway's 4.4 µs a record,
+decoding 18 % and SHA-256 7 %. The codec was 80 % of the repacker's 1.9 µs. So 35 MB a CPU second takes a longer pace together with one of the two things under "Not built".
