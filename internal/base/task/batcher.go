@@ -16,6 +16,8 @@ type BatchLimits struct {
 	// wait for it. Set it where a batch costs much more than an item. See journal/commit-rounds.md, which did not
 	// measure its gain apart from other changes.
 	Pace func(items int) time.Duration
+	// Enough, if set, is how many items make a batch that need not wait for the Pace.
+	Enough func() int
 }
 
 // Batcher hands items to a few workers. What arrives while they are busy, or
@@ -31,9 +33,16 @@ type Batcher[T any] struct {
 	// gathering is set while some worker is about to take a batch.
 	gathering bool
 	notBefore time.Duration
-	items     []T
-	weights   []int
-	queued    int
+	// pause is set while that worker waits for the pace.
+	pause   *pause
+	items   []T
+	weights []int
+	queued  int
+}
+
+type pause struct {
+	worker int
+	stop   func()
 }
 
 // NewBatcher returns a Batcher that calls run for each batch, from at most
@@ -54,10 +63,8 @@ func (b *Batcher[T]) Add(item T, weight int) bool {
 func (b *Batcher[T]) AddOrRun(item T, weight int) bool {
 	b.mu.Lock()
 	added := b.queue(item, weight)
-	worker, pause := b.reserve()
-	if b.mu.Unlock(); pause > 0 {
-		b.rt.AfterFunc(pause, func() { b.work(worker) })
-	} else if worker >= 0 {
+	worker := b.reserve()
+	if b.mu.Unlock(); worker >= 0 {
 		b.work(worker)
 	}
 	return added
@@ -68,24 +75,46 @@ func (b *Batcher[T]) queue(item T, weight int) bool {
 		return false
 	}
 	b.items, b.weights, b.queued = append(b.items, item), append(b.weights, weight), b.queued+weight
+	if b.limits.Enough != nil && len(b.items) >= b.limits.Enough() {
+		if b.notBefore = 0; b.pause != nil {
+			b.pause.stop()
+			b.busy[b.pause.worker], b.gathering, b.pause = false, false, nil
+		}
+	}
 	return true
 }
 
-// reserve returns the lowest idle worker and how long it must wait, if items wait and nobody is coming for them. Otherwise it returns -1.
-func (b *Batcher[T]) reserve() (worker int, pause time.Duration) {
+// reserve takes the lowest idle worker, if items wait and nobody is coming for them. It returns that worker if it may start now, and otherwise -1.
+func (b *Batcher[T]) reserve() (worker int) {
 	worker = slices.Index(b.busy, false)
 	if worker < 0 || b.gathering || len(b.items) == 0 {
-		return -1, 0
+		return -1
 	}
 	b.busy[worker], b.gathering = true, true
-	return worker, b.notBefore - b.rt.Elapsed()
+	wait := b.notBefore - b.rt.Elapsed()
+	if wait <= 0 {
+		return worker
+	}
+	p := &pause{worker: worker}
+	b.pause, p.stop = p, b.rt.AfterFunc(wait, func() { b.endPause(p) })
+	return -1
+}
+
+// endPause may come although the pause was stopped.
+func (b *Batcher[T]) endPause(p *pause) {
+	b.mu.Lock()
+	current := b.pause == p
+	if current {
+		b.pause = nil
+	}
+	if b.mu.Unlock(); current {
+		b.work(p.worker)
+	}
 }
 
 // recruit starts a worker, if one is needed.
 func (b *Batcher[T]) recruit() {
-	if worker, pause := b.reserve(); pause > 0 {
-		b.rt.AfterFunc(pause, func() { b.work(worker) })
-	} else if worker >= 0 {
+	if worker := b.reserve(); worker >= 0 {
 		b.rt.Go(func() { b.work(worker) })
 	}
 }

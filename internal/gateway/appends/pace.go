@@ -4,9 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/task"
-	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // Whatever its size, a batch of small writes costs three fsyncs on the stores and a round on
@@ -19,47 +17,54 @@ const (
 	// It goes on rising, more slowly, up to longestPace at heavyLoad.
 	heavyLoad   = 60_000
 	longestPace = 5 * time.Millisecond
-	// paceMemory is how long the load is averaged over, and how long a second writer is remembered.
+	// paceMemory is how long the load is averaged over, and how long a crowd is remembered at least.
 	paceMemory = 100 * time.Millisecond
 )
 
 // pacer sets the least time from one batch of small writes to the next.
 type pacer struct {
-	rt   task.Runtime
-	meta *meta.Client
+	rt task.Runtime
+	// gateways counts those of the cluster.
+	gateways func() int
 	// writeTime is the median time that the stores take for a batch, and at least moderatePace.
 	writeTime *task.Quantile
 	// at returns the pace for a load.
 	at func(load float64, writeTime time.Duration) time.Duration
 
 	inFlight atomic.Int64
-	// sharedAt is when a request last came while another was in flight.
-	sharedAt atomic.Int64
+	// crowd is about the most that were in flight since crowdSince, and lastCrowd in the paceMemory before.
+	crowd, lastCrowd atomic.Int64
 
 	// The rest belongs to the batcher that calls pace.
-	lastAt            time.Duration
-	requestsPerSecond float64
+	lastAt, crowdSince time.Duration
+	requestsPerSecond  float64
 }
 
 // begin and end enclose a request's time in the batcher and in its commit.
 func (p *pacer) begin() {
-	if p.inFlight.Add(1) > 1 {
-		p.sharedAt.Store(int64(p.rt.Elapsed()))
+	if count := p.inFlight.Add(1); count > p.crowd.Load() {
+		p.crowd.Store(count)
 	}
 }
 
 func (p *pacer) end() { p.inFlight.Add(-1) }
+
+// enough is half of the crowd. Writers that each wait for their answer send nothing meanwhile, so a batch that has
+// so many of them would wait for nobody. A lone writer never waits. Requests that come at their own rate
+// seldom get there, as most of their time in flight lies behind the wait.
+func (p *pacer) enough() int { return int(max(p.crowd.Load(), p.lastCrowd.Load()) / 2) }
 
 // pace takes in a batch of so many requests.
 func (p *pacer) pace(requests int) time.Duration {
 	now := p.rt.Elapsed()
 	since := max(now-p.lastAt, time.Microsecond)
 	p.requestsPerSecond += (float64(requests)/since.Seconds() - p.requestsPerSecond) * min(float64(since)/float64(paceMemory), 1)
-	if p.lastAt = now; now-time.Duration(p.sharedAt.Load()) > paceMemory {
-		return 0 // A lone writer would wait for nobody.
+	if p.lastAt = now; now-p.crowdSince > paceMemory {
+		p.crowdSince = now
+		p.lastCrowd.Store(p.crowd.Swap(0))
 	}
 	// Stores and meta nodes bear the batches of all gateways, and clients spread over those.
-	return p.at(p.requestsPerSecond*float64(p.meta.Roster().Count(config.Gateway)), p.writeTime.Value())
+	return p.at(p.requestsPerSecond*float64(p.gateways()), p.writeTime.Value())
 }
 
 // paceAt also follows the time that a write takes. Where that is long, as over a network, the

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -84,8 +85,9 @@ func NewStager(rt task.Runtime, metadata *meta.Client, data *chunks.Client, admi
 }
 
 func (s *Stager) open(q *queue, data *chunks.Client, limits task.BatchLimits, paceAt func(load float64, writeTime time.Duration) time.Duration) {
-	q.pacer = pacer{rt: s.rt, meta: s.meta, writeTime: task.NewQuantile(2, moderatePace), at: paceAt}
-	limits.Pace = q.pacer.pace
+	gateways := func() int { return s.meta.Roster().Count(config.Gateway) }
+	q.pacer = pacer{rt: s.rt, gateways: gateways, writeTime: task.NewQuantile(2, moderatePace), at: paceAt}
+	limits.Pace, limits.Enough = q.pacer.pace, q.pacer.enough
 	slabWriters := make([]*chunks.SlabWriter, limits.Workers)
 	for i := range slabWriters {
 		slabWriters[i] = data.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)

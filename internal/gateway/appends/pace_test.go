@@ -1,0 +1,77 @@
+package appends
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const roundTime, runTime = 3 * time.Millisecond, 2 * time.Second
+
+// runPaced gives a load a paced batcher in virtual time, whose batches are answered after a roundTime.
+func runPaced(t *testing.T, load func(rt task.Runtime, write func())) (writes, batches int) {
+	t.Helper()
+	err := sim.NewWorld(1).Run(func(rt *sim.Process) {
+		p := &pacer{rt: rt, gateways: func() int { return 1 }, writeTime: task.NewQuantile(2, moderatePace), at: paceAt}
+		limits := smallLimits
+		limits.Pace, limits.Enough = p.pace, p.enough
+		batcher := task.NewBatcher(rt, limits, func(_ int, batch []task.Signal) {
+			writes, batches = writes+len(batch), batches+1
+			rt.AfterFunc(roundTime, func() {
+				for _, answered := range batch {
+					answered.Notify()
+				}
+			})
+		})
+		load(rt, func() {
+			p.begin()
+			defer p.end()
+			answered := task.NewSignal()
+			if batcher.Add(answered, 1); !rt.Wait(context.Background(), answered, roundTime+2*longestPace) {
+				t.Error("a write was not answered")
+			}
+		})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return writes, batches
+}
+
+func TestWritersThatWaitForTheirAnswersAreNotPaced(t *testing.T) {
+	const rounds = int(runTime / roundTime)
+	for _, writers := range []int{1, 2, 8, 17, 64} {
+		writes, batches := runPaced(t, func(rt task.Runtime, write func()) {
+			end := rt.Elapsed() + runTime
+			task.Each(rt, writers, writers, func(int) {
+				for task.Sleep(context.Background(), rt, task.Jitter(rt, roundTime/20)) && rt.Elapsed() < end {
+					write()
+				}
+			})
+		})
+		t.Logf("%d writers made %d writes in %d batches", writers, writes, batches)
+		// Only a light load can afford a batch for each write.
+		if writes < writers*rounds*85/100 || float64(writes) > moderateLoad*runTime.Seconds() && batches > 3*rounds {
+			t.Errorf("%d writers had time for %d rounds", writers, rounds)
+		}
+	}
+}
+
+func TestWritesThatComeAtTheirOwnRateKeepThePace(t *testing.T) {
+	for _, rate := range []float64{5000, 20_000} {
+		_, batches := runPaced(t, func(rt task.Runtime, write func()) {
+			chance := rand.New(rand.NewPCG(1, 2))
+			for end := rt.Elapsed() + runTime; rt.Elapsed() < end; rt.Go(write) {
+				task.Sleep(context.Background(), rt, time.Duration(chance.ExpFloat64()/rate*float64(time.Second)))
+			}
+		})
+		paced := int(runTime / paceAt(rate, moderatePace))
+		if t.Logf("%.0f a second left in %d batches", rate, batches); batches > paced*3/2 {
+			t.Errorf("the pace allows %d batches, and a few more while it finds the load", paced)
+		}
+	}
+}
