@@ -1230,3 +1230,8 @@ Nobody else has checked these yet.
 | `TestAStoreAsksNothingThatNamesAFile` | Stores may now ask for `holds`. A hold has a slab's id and counts of bytes, and no name |
 | the planted bug "a rack takes too many fragments" | The same edit, of a line that has moved |
 | the simulation's `tiered` | A cold piece's code must lie between what the hard disks allow and what all stores allow. Without hard disks those are one code, as before |
+
+## With the pace that spares writers who wait
+
+`TestBatchesArePacedUnderLoadButNotForALoneWriter` demanded that 50 writers who each wait for their answer be paced. [They no longer are](rows-of-requests.md#the-pace), on purpose.
+The same number of appends now comes at random, at 20,000 a second, against the same limits. Nobody else has checked this yet.

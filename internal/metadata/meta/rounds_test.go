@@ -77,24 +77,32 @@ func TestBatchesArePacedUnderLoadButNotForALoneWriter(t *testing.T) {
 		}
 		c.HastenIdentities()
 		const each = 200
-		meanTime := func(writers int) time.Duration {
+		var waited time.Duration
+		write := func(writer int) {
 			began := c.Runtime.Elapsed()
-			task.Each(c.Runtime, writers, writers, func(writer int) {
-				for range each {
-					c.Must(c.Append(fmt.Sprint("default/", writer), []byte{1}))
-				}
-			})
-			return (c.Runtime.Elapsed() - began) / each
+			c.Must(c.Append(fmt.Sprint("default/", writer), []byte{1}))
+			waited += c.Runtime.Elapsed() - began
 		}
-		alone, copies := meanTime(1), 0
+		for range each {
+			write(0)
+		}
+		alone, copies := waited/each, 0
 		c.Overhear = func(_ string, request, _ rpc.Message) {
 			if _, ok := request.(*store.AppendRequest); ok {
 				copies++
 			}
 		}
-		crowded := meanTime(50)
+		// These come at random, whatever became of the last.
+		const writers, gap = 50, 50 * time.Microsecond
+		began := c.Runtime.Elapsed()
+		waited = 0
+		task.Each(c.Runtime, writers*each, 1000, func(i int) {
+			c.Sleep(began + time.Duration(i)*gap + task.Jitter(c.Runtime, each*gap) - c.Runtime.Elapsed())
+			write(i % writers)
+		})
+		crowded := waited / (writers * each)
 		// Many writers are slow even without a pace, as they wait for each other's calls to the witnesses.
-		apart := crowded * each * placement.Copies / time.Duration(copies)
+		apart := (c.Runtime.Elapsed() - began) * placement.Copies / time.Duration(copies)
 		c.Check(apart > 2*time.Millisecond, "the batches of many writers were %v apart", apart)
 		told := timeToTellStores(c)
 		alone, crowded = alone-told, crowded-told
