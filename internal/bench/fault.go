@@ -7,6 +7,8 @@ const (
 	faultMaxBound, repairP99Bound = 2 * time.Second, 100 * time.Millisecond
 	// faultLead takes in the appends that were under way when the fault struck.
 	faultLead = time.Second
+	// repairBeginsAt is the second until which a cluster waits for its stores to come back.
+	repairBeginsAt = 60
 
 	pauseCondition  = "no append takes over 2 s"
 	repairCondition = "append p99 is under 100 ms until all is repaired"
@@ -27,12 +29,9 @@ func (r *Report) judgeFault(appends *meter) {
 	case len(r.Samples):
 		r.require(repairCondition, false, "slabs still lacked copies at the end; until then, %.1f ms", total.P99)
 	default:
-		// Repair waits for a minute. The calm of that time must not hide what the copying costs.
-		copying := repaired - 1
-		for copying > 0 && r.Samples[copying-1].EndangeredSlabs > r.Samples[copying].EndangeredSlabs && r.Samples[copying].Second > time.Minute.Seconds() {
-			copying--
-		}
-		from, to := int(r.Samples[copying].Second), int(r.Samples[repaired].Second)+1
+		// The calm before the repair begins must not hide what the copying costs.
+		to := int(r.Samples[repaired].Second) + 1
+		from := min(repairBeginsAt, to-1)
 		whole, busy := appends.interval(0, to).P99, appends.interval(from, to-from).P99
 		r.figure("repaired_after_s", float64(to))
 		r.figure("repair_append_p99_ms", busy)
