@@ -53,7 +53,10 @@ type bench struct {
 	// line has the stores to be asked first at its front.
 	line    []*polledStore
 	tickets uint64
-	waiting []*heldRequest
+	// released is the last ticket that stores are called for. Early requests wait for the flush, or each
+	// store's answer would set off calls for a part of the next round.
+	released uint64
+	waiting  []*heldRequest
 	// stopTimer is set while a timer runs for the oldest request. timers counts those that were started.
 	stopTimer func()
 	timers    uint64
@@ -94,7 +97,7 @@ func (p *Polls) Add(quorum witness.Quorum, point *timeline.Point, done func(witn
 		return
 	}
 	p.mu.Lock()
-	p.hold(quorum, point, done).advanceAndUnlock()
+	p.hold(quorum, point, done).releaseAndUnlock()
 }
 
 // hold needs the mutex.
@@ -122,7 +125,7 @@ func (p *Polls) flush() {
 	p.mu.Unlock()
 	for _, b := range benches {
 		b.mu.Lock()
-		b.advanceAndUnlock()
+		b.releaseAndUnlock()
 	}
 }
 
@@ -139,10 +142,10 @@ func (p *Polls) Join(group uint32, term, index uint64, done func(witness.Verdict
 			if w.point.Group != group || !reaches(w.point, term, index) || w.isEarly() && w.point.Index != index {
 				continue
 			}
-			if w.done = append(w.done, done); w.declined {
+			if w.done = append(w.done, done); w.declined || w.ticket > b.released {
 				w.declined = false
 				b.askAgain(w, b.line...)
-				b.advanceAndUnlock()
+				b.releaseAndUnlock()
 			} else {
 				p.mu.Unlock()
 			}
@@ -199,10 +202,18 @@ func (p *Polls) benchFor(quorum witness.Quorum) *bench {
 	return b
 }
 
+func (b *bench) releaseAndUnlock() {
+	for i := len(b.waiting) - 1; i >= 0 && b.waiting[i].ticket > b.released; i-- {
+		b.waiting[i].began = b.panels.rt.Elapsed()
+	}
+	b.released = b.tickets
+	b.advanceAndUnlock()
+}
+
 // advanceAndUnlock ends the requests that are decided, and starts the calls that the others need.
 func (b *bench) advanceAndUnlock() {
 	ended := b.takeDecided()
-	if len(b.waiting) > 0 {
+	if len(b.waiting) > 0 && b.waiting[0].ticket <= b.released {
 		for _, store := range b.chooseForOldest() {
 			if store.calls < b.callsAtOnce {
 				b.call(store)
@@ -320,7 +331,7 @@ func (b *bench) call(store *polledStore) {
 	var asked []question
 	var points []*timeline.Point
 	for _, w := range b.waiting {
-		if w.ticket <= store.asked || w.Has(store.Name) {
+		if w.ticket <= store.asked || w.ticket > b.released || w.Has(store.Name) {
 			continue
 		}
 		at := slices.IndexFunc(points, func(p *timeline.Point) bool {
@@ -331,7 +342,7 @@ func (b *bench) call(store *polledStore) {
 		}
 		asked = append(asked, question{w, at, w.isEarly()})
 	}
-	if store.asked = b.tickets; len(asked) == 0 {
+	if store.asked = b.released; len(asked) == 0 {
 		return
 	}
 	store.calls++

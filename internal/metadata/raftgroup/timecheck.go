@@ -3,18 +3,24 @@ package raftgroup
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // A machine that was paused cannot know so by itself, and would stamp a command with a time from before its request. So a
 // dated command needs a quorum's answer to a question that was asked after the request came (see suspension.go).
 //
 // A gateway says when a batch leaves for the stores, and the host asks then, so that the answers are in before the commands.
-// A pause after them is like one after the stamp. The question is an envelope without messages, and waits for no cadence.
+// A pause after them is like one after the stamp. The question is an envelope without messages. A host on a cadence asks at most
+// twice in each interval, so that its questions do not grow with the number of gateways.
 
 // timeChecks numbers those questions.
 type timeChecks struct {
-	mu    sync.Mutex
-	asked uint64
+	mu      sync.Mutex
+	asked   uint64
+	askedAt time.Duration
+	// While the next question is forming, peers gathers those to whom it will go.
+	forming bool
+	peers   []uint64
 	// answered is the latest that each peer has answered.
 	answered map[uint64]uint64
 }
@@ -32,13 +38,29 @@ func (h *Host) CheckTime(groups []uint32) uint64 {
 	}
 	c := &h.timeChecks
 	c.mu.Lock()
-	c.asked++
-	number := c.asked
+	number, first := c.asked+1, !c.forming
+	wait := c.askedAt + h.cadence.current()/2 - h.rt.Elapsed()
+	c.forming, c.peers = true, append(c.peers, peers...)
 	c.mu.Unlock()
-	for _, peer := range peers {
-		h.outbox.sendEnvelope(peer, &Envelope{TimeCheck: number})
+	if first && wait > 0 {
+		h.rt.AfterFunc(wait, h.askTime)
+	} else if first {
+		h.askTime()
 	}
 	return number
+}
+
+func (h *Host) askTime() {
+	c := &h.timeChecks
+	c.mu.Lock()
+	c.asked++
+	number, peers := c.asked, c.peers
+	c.askedAt, c.forming, c.peers = h.rt.Elapsed(), false, nil
+	c.mu.Unlock()
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
+		h.outbox.sendEnvelope(peer, &Envelope{TimeCheck: number})
+	}
 }
 
 // addQuorum adds voters to some peers until they are a majority with the leader, the quickest first.
