@@ -10,3 +10,5 @@ Processes on one machine share a disk, a kernel and a clock, and a killed one cl
 4. With most stores capped at 100 operations a second, do a few SSDs keep the p99 within 20 % of SSDs alone?
 
 About 40 machines are the fewest that have two cells, with panels of their own, and five racks.
+
+The first trial raised a fifth, as the median was 32 ms: which of the commit path's timers and bounds cost latency where a round trip takes 2 ms and machines lose time to their hosts?
