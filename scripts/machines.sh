@@ -15,6 +15,8 @@
 #   machines.sh clear DATA                kills them and deletes DATA
 #   machines.sh stutter DATA PERCENT SECONDS
 #       makes the machine a slow one: its nodes stand still for that share of the time, 15 ms at a go
+#   machines.sh weather                   prints the share of its busy time that this machine's host withholds
+#                                         for 5 s, and the median round trip of its connections
 #   machines.sh bench DIR ARGUMENTS       waits until the cluster is healthy, and runs "quarry bench"
 #   machines.sh drive DIR HOST REPORTS LOAD ...
 #       runs one driver's share of a load, and leaves HOST.json and HOST.log in the folder REPORTS.
@@ -119,6 +121,12 @@ stutter() {
 	done
 }
 
+weather() {
+	{ head -n 1 /proc/stat && sleep 5 && head -n 1 /proc/stat; } |
+		awk '{ busy = $2 + $3 + $4 + $7 + $8 + $9 - busy; stolen = $9 - stolen } END { printf "%.0f %% stolen, ", 100 * stolen / (busy + 1) }'
+	ss -tin state established | sed -n 's/.* rtt:\([0-9.]*\).*/\1/p' | sort -n | awk '{ trips[NR] = $1 } END { printf "%.1f ms\n", trips[int(NR / 2) + 1] }'
+}
+
 bench() {
 	cluster=$1/cluster.json tries=0
 	shift
@@ -186,7 +194,7 @@ healed() {
 }
 
 case ${1:-}:$# in
-layout:5 | start:4 | stop:2 | clear:2 | stutter:4 | finish:3 | healed:3) "$@" ;;
+layout:5 | weather:1 | start:4 | stop:2 | clear:2 | stutter:4 | finish:3 | healed:3) "$@" ;;
 bench:[2-9] | drive:[6-9] | merge:[3-9] | bench:?? | drive:?? | merge:??) "$@" ;;
 *) sed -n '2,/^# shellcheck/{/shellcheck/!s/^# \{0,1\}//p}' "$0" >&2 && exit 2 ;;
 esac
