@@ -28,6 +28,8 @@ type Shape struct {
 	HardDisks int
 	// Lasts is how long the script may take, if that is more than an hour.
 	Lasts time.Duration
+	// Overhear is the cluster's, from before its founding.
+	Overhear func(from string, request, response rpc.Message)
 }
 
 // Cluster has one gateway, in which the test's script runs, and one repacker unless its shape has more.
@@ -65,7 +67,7 @@ func Play(t *testing.T, shape Shape, script func(*Cluster)) {
 	world := sim.NewWorld(1)
 	if err := world.Run(func(director *sim.Process) {
 		c := &Cluster{world: world, network: world.NewNetwork(), Processes: map[string]*sim.Process{}, Disks: map[string]*sim.Disk{}}
-		c.machines = map[string]*machine{}
+		c.machines, c.Overhear = map[string]*machine{}, shape.Overhear
 		cluster := shape.found()
 		for _, f := range cluster.Founders {
 			identity := config.Node{ID: f.ID, Name: f.Name, Role: f.Role, Rack: f.Rack, Class: f.Class, Address: f.Address, Cluster: cluster}

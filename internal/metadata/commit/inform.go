@@ -4,20 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
-	"fernhill.example/quarry/internal/metadata/witness"
 )
 
-const (
-	// informTries allows for learning a store's point, and for its moving on once meanwhile.
-	informTries = 3
-	// refillPause follows a refill that was refused, or each try at each empty member would ask the whole panel.
-	refillPause = time.Second
-)
+// informTries allows for learning a store's point, and for its moving on once meanwhile.
+const informTries = 3
 
 // Contact is what a store has last answered.
 type Contact struct {
@@ -78,32 +71,6 @@ func (s *Panels) checked(u *timeline.Update, seen *timeline.Points) *timeline.Up
 		u.CheckedTail = tail
 	}
 	return u
-}
-
-// refillable returns those of some groups that a store may be given though it has no point of them. It cannot tell old metadata from current, so
-// all members of the panel are asked first. A quorum must answer, in which the empty ones count, and none may have seen what this node lacks.
-func (s *Panels) refillable(ctx context.Context, seen *timeline.Points, groups []uint32) (missing []uint32) {
-	var all witness.Quorum
-	for _, group := range groups {
-		if seen.Of(group) == nil && s.rt.Elapsed() >= time.Duration(s.noRefillUntil[group].Load()) {
-			missing, all = append(missing, group), append(all, s.host.Quorum(group)...)
-		}
-	}
-	if len(missing) == 0 {
-		return nil
-	}
-	answers := s.Survey(ctx, all.Stores())
-	return slices.DeleteFunc(missing, func(group uint32) bool {
-		_, leading := s.host.Leading(group) // A candidate has yet to adopt the tails.
-		refused := !s.host.Quorum(group).IsAmong(namesOf(answers)) || slices.ContainsFunc(answers, func(w raftgroup.Witness) bool {
-			p := w.Seen.Of(group)
-			return p != nil && (!s.host.Holds(p) || leading && !s.host.Covers(p, w.Seen.TailOf(group)))
-		})
-		if refused {
-			s.noRefillUntil[group].Store(int64(s.rt.Elapsed() + refillPause))
-		}
-		return refused
-	})
 }
 
 // hasReached reports whether a store has this node's log up to an index of a point's term, by its own point or by its tail.

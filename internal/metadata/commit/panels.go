@@ -52,6 +52,7 @@ type Panels struct {
 	lifetime context.Context
 	// reported holds, for each group, the furthest index that a store has named to a reader.
 	reported [entry.MaxShards + 1]atomic.Uint64
+	refills  refillRounds
 	// noRefillUntil holds, for each group, the elapsed time until which no empty witness is refilled.
 	noRefillUntil [entry.MaxShards + 1]atomic.Int64
 }

@@ -80,6 +80,8 @@ func (w *heldRequest) isEarly() bool { return len(w.done) == 0 }
 type polledStore struct {
 	// Contact is as the last call has left it.
 	Contact
+	// inSet says to which of the quorum's sets it belongs.
+	inSet []bool
 	calls int
 	// asked is the last ticket that a call was made for, since the last retry.
 	asked uint64
@@ -196,7 +198,11 @@ func (p *Polls) benchFor(quorum witness.Quorum) *bench {
 	b, names := &bench{Polls: p, quorum: quorum}, quorum.Stores()
 	first := int(p.panels.config.Node%uint64(len(names))) * (len(names)/2 + 1) % len(names)
 	for _, name := range slices.Concat(names[first:], names[:first]) {
-		b.line = append(b.line, &polledStore{Contact: Contact{Name: name, urgent: true}})
+		store := &polledStore{Contact: Contact{Name: name, urgent: true}}
+		for _, set := range quorum {
+			store.inSet = append(store.inSet, slices.Contains(set, name))
+		}
+		b.line = append(b.line, store)
 	}
 	p.benches = append(slices.DeleteFunc(p.benches, func(b *bench) bool { return len(b.waiting) == 0 }), b)
 	return b
@@ -271,10 +277,14 @@ func (b *bench) waited(w *heldRequest) time.Duration { return b.panels.rt.Elapse
 // chooseForOldest returns the front of the line: a bare quorum at first, and more the longer the oldest request has waited.
 func (b *bench) chooseForOldest() []*polledStore {
 	count := len(b.line)/2 + 1
-	for len(b.quorum) > 1 && !b.quorum.MetBy(func(name string) bool {
-		return slices.ContainsFunc(b.line[:count], func(store *polledStore) bool { return store.Name == name })
-	}) {
-		count++
+	for i, set := range b.quorum {
+		at := 0
+		for lacking := len(set)/2 + 1; lacking > 0 && at < len(b.line); at++ {
+			if b.line[at].inSet[i] {
+				lacking--
+			}
+		}
+		count = max(count, at)
 	}
 	switch waited := b.waited(b.waiting[0]); {
 	case waited < hedgeAfter:
@@ -306,10 +316,12 @@ func (b *bench) wakeAfter(pause time.Duration, then func()) {
 }
 
 func (b *bench) retry() {
+	slow := map[string]bool{}
+	for _, store := range b.line {
+		slow[store.Name] = store.savesSlowly
+	}
 	for _, w := range b.waiting {
-		saving := b.quorum.MetBy(func(name string) bool {
-			return w.Has(name) || slices.ContainsFunc(b.line, func(store *polledStore) bool { return store.Name == name && store.savesSlowly })
-		})
+		saving := b.quorum.MetBy(func(name string) bool { return slow[name] || w.Has(name) })
 		if saving && w.slowRetries < mostSlowRetries {
 			w.slowRetries++
 		} else {

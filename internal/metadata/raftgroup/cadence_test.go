@@ -78,6 +78,29 @@ func TestOnACadenceALeadersSlowDiskHoldsUpNoMessage(t *testing.T) {
 	})
 }
 
+func TestOnACadenceNoticesShareTimeChecksThatAreAskedAfterThem(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		const notices, intervals = 200, 10
+		leader, asked, wanted := c.settle(c.nodes...), uint64(0), uint64(0)
+		defer c.keepCadence()()
+		c.sleep(cadence)
+		c.overhear = func(_ string, e *raftgroup.Envelope) bool {
+			asked = max(asked, e.TimeCheck)
+			return false
+		}
+		for range notices {
+			c.on(leader, func(context.Context) {
+				before := asked
+				wanted = leader.host.CheckTime([]uint32{theGroup})
+				c.check(wanted > before, "a notice was given check %d, which had been asked already", wanted)
+			})
+			c.sleep(cadence * intervals / notices)
+		}
+		c.sleep(cadence)
+		c.check(asked == wanted && asked <= 3*intervals, "%d checks were asked, and the last notice waits for %d", asked, wanted)
+	})
+}
+
 func TestChaosOnACadence(t *testing.T) {
 	play(t, 5, func(c *cluster) {
 		defer c.keepCadence()()

@@ -40,7 +40,15 @@ func (q Quorum) MetBy(counts func(store string) bool) bool {
 
 // IsAmong reports whether some stores are enough.
 func (q Quorum) IsAmong(stores []string) bool {
-	return q.MetBy(func(store string) bool { return slices.Contains(stores, store) })
+	return 2*len(stores) > q.Widest() && q.MetBy(func(store string) bool { return slices.Contains(stores, store) })
+}
+
+// Widest returns the size of its largest set.
+func (q Quorum) Widest() (size int) {
+	for _, set := range q {
+		size = max(size, len(set))
+	}
+	return size
 }
 
 // Stores returns all that can count, sorted.
