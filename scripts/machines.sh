@@ -130,9 +130,10 @@ weather() {
 bench() {
 	cluster=$1/cluster.json tries=0
 	shift
-	until "$quarry" --cluster "$cluster" status >/dev/null 2>&1; do
+	until "$quarry" --cluster "$cluster" status >/dev/null 2>&1 &&
+		"$quarry" --cluster "$cluster" node list --json | grep -q '"groups_settled": *true'; do
 		# Among hundreds of machines one may always be slow. The report then says that the cluster was not healthy.
-		[ $((tries += 1)) -lt 30 ] || { "$quarry" --cluster "$cluster" status >&2 || break; }
+		[ $((tries += 1)) -lt 30 ] || break
 		sleep 1
 	done
 	"$quarry" --cluster "$cluster" bench "$@"

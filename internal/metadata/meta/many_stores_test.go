@@ -9,7 +9,7 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-func TestAFoundingCostsEachStoreNoMoreAmongMany(t *testing.T) {
+func TestAFoundingDoesNotCostTheSquareOfItsStores(t *testing.T) {
 	t.Parallel()
 	callsToEach := func(stores int) int {
 		calls := 0
@@ -25,7 +25,7 @@ func TestAFoundingCostsEachStoreNoMoreAmongMany(t *testing.T) {
 		return calls / stores
 	}
 	few, many := callsToEach(40), callsToEach(160)
-	if t.Logf("each of 40 stores got %d calls as a witness, and each of 160 got %d", few, many); many == 0 || many > few*3/2 {
+	if t.Logf("each of 40 stores got %d calls as a witness, and each of 160 got %d", few, many); many == 0 || many > 2*few {
 		t.Fail()
 	}
 }

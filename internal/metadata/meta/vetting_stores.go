@@ -123,6 +123,9 @@ func (v *vetting) storesToAsk(known *roster.Roster) []*roster.Node {
 		turn[n] = inRack[n.Rack]
 		inRack[n.Rack]++
 	}
+	for _, n := range stores { // Or all nodes would ask the first store of each rack.
+		turn[n] = (turn[n] + int(first)) % inRack[n.Rack]
+	}
 	slices.SortStableFunc(stores, func(a, b *roster.Node) int { return cmp.Compare(turn[a], turn[b]) })
 	return stores[:min(len(stores), storesPolled)]
 }
