@@ -27,7 +27,9 @@ func TestSyncDeletesNothingAfterAFolderCouldNotBeRead(t *testing.T) {
 	command.Env = []string{} // It works without a ledger too.
 	if os.Geteuid() == 0 {
 		const nobody = 65534
-		check(t, errors.Join(os.Chmod(filepath.Dir(folder), 0o755), os.Chmod(cluster, 0o644), os.WriteFile(filepath.Join(filepath.Dir(folder), "quarry"), readFile(t, command.Path), 0o755)))
+		// If this process wrote the copy, another test's fork could still have it open, and it would not run.
+		copier := exec.CommandContext(t.Context(), "install", command.Path, filepath.Join(filepath.Dir(folder), "quarry"))
+		check(t, errors.Join(os.Chmod(filepath.Dir(folder), 0o755), os.Chmod(cluster, 0o644), copier.Run()))
 		command.Path, command.SysProcAttr = filepath.Join(filepath.Dir(folder), "quarry"), &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
 	}
 	output, err := command.CombinedOutput()
