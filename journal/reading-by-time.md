@@ -32,6 +32,18 @@ The price is a bound of 4 MiB for the times of one command, beyond which neighbo
 An old repacked extent looks like a new large append, and an old overwrite like a staged append. A mark on each new extent would cost every append. So a shard notes when the first
 lease of the new program came, and widens earlier extents to the file's creation. Staged extents of a file that was only appended to stay exact.
 
+## Speed
+
+`quarry bench period` on three cores of a busy Xeon, with 4+2 stripes in memory, one run each. The log is imported with a day's times, and every byte that is read is checked.
+
+| log | first byte, ms: p50, worst | answer | fetched beyond the compressed answer, on average |
+|---|---|---|---|
+| 500 MB | 3.0, 4.8 | 0.35 MB | 0.2 MB |
+| 10 GB | 4.8, 11.3 | 6.9 MB | 0.7 MB |
+
+Not timed: the second commit of an overwrite, and what the indexes cost the repacker. The 16 bytes are exceeded by an overwrite or a restore until its repack,
+and for good, by about 12, in a part of an upload that was repacked before its completion.
+
 ## What failed
 
 - *Nanoseconds for staged extents, seconds for the rest.* An overwrite inside a record, or a large append of which one chunk was repacked, could then be cut in two. Now every period is whole seconds,
