@@ -60,7 +60,11 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 		return false, err
 	}
 	err = s.engine.Assemble(ctx, id, shape, func(block slab.Span) ([]byte, error) {
+		began := s.rt.Elapsed()
 		frames, err := frameReader{s.rt, s.peers}.supply(ctx, id.Slab, block, gather)
+		if err == nil && !s.HardDisk { // A hard disk's pace leaves it as much.
+			err = s.sleep(ctx, s.traffic.restAfter(began, s.rt.Elapsed(), request))
+		}
 		if err != nil {
 			return nil, err
 		}
