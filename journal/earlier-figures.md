@@ -116,4 +116,4 @@ Near the limit runs differ widely. Slightly earlier commits had a p99 of 45 to 4
 - **Cold files,** on nine stores and a busy machine: 1.50 bytes stored per byte for a large file, 1.52 for files of 4 KiB. A whole
   read ran at 0.80 to 0.99 of a hot one's speed, and 0.66 to 0.98 with a store down ([journal](stripes.md)).
 - **Compression** is on in all figures above but the baseline's and those marked ⁴. [The journal](compression.md) has what it costs and saves.
-- **Mass expiry:** see [scaling.md](../docs/scaling.md#two-million-files-expire-in-a-minute).
+- **Mass expiry:** see [scaling.md](scaling-before-cells.md#two-million-files-expire-in-a-minute).

@@ -1,6 +1,6 @@
 # From one machine to 468
 
-The results are in [docs/scaling.md](../docs/scaling.md). This is how they came about, with every run.
+The results are in [scaling-before-cells.md](scaling-before-cells.md). This is how they came about, with every run.
 
 ## What reading the code said
 
@@ -67,7 +67,7 @@ loading never recovered. The terabyte was 7 % short at first, and was topped up 
 
 The run on twelve machines stopped at 100 million. One machine has the disk for one replica of 300 million, but not for three copies of 100 bytes each, so the files got 8.
 At first the repacker ran. On a machine that was busy with tests it made 7,000 swaps a second, and would have needed twelve hours, so the run began again with it paused.
-Loading took 69 minutes, with no failed append, and the status said healthy every half minute. [docs/scaling.md](../docs/scaling.md#300-million-entries) has the figures.
+Loading took 69 minutes, with no failed append, and the status said healthy every half minute. [The results](scaling-before-cells.md#300-million-entries) have the figures.
 
 While loading, the meta node's memory went from 4 to 10 GiB, which looked like growth with the count. But the rate had risen too, from 45,000 to 160,000 files a second as
 the machine grew quiet, and receipts are indexed for 15 minutes. Restarted with the default `GOGC`, the node had 1.6 GiB, and 1.1 once the receipts were gone. A replica was

@@ -44,7 +44,7 @@ weighing that by latency 29, and by its cube 22. The Go client still stays with 
 
 ## Is it the fan-out?
 
-The machines of [scaling.md](../docs/scaling.md#400-stores-on-20-machines-some-made-slow), with three cores for each 20 stores, at
+The machines of [scaling.md](scaling-before-cells.md#400-stores-on-20-machines-some-made-slow), with three cores for each 20 stores, at
 150,000 appends a second. One run of 163 s, of a build with timers, leaders judged, and five switches that went through all their
 combinations, four seconds each. Its files were not read back.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/scaling.md and journal/earlier-figures.md from the tables in docs/plots/. It needs matplotlib."""
+"""Draws the plots of the journal from the tables in docs/plots/. It needs matplotlib."""
 import csv, pathlib
 
 import matplotlib.pyplot as plt

@@ -69,7 +69,7 @@ func paceCollector(ctx context.Context, rt task.Runtime, role config.Role) {
 		secondsBetweenScans = 3
 	)
 	// GOGC is unset by default, as it turns this pacing off and a high value costs memory: with 400, a meta node
-	// took up to 10.4 GiB while loading (docs/scaling.md). It gained little: in one trial the p99 went from 29-114
+	// took up to 10.4 GiB while loading (journal/many-machines.md). It gained little: in one trial the p99 went from 29-114
 	// ms to 20-109 ms (journal/many-machines.md). Set it only on a host with memory to spare.
 	if os.Getenv("GOGC") != "" {
 		return
