@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -113,4 +116,15 @@ func processCPU() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// stolenCPU returns for how long this machine's cores have waited for its host's. It is zero where that is unknown.
+func stolenCPU() time.Duration {
+	const stealField, tick = 8, 10 * time.Millisecond
+	stat, _ := os.ReadFile("/proc/stat")
+	if fields := strings.Fields(string(stat)); len(fields) > stealField {
+		ticks, _ := strconv.Atoi(fields[stealField])
+		return time.Duration(ticks) * tick
+	}
+	return 0
 }

@@ -29,6 +29,8 @@ type usage struct {
 	cpuByNode   map[string]float64 // each node's last reading
 	first, last client.Status
 	driverCPU   time.Duration
+	// stolenCores is the mean number that a virtual machine's host has withheld.
+	stolenCores float64
 }
 
 func newUsage() *usage {
@@ -44,7 +46,7 @@ func (u *usage) samplePause() time.Duration {
 // returns is called. That may be called again, for the same result.
 func (s *session) monitor(ctx context.Context) (stop func() *usage) {
 	used := newUsage()
-	start, driverBefore := time.Now(), processCPU()
+	start, driverBefore, stolenBefore := time.Now(), processCPU(), stolenCPU()
 	sample := func() {
 		if now, err := s.status(); err == nil { // a fault leaves a gap
 			used.add(time.Since(start), now)
@@ -57,6 +59,7 @@ func (s *session) monitor(ctx context.Context) (stop func() *usage) {
 		}
 		sample()
 		used.driverCPU = processCPU() - driverBefore
+		used.stolenCores = float64(stolenCPU()-stolenBefore) / float64(time.Since(start))
 	})
 	return func() *usage {
 		stopSampling()
@@ -114,6 +117,9 @@ func (u *usage) publish(r *Report, unit string, count int64) {
 	}
 	r.figure("peak_memory_mb", megabytes(memory))
 	r.figure("peak_stored_mb", megabytes(stored))
+	if u.stolenCores >= 0.5 {
+		r.note("the host withheld %.1f cores from the driver's machine, on average, which counts against the cluster", u.stolenCores)
+	}
 	committed, refused := u.swaps()
 	r.figure("swaps_committed", float64(committed))
 	r.figure("swaps_refused", float64(refused))
