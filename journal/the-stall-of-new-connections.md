@@ -16,3 +16,35 @@ which slowed all appends, which brought more. The wave was the trigger, and not 
 So the rules of order exist once, as before. `TestAnAppendOnAKeptConnectionPassesALineThatIsHeld` holds the mutex while it appends.
 
 Considered: an index by name inside the line. That shortens the searches, but leaves all appends of an address behind one mutex, and behind whatever is done under it next.
+
+That ended the feedback. On an idle machine 70,000 a second then ran without a failure, but 100,000 had a median of 71 ms, and fell 4 s behind in [the wave](levelling-repacks.md).
+
+## The next convoys
+
+Further traces, at 90,000 and 100,000 a second on a busy machine, each showed one more mutex. First `tcp.Watcher`'s had 87 % of all waiting for locks: every millisecond, all running requests queued
+to note that the process runs. Now one does. Then a request waited 11 ms on average at `flow.Limit`'s, which is held for a fraction of a microsecond.
+
+The family is this. Go's mutex does not spin while other goroutines are ready, and once one has waited for a millisecond it is handed from waiter to waiter. A holder that the kernel preempts starts that,
+and at 100,000 requests a second, with a dozen locks each, it never ends. So the locks that every request takes are now a `task.BriefMutex`, in the driver too. One run each, at 100,000 a second, on a machine that others used too, and by different amounts:
+
+| the mutex | median, ms | mean wait of those that had to sleep, ms |
+|---|---|---|
+| `sync.Mutex` | 3,981 | 17 |
+| spins, then queues, and newcomers may pass the queue | 356 | 190 |
+| **spins, then sleeps and tries again, without a queue** | 21 | about 1 |
+
+*Wrong guess:* that a queue drains if newcomers may pass it. It let 30,000 through a second, and as many spun in vain. It also hung tests under `synctest`.
+
+## What is left
+
+**The first requests of thousands of connections that are opened at once still take up to a second,** though no others wait for them. In a test server on eight cores, 4,000 new connections each sent one append,
+half of them to eight names. Five runs each:
+
+| | the slowest, ms |
+|---|---|
+| as it is | 323 to 681 |
+| the kernel is asked about each earlier client once, and not by each later request | 279 to 449, and 301 to 682 with a profiler |
+| and a first append steps aside once its body is in | 319 to 587 |
+| the first of these, with a `BriefMutex` for the line's gate | 1,583 to 1,908 |
+
+None was kept. The last shows that a `BriefMutex` suits only short holds. Half of the wait is for the mutex, under which the search takes 60 µs, and half for the heads and bodies of earlier connections.
