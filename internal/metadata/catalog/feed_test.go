@@ -22,8 +22,11 @@ type feedReader struct {
 
 func (h *harness) census() map[uint64]*Counted {
 	files := map[uint64]*Counted{}
-	for _, c := range h.view().Ask(CensusQuery(0)).Counted {
-		files[c.File] = c
+	for page := (&Answer{More: true}); page.More; {
+		page = h.view().Ask(CensusQuery(page.LastId))
+		for _, c := range page.Counted {
+			files[c.File] = c
+		}
 	}
 	return files
 }
@@ -76,7 +79,9 @@ func TestReadersOfTheFeedAgreeWithACensus(t *testing.T) {
 				t.Fatal("the cursor is stale without a reason")
 			}
 			files, v := maps.Clone(readers[i].files), h.view()
-			maps.DeleteFunc(files, func(file uint64, _ *Counted) bool { return v.entries.get(file) != v.entries.live(file) }) // It awaits a sweep.
+			if v.Limits.Budget < MaxListPage || v.summary.RuleWalk != nil { // An expired file may then be noted only by its sweep.
+				maps.DeleteFunc(files, func(file uint64, _ *Counted) bool { return v.entries.get(file) != v.entries.live(file) })
+			}
 			if mayScan[i] = false; !maps.EqualFunc(files, h.census(), (*Counted).EqualVT) {
 				t.Fatalf("the feed adds up to %v, and the census has %v", files, h.census())
 			}
