@@ -13,7 +13,7 @@ About 40 machines are the fewest that have two cells, with panels of their own, 
 
 The first trial raised a fifth, as the median was 32 ms: which of the commit path's timers and bounds cost latency where a round trip takes 2 ms and machines lose time to their hosts?
 
-There were three clusters, of 29, 47 and 52 machines, for 117 core-hours. [docs/scaling.md](../docs/scaling.md) has the last one's figures.
+There were three clusters, of 29, 47 and 52 machines, for 118 core-hours. [docs/scaling.md](../docs/scaling.md) has the last one's figures.
 
 ## 400 stores could not be founded
 
