@@ -123,6 +123,12 @@ func (c *Client) Buckets(ctx context.Context) ([]string, error) {
 	return list.Buckets, err
 }
 
+// MayWrite reports whether a key that can read may also change the files in its buckets.
+func (c *Client) MayWrite(ctx context.Context) (bool, error) {
+	access, err := decode[struct{ Write bool }](ctx, c, &request{method: http.MethodGet, path: "/v1/access", token: c.cluster.Token, header: http.Header{}})
+	return access.Write, err
+}
+
 // CheckBucket returns nil if a bucket exists, and [ErrNoSuchBucket] if not. Any
 // right in the bucket suffices; without one it is [ErrForbidden] either way.
 func (c *Client) CheckBucket(ctx context.Context, bucket string) error {

@@ -35,7 +35,12 @@ of reach, programs wait for five minutes, or for --retry-for, and then get EIO.`
 			options.Warn = func(err error) { warnf(cmd, "%v", err) }
 			// A wrong cluster, bucket or key is reported with the usual patience.
 			if err := a.withClient(func(c *client.Client) error {
-				_, err := c.ListPage(cmd.Context(), bucket, options.Prefix, "", 1)
+				if _, err := c.ListPage(cmd.Context(), bucket, options.Prefix, "", 1); err != nil || options.ReadOnly {
+					return err
+				}
+				// Only close could report a refused append, and no shell looks at that.
+				mayWrite, err := c.MayWrite(cmd.Context())
+				options.ReadOnly = !mayWrite
 				return err
 			}); err != nil {
 				return err
@@ -59,6 +64,10 @@ func serveMount(cmd *cobra.Command, c *client.Client, path string, options mount
 	if err != nil {
 		return err
 	}
-	cmd.PrintErrln("mounted at", printableName(path))
+	how := "mounted"
+	if options.ReadOnly {
+		how = "mounted read-only"
+	}
+	cmd.PrintErrln(how, "at", printableName(path))
 	return mounted.Serve(ctx)
 }

@@ -52,9 +52,20 @@ func (d *folder) prefix() string {
 	return d.m.keyOf(&d.Inode) + "/"
 }
 
+// replaced reports whether another folder or a file has taken its place. A program may still be in it, but its prefix is then one that the library makes up.
+func (d *folder) replaced() bool {
+	node := &d.Inode
+	for node != nil && !node.IsRoot() {
+		_, node = node.Parent()
+	}
+	return node == nil
+}
+
 func (d *folder) keyFor(name string) (string, syscall.Errno) {
 	key := d.prefix() + name
 	switch {
+	case d.replaced():
+		return "", syscall.ENOENT
 	case !utf8.ValidString(name):
 		return "", syscall.EILSEQ
 	case len(key) > maxKeyBytes:
@@ -172,7 +183,11 @@ func (d *folder) mark() error {
 	if d.IsRoot() || d.marked.Load() {
 		return nil
 	}
-	if _, err := d.m.create(d.prefix()); err != nil && !errors.Is(err, client.ErrPreconditionFailed) {
+	marker := d.prefix()
+	if d.replaced() {
+		return syscall.ENOENT
+	}
+	if _, err := d.m.create(marker); err != nil && !errors.Is(err, client.ErrPreconditionFailed) {
 		return err
 	}
 	d.marked.Store(true)

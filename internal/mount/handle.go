@@ -56,7 +56,7 @@ func (h *handle) Write(ctx context.Context, data []byte, offset int64) (uint32, 
 
 // Fsync goes on failing once a write has. A failure that was reported only once could go to the close of a forked child.
 func (h *handle) Fsync(context.Context, uint32) syscall.Errno {
-	h.file.writes.settle()
+	h.file.writes.flush()
 	if failure := h.file.writes.failure.Load(); failure != h.earlier {
 		return h.file.m.errno(*failure)
 	}

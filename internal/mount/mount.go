@@ -71,6 +71,7 @@ func Start(ctx context.Context, c *client.Client, path string, options Options) 
 	settings.MountOptions = fuse.MountOptions{
 		Name: "quarry", FsName: options.Bucket, AllowOther: options.AllowOther, Options: []string{"default_permissions"},
 		MaxWrite: pieceBytes, DisableXAttrs: true, DirectMount: true,
+		DisableSplice: true, // A whole piece fits no pipe, which the library would print at each read.
 	}
 	if options.ReadOnly {
 		settings.Options = append(settings.Options, "ro")

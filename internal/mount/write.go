@@ -23,6 +23,10 @@ const (
 	queuedBytes, queuedRuns = 32 << 20, 128
 	// pieceWait is how long a run waits for the rest of a call that the kernel may have cut.
 	pieceWait = 200 * time.Millisecond
+	// awaitedWait takes its place once somebody waits for the run.
+	awaitedWait = 10 * time.Millisecond
+	// The kernel also cuts a writev after this many pages, and each buffer counts as at least one. So a piece of as many bytes may be part of a call.
+	piecePages = 256
 )
 
 // appendMarker goes by each write's flags, as fcntl can set O_APPEND at any time.
@@ -73,6 +77,8 @@ type writeQueue struct {
 	taken, sent, done, awaited int64
 	// holdUntil keeps the last run back while its call may go on.
 	holdUntil time.Time
+	// midLine says that the last append may have been cut, and within a line.
+	midLine bool
 }
 
 func newWriteQueue(file *openFile, size int64) *writeQueue {
@@ -108,6 +114,7 @@ func (q *writeQueue) add(offset int64, data []byte) error {
 	if q.holdUntil = (time.Time{}); len(data) >= longPieceBytes {
 		q.holdUntil = time.Now().Add(pieceWait)
 	}
+	q.midLine = offset == atEnd && len(data) >= piecePages && data[len(data)-1] != '\n'
 	if !q.sending {
 		q.sending = true
 		go q.sendAll()
@@ -131,9 +138,28 @@ func (q *writeQueue) settle() int64 {
 	return taken
 }
 
+// flush is settle for a writer, whose last call is over.
+func (q *writeQueue) flush() {
+	q.mu.Lock()
+	q.midLine = false
+	q.mu.Unlock()
+	q.settle()
+}
+
 func (q *writeQueue) awaitWholeCall() {
-	for len(q.runs) == 1 && q.awaited <= q.sent && !q.full() && time.Now().Before(q.holdUntil) {
-		timer := time.AfterFunc(time.Until(q.holdUntil), func() {
+	lineDue := time.Now().Add(pieceWait) // It does not move, as a file may have no lines.
+	for len(q.runs) == 1 && !q.full() {
+		wait := time.Until(q.holdUntil)
+		if now := time.Now(); q.awaited > q.sent {
+			wait, lineDue = 0, now.Add(min(lineDue.Sub(now), awaitedWait))
+		}
+		if q.midLine {
+			wait = max(wait, time.Until(lineDue))
+		}
+		if wait <= 0 {
+			return
+		}
+		timer := time.AfterFunc(wait, func() {
 			q.mu.Lock()
 			defer q.mu.Unlock()
 			q.changed.Broadcast()

@@ -3,6 +3,7 @@
 package mount_test
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"strings"
@@ -65,6 +66,15 @@ func TestWhatDoesNotWorkHasItsErrno(t *testing.T) {
 		}
 	}
 	readOnly.want("cat f", "kept\n")
+}
+
+func TestAKeyThatOnlyReadsMountsReadOnly(t *testing.T) {
+	cluster := shared.Get(t)
+	created := mount(t, cluster).shell("echo kept >f; " + testcluster.Binary(t) + " --cluster " + cluster.Dir + " key create reader-$$ --right read --bucket default --json")
+	var key struct{ Token string }
+	check(t, json.Unmarshal([]byte(created), &key))
+	t.Setenv("QUARRY_TOKEN", key.Token)
+	mount(t, cluster).want("(echo lost >>f) 2>/dev/null || cat f", "kept\n")
 }
 
 func TestKeysThatAreNoPathsAreLeftAlone(t *testing.T) {

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -85,6 +87,22 @@ func TestHostsThatCreateOneFileAtOnceShareIt(t *testing.T) {
 	t.Parallel()
 	a, b := mount(t, shared.Get(t)), mount(t, shared.Get(t))
 	a.want(`for i in $(seq 30); do echo a >>$i & echo b >>`+b.path("$i")+` & wait; done; cat * | sort | uniq -c | xargs`, "30 a 30 b\n")
+}
+
+func TestNothingIsWrittenInAFolderThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	a, b := mount(t, shared.Get(t)), mount(t, shared.Get(t))
+	a.shell("mkdir -p d/inner")
+	old := a.open("d/inner", os.O_RDONLY)
+	b.shell("rm -r d")
+	a.shell("until mkdir d; do sleep 0.1; done")
+	if _, err := unix.Openat(int(old.Fd()), "f", unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644); !errors.Is(err, syscall.ENOENT) {
+		t.Errorf("creating a file there gives %v", err)
+	}
+	if err := unix.Futimes(int(old.Fd()), nil); !errors.Is(err, syscall.ENOENT) {
+		t.Errorf("setting its time gives %v", err)
+	}
+	b.want("ls -A", "d\n")
 }
 
 func TestAFileIsCurrentWhenOpenedAfterAnotherHostsClose(t *testing.T) {
