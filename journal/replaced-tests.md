@@ -1223,13 +1223,19 @@ It now makes a second change before the folders go back, and reaches its recover
 as its cell has, and three if the cluster has three. `reshaped` also demands that all replicas are in that cell. Below ten meta nodes both ask what they did before. No second reader has checked this yet.
 ## With the classes of disk, and the release of reserved room
 
-Nobody else has checked these yet.
-
 | test | change |
 |---|---|
 | `TestAStoreAsksNothingThatNamesAFile` | Stores may now ask for `holds`. A hold has a slab's id and counts of bytes, and no name |
 | the planted bug "a rack takes too many fragments" | The same edit, of a line that has moved |
 | the simulation's `tiered` | A cold piece's code must lie between what the hard disks allow and what all stores allow. Without hard disks those are one code, as before |
+
+Someone who did not write the three changes has checked them, and accepts them.
+
+- **`holds`.** The answer has only numbers and flags, with no name or id of a file, and the query changes nothing. A store learns how full any slab is, and when it expires.
+  It may ask for no more than with `slabs`, which `TestAStoreCannotAskMoreThanAClientDoes` now checks too.
+- **The planted bug** lifts the same limit, and seed 37 catches it by the same checker.
+- **`tiered`** is as strict without hard disks, and seed 66 still catches "cold files forgotten while stores are few". With them it refuses copies and too narrow a code.
+  It does not ask on which class of disk a piece lies.
 
 ## With the pace that spares writers who wait
 

@@ -187,7 +187,7 @@ func (d *folder) mark() error {
 	if d.replaced() {
 		return syscall.ENOENT
 	}
-	if _, err := d.m.create(marker); err != nil && !errors.Is(err, client.ErrPreconditionFailed) {
+	if err := d.m.createMarker(marker); err != nil && !errors.Is(err, client.ErrPreconditionFailed) {
 		return err
 	}
 	d.marked.Store(true)
@@ -195,9 +195,15 @@ func (d *folder) mark() error {
 }
 
 // create makes an empty file under a key that is free.
-func (m *Mount) create(key string) (client.Info, error) {
+func (m *Mount) create(key string, options ...client.WriteOption) (client.Info, error) {
 	defer m.changed.note(strings.TrimSuffix(key, "/"))
-	return m.file(key).Put(m.ctx, new(bytes.Buffer), client.IfAbsent())
+	return m.file(key).Put(m.ctx, new(bytes.Buffer), append(options, client.IfAbsent())...)
+}
+
+// createMarker makes one that no rule expires, or programs could write no more logs once the last had gone.
+func (m *Mount) createMarker(prefix string) error {
+	_, err := m.create(prefix, client.WithExpiry(client.Never()))
+	return err
 }
 
 // Fsync has nothing to do, as a change of names is durable when it returns.

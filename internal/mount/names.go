@@ -46,7 +46,7 @@ func (d *folder) Mkdir(_ context.Context, name string, _ uint32, out *fuse.Entry
 	if errno != 0 {
 		return nil, errno
 	}
-	if _, err := d.m.create(marker); err != nil {
+	if err := d.m.createMarker(marker); err != nil {
 		return nil, d.m.errno(err)
 	}
 	d.RmChild(name) // The kernel refuses an inode that it knows, as it may if another host has removed the folder.

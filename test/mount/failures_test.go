@@ -70,11 +70,18 @@ func TestWhatDoesNotWorkHasItsErrno(t *testing.T) {
 
 func TestAKeyThatOnlyReadsMountsReadOnly(t *testing.T) {
 	cluster := shared.Get(t)
-	created := mount(t, cluster).shell("echo kept >f; " + testcluster.Binary(t) + " --cluster " + cluster.Dir + " key create reader-$$ --right read --bucket default --json")
+	created := mount(t, cluster).shell("echo kept >f; " + quarry(t, cluster) + " key create reader-$$ --right read --bucket default --json")
 	var key struct{ Token string }
 	check(t, json.Unmarshal([]byte(created), &key))
 	t.Setenv("QUARRY_TOKEN", key.Token)
 	mount(t, cluster).want("(echo lost >>f) 2>/dev/null || cat f", "kept\n")
+}
+
+func TestAFolderOutlastsItsExpiredFiles(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	mount(t, cluster).shell(quarry(t, cluster) + " bucket rule default/" + t.Name() + "/ --ttl 3s; mkdir d; : >>d/f; while test -e d/f; do sleep 0.2; done")
+	mount(t, cluster).want("find .", ".\n./d\n")
 }
 
 func TestKeysThatAreNoPathsAreLeftAlone(t *testing.T) {

@@ -65,6 +65,12 @@ func mount(t testing.TB, cluster *testcluster.Cluster, flags ...string) host {
 	return h
 }
 
+// quarry is the command, for a script.
+func quarry(t testing.TB, cluster *testcluster.Cluster) string {
+	t.Helper()
+	return testcluster.Binary(t) + " --cluster " + cluster.Dir
+}
+
 func (h host) path(name string) string { return filepath.Join(h.dir, name) }
 
 func (h host) open(name string, flags int) *os.File {

@@ -132,6 +132,7 @@ func TestAStoreCannotAskMoreThanAClientDoes(t *testing.T) {
 		many := append([]byte{0x08, 1}, bytes.Repeat(rpc.Marshal(&meta.AskRequest{Queries: []*catalog.Query{slabs(0)}}), 1000)...)
 		for what, err := range map[string]error{
 			"two pages of slabs": thief.ask(slabs(2 * catalog.MaxPage)),
+			"two pages of holds": thief.ask(&catalog.Query{Kind: &catalog.Query_Holds{Holds: slabs(2 * catalog.MaxPage).GetSlabs()}}),
 			"a query of no kind": thief.ask(&catalog.Query{}),
 			"many queries":       thief.call("meta-1", "meta.ask", verbatim(many)),
 		} {
