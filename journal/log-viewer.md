@@ -19,3 +19,8 @@ A key had no way to learn its buckets over HTTP. `GET /v1/buckets` is documented
 
 The HLS test failed a whole run of CI with hls.js's network error `aborted`. In hls.js that comes only from its own `abort()`, as when a seek
 cancels the segment in flight; a broken connection is `fragLoadError`. The test now passes over that one report, unless it is fatal.
+
+## A broken answer in a browser
+
+A search that meets a damaged file sends an `error` record, and breaks the connection. On a busy machine Chromium got both at once, and gave the page none of the
+lines before them. So the console asks for an `unbroken` answer.

@@ -78,6 +78,9 @@ func TestLogsAreSearchedByPatternAndStayText(t *testing.T) {
 	v.post("b.gz?append", "\x1f\x8b\x08 damaged, and long enough to have a header")
 	v.post("c.log?append", strings.Repeat("many\n", 1500))
 	hostile := []string{"ERROR <img src=x onerror=alert(1)>", "error\t\\u{1b}[31m\\u{202e}\ufffd"}
+	if whole := v.cluster.Gateway(0).Do(t, "GET", "/v1/files/searched/?grep=error&unbroken", nil); !strings.Contains(string(whole.Body), `"skip"`) {
+		t.Errorf("a search that fails half way ends with %v", whole)
+	}
 
 	v.search("error", "", "")
 	v.awaitLines(append(hostile, "an old error")...)

@@ -47,7 +47,7 @@ var routes = map[string][]route{
 		{"follow", "GET", "follow", []string{"from"}, readsTheFile, whileAwaited((*exchange).follow)},
 		{"layout", "GET", "layout", nil, needs(keyring.Read), (*exchange).layout},
 		{"list", "GET", "list", []string{"prefix", "delimiter", "after", "limit"}, needs(keyring.Read), (*exchange).list},
-		{"search", "GET", "grep", []string{"prefix", "since", "until", "limit", "limit-per-file", "after", "checkpoints"}, needs(keyring.Read), whileAwaited((*exchange).search)},
+		{"search", "GET", "grep", []string{"prefix", "since", "until", "limit", "limit-per-file", "after", "checkpoints", "unbroken"}, needs(keyring.Read), whileAwaited((*exchange).search)},
 	},
 	"/v1/shares/": {{"share", "POST", "", []string{"seconds"}, readsTheFile, (*exchange).share}},
 	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},

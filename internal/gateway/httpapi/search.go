@@ -46,6 +46,9 @@ func (x *exchange) search() error {
 	if file, ok := errors.AsType[*search.FileError](err); ok {
 		failure.Key, failure.Skip = file.Key, file.Skip().String()
 	}
+	if x.query.Has("unbroken") { // A browser drops what it has not yet read of a broken answer.
+		err = nil
+	}
 	return errors.Join(err, out.end(searchEndJSON{Error: failure}))
 }
 

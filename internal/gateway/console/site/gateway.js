@@ -51,7 +51,7 @@ async function* recordsOf(response) {
 export async function search({ bucket, prefix, key, pattern, since, until }, page, signal) {
   const options = Object.entries({ prefix: key ?? prefix, since, until, ...page }).filter(([, value]) => value);
   const lines = [];
-  for await (const record of recordsOf(await request('GET', `${path(bucket, '')}?${query([['grep', pattern], ...options])}`, signal))) {
+  for await (const record of recordsOf(await request('GET', `${path(bucket, '')}?unbroken&${query([['grep', pattern], ...options])}`, signal))) {
     signal.throwIfAborted();
     if (key && (record.key ?? record.error?.key ?? key) !== key) return { lines };
     if (record.line === undefined) return { lines, ...record };
