@@ -116,6 +116,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [small machines](small-machines.md)
 - [earlier figures](earlier-figures.md)
 - [its hot path](the-gateways-hot-path.md)
+- [rows of requests, the pace, and what a surge is](rows-of-requests.md)
 - [appends as rows](appends-as-rows.md)
 - [applying for a quarter of an hour](applying-for-long.md)
 
