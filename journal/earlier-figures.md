@@ -1,6 +1,6 @@
 # Earlier figures
 
-These were the figures of [the performance page](../docs/performance.md) until b6c3093 was measured. They come from virtual machines with 32 vCPUs and one disk, of which the
+These figures once stood on [the performance page](../docs/performance.md) or among the guarantees. Those of the first five sections predate b6c3093, and come from virtual machines with 32 vCPUs and one disk, of which the
 driver had 8 unless it says otherwise. Each run had a fresh cluster, and none had a wrong answer. A figure that stands alone is a single run.
 
 ## Commit 00495c6 against eca90d5
@@ -117,3 +117,274 @@ Near the limit runs differ widely. Slightly earlier commits had a p99 of 45 to 4
   read ran at 0.80 to 0.99 of a hot one's speed, and 0.66 to 0.98 with a store down ([journal](stripes.md)).
 - **Compression** is on in all figures above but the baseline's and those marked ⁴. [The journal](compression.md) has what it costs and saves.
 - **Mass expiry:** see [scaling.md](scaling-before-cells.md#two-million-files-expire-in-a-minute).
+
+## Two rounds, before the stall was found
+
+This is the rebuilt append path ("present"), before [the stall of new connections](the-stall-of-new-connections.md) was mended.
+
+An append waits for [two rounds of fsyncs](../docs/architecture.md#an-append). The present code and the last release, 01c5657, ran alternately on one machine, three times each.
+
+    scripts/bench.sh appends --rate 5000 --duration 8s --quick
+    scripts/bench.sh appends --rate 50000 --duration 42s --quick
+    scripts/bench.sh appends --rate 70000 --duration 60s --quick
+    UP_FLAGS='--meta 5 --replicas 5 --shards 64 --gateways 4' scripts/bench.sh appends --rate 40000 --duration 10s --quick
+
+| appends a second | | 01c5657 | present | aim |
+|---|---|---|---|---|
+| 5,000 | p50, ms | 10.1, 9.8, 9.5 | 6.3, 6.1, 6.7 | 55 %: **missed** |
+| | p99, ms | 19, 15, 14 | 10, 10, 11 | |
+| | server CPU an append, µs | 1,153, 1,054, 1,032 | 790, 789, 838 | 55 %: **missed** |
+| 50,000 | p50, ms | 21.4, 19.2, 20.4 | 13.4, 13.3, 14.0 | half: **missed** |
+| | p99, ms | 57, 38, 51 | 28, 29, **627** | |
+| | server CPU an append, µs | 280, 258, 261 | 194, 197, 207 | half: **missed** |
+| | a read's first byte, p50, ms | 6.6, 6.1, 6.6 | 4.0, 4.0, 4.2 | |
+| 70,000 | p50, ms | 36.9, 23.8, 21.4 | 17.0, 15.8, 15.4 | |
+| | p99, ms | 492, 71, 58 | **614, 782, 522** | |
+| | failed appends, of 4.2 million | 0, 0, 0 | 0, **45,264, 22,865** | |
+| | server CPU an append, µs | 240, 226, 216 | 200, 191, 184 | |
+| 40,000, production shape | p50, ms | 41.7, 39.4, 40.7 | 17.2, 16.4, 16.6 | |
+| | p99, ms | 76, 70, 72 | 38, 32, **60** | |
+| | server CPU an append, µs | 435, 423, 424 | 407, 400, 402 | |
+
+**Under heavy load the present code stalls for up to about a second, which makes its p99 worse than that of 01c5657.** That happened in each run at 70,000 a second, in two of them
+30 to 40 s after the start, when repacking begins. It also happened in the third run at 50,000, where 10,115 appends failed (0.5 %). The cause is not known. All nodes shared one disk.
+**The highest settled rate has not been measured with this code,** nor has anything on separate machines. To find forgeries, a repair reads two copies and a move three.
+
+## Commit b6c3093
+
+These predate the checks against rollbacks. "Now" and "this code" mean b6c3093. Where an aim is a ratio, it is to eca90d5, whose servers ran alternately with the same driver.
+The cluster had 22 cores of an AMD EPYC, and the driver 10.
+
+### Appends a second
+
+The aim is 120,000 settled appends a second in the default shape, and 80,000 in the production shape. **Both are missed.**
+
+    scripts/bench.sh appends --rate 72000 --duration 5m
+
+| 72,000 a second for 5 minutes | first run | second run | third run |
+|---|---|---|---|
+| verdict | settled | **not settled** | settled |
+| append p50, p99, p99.9, ms | 13.9, 42.2, 146 | 14.3, **57.1**, 157 | 13.8, 42.0, 95 |
+| p99 of the worst ten seconds, ms | 156 | 186 | 118 |
+| slowest fsync of a separate probe, ms | 16 | 169 | 53 |
+| a read's first byte, p99, ms | 23.0 | 22.4 | 18.4 |
+| failed requests, of 21.8 million | 0 | 0 | 0 |
+| server CPU an append, µs | 194 | 193 | 185 |
+| bytes repacked per byte written | 1.38 | 1.41 | 1.37 |
+| peak memory of all nodes, GB | 6.6 | 6.9 | 6.5 |
+
+The second and third runs were at their worst between 60 and 100 s, when the probe's fsyncs were slow too. The first was at its worst between 30 and 40 s, when repacking begins and the disk was still quick.
+Of its 194 µs, the gateway took 88, the meta nodes 65, the stores 22 and the repacker 18.
+
+Three more runs, of the later commit fb57a85 at 65,000 a second on another such machine, had a p99 of **90, 72** and 31 ms, at 227, 221 and 196 µs an append. The host withheld 281, 40 and 7
+core-seconds from them, and only the last settled. So **no rate has yet settled in three runs of three** with this code. In pairs of 10 s at 60,000 a second on that machine, fb57a85 took
+158, 182 and 143 µs an append, and the code before its packages were rearranged took 194, 185 and 165.
+
+**Memory is level after the first 20 minutes.** One run of 45 minutes at 60,000 a second had 20 cores of a machine whose other cores, and whose disk, were busy with builds and tests.
+
+    scripts/bench.sh appends --rate 60000 --duration 45m --target 'memory_growth_after_20_min_percent<=5'
+
+The nodes' memory in each five minutes was 5.3, 6.7, 7.4, 7.6, 7.7, 7.7, 7.8, 7.9 and 7.9 GB: a growth of 3 % after minute 20. An append cost 158 µs, 1.45 bytes were repacked per byte written,
+and none of 164 million answers was wrong. That run was **not settled:** its p99 was 239 ms. Of its 270 windows of ten seconds, 121 had a p99 over 50 ms, and in 95 of those the probe had an fsync of 20 ms or more.
+One fsync of 770 ms led to 65,894 refusals with 429, or 0.04 % of the run. No run of 15 minutes has been made on a quiet machine with this code.
+
+These shorter runs show where the limit lies. Each ran once, and all but one with `--quick`.
+
+| shape | appends a second | for | p50, ms | p99, ms | |
+|---|---|---|---|---|---|
+| default | 72,000 | 60 s | 13.5 | 30 | |
+| | 85,000 | 60 s | 15.1 | 44 | |
+| | 100,000 | 60 s | 190 | **2,736** | It fell behind when repacking began. |
+| production | 45,000 | 45 s | 12.6 | 34 | |
+| | 50,000 | 100 s | 14.2 | 44 | This full run settled, at 378 µs an append and 10.6 GB of memory. |
+| | 60,000 | 45 s | 19.8 | **57** | |
+| | 80,000 | 45 s | 29.4 | **1,163** | 23,119 appends failed; the errors shown were 429. |
+
+### The cost of an append
+
+    scripts/bench.sh appends --rate 60000 --duration 20s --quick
+    scripts/bench.sh appends --rate 5000 --duration 10s --quick    # also in the production shape, and with UP_FLAGS='--shards 256'
+    scripts/bench.sh idle --wait 10s --duration 8s
+
+These runs end before repacking begins in earnest. The ratios are of medians.
+
+| | aim | eca90d5 | now | |
+|---|---|---|---|---|
+| 60,000 a second: server CPU an append, µs | 50 % | 222, 184, 204 | 154, 141, 159 | 76 %: **missed** |
+| 5,000 a second: server CPU an append, µs | 40 % | 1,098, 974, 1,209 | 446, 451, 491 | 41 %: **narrowly missed** |
+| its median, ms | no worse | 5.4, 5.2, 5.8 | 4.9, 4.9, 5.1 | met |
+| the same in the production shape, µs | 40 % | 2,627, 2,632, 2,573 | 1,307, 1,268, 1,303 | 50 %: **missed** |
+| its median, ms | no worse | 6.6, 6.5, 6.4 | 6.2, 6.4, 6.4 | met |
+| 5,000 a second with 256 shards, µs | 1.2 times that with 16 | | 549, 546, 573 | 1.22: **narrowly missed** |
+| an idle cluster, cores | 0.05 | 0.220, 0.175, 0.214 | 0.046, 0.042, 0.050 | met, with no slack |
+| the same with 256 shards | | | 0.105, 0.091, 0.119 | |
+
+### Light loads and one writer
+
+The *skeleton* is a program with Quarry's processes, TLS messages and fsyncs, and none of its work. It is not in this repository. It and Quarry alternated under one driver, for 3 s a load.
+
+| median, ms | aim | skeleton | eca90d5 | now | |
+|---|---|---|---|---|---|
+| one writer | 1.15 times the skeleton's | 1.80, 1.56, 1.71 | 2.85 | 1.64, 2.23, 2.26 | 1.30: **missed** |
+| 1,000 a second | the same | 2.35, 2.18, 2.55 | 4.52 | 3.15, 3.20, 3.33 | 1.36: **missed** |
+
+One ordered writer with 64 records in flight should be twice as fast as with eca90d5. **That is missed.** Both columns use the present Go client, which joins waiting records
+into one append. The client of eca90d5 sent each as an append of its own, as `--separate` does, and the gain over that is 1.7 times.
+
+    scripts/bench.sh writer --in-flight 64 --duration 3s
+
+| records a second | eca90d5's servers | now |
+|---|---|---|
+| joined by the client | 21,266, 23,112, 21,092 | 25,521, 25,468, 24,244 |
+| with `--separate` | 15,387, 16,683, 15,043 | 16,315, 17,987, 16,215 |
+
+### Failures and surges
+
+    FAULT='kill meta-1 12' scripts/bench.sh appends --rate 50000 --duration 30s --quick   # and freeze
+    scripts/bench.sh appends --rate 72000 --duration 90s --surge 1m --quick
+
+| | aim | now | |
+|---|---|---|---|
+| a meta node is killed: the longest pause of writes | 500 ms | 182 ms, and no request failed | met |
+| a meta node is frozen for 15 s | 1 s | 619 ms, and no request failed | met |
+| twice the rate for a minute: what gets through | 90 % of the rate | 111 % | met |
+| the p99 of the 429s that the rest gets | 50 ms | 3.2 s, with a median of 119 ms | **missed** |
+| all is normal again after | 5 s | not in the 15 s that were left | **missed** |
+
+Late in the surge, appends had a p99 of 10 s. The host withheld about 1,000 core-seconds during that run and the two minutes before it, so it may show the host as much as Quarry.
+On a quieter host, commit 784b109 served 111 % of 80,000 a second and was normal after 1 s, but its 429s had a p99 of 1.5 s ([journal](surges.md)).
+
+### Large records
+
+The aim is to settle at 150 MB/s, or at 80 % of what the disk allows for all copies and repacking. Such a disk sustains about 400 MB/s once its cache is full, which puts
+[those marks](large-records-and-the-disk.md) at 52 MB/s for recordings and 87 MB/s for log records. Both runs were a little above their marks, and none was made at them.
+
+    scripts/bench.sh media --rate 55MB --writers 500 --size 16MiB --min-piece 32KiB --max-piece 512KiB --duration 100s
+    scripts/bench.sh appends --rate 9800 --size long --pulse 1s --connections 1000 --duration 100s
+
+| | MB/s | p50, ms | p99, ms | the probe's slowest fsync, ms | |
+|---|---|---|---|---|---|
+| 500 recordings | 55 | 6.0 | 82 | 76 | not settled: **missed** |
+| log records of 4 to 16 KiB, in bursts | 100 | 25 | 479 | 59 | not settled: **missed** |
+
+No request failed. In both runs the slow stretches were those in which the probe's fsyncs were slow too.
+
+### Beside JetStream and Ceph
+
+    compare/run.sh
+
+This is one run, with 3 s for each load. [compare/README.md](../compare/README.md) tells how the systems are set up and where their promises differ. The best figure of a row is in bold.
+
+| appends of 1 KiB | Quarry | JetStream | Ceph |
+|---|---:|---:|---:|
+| one writer: median / p99, ms | 2.48 / 4.0 | **1.74 / 2.6** | 2.10 / 3.2 |
+| 1,000 a second: median / p99, ms | 3.30 / 5.6 | **2.51 / 4.1** | 3.76 / 5.8 |
+| 1,000 a second: cores | **2.54** | 2.58 | 2.92 |
+| highest rate with a p99 under 50 ms, for 3 s | **73,200** | 11,900 | 10,100 |
+| at that rate: the servers' / the driver's cores | 13.3 / 4.3 | 8.5 / 1.9 | 15.8 / 2.2 |
+| one file in order, 64 in flight: records a second | **16,700** | 11,600 | 4,500 |
+| the same, joined by the writer into one append | 17,000 | **23,400** | 22,200 |
+| idle: cores | 0.05 | **0.04** | **0.04** |
+| idle: MiB | 184 | **51** | 438 |
+
+Quarry takes six times the rate of either. **It loses to both** for a lone writer, for a writer that joins its own records, and in idle CPU. It also loses to JetStream at 1,000 a second and in
+idle memory. JetStream waits for one round of fsyncs on two servers, and Quarry waited for two rounds. Quarry's lead with 64 in flight comes from its client's joining of records.
+
+### Other loads
+
+These pairs ran once each, for a few seconds, shortly before the surge above and so perhaps on a busy host. They can show only a large change.
+
+| | command after `scripts/bench.sh` | eca90d5 | now |
+|---|---|---|---|
+| large put; get by 8 readers, MB/s | `large` | 499; 3,940 | 654; 4,829 |
+| 1,000 followers: p50; p99, ms | `follow --duration 5s` | 1.7; 176 | 2.8; 5.8 |
+| one hot file with 256 writers, appends a second | `hotfile --size 0 --rate 0 --piece mixed --duration 5s` | 26,714 | 23,413 |
+| time to read 1,000 appends against a put: before repacking; after | `read` | 1.11; 0.88 | 1.44; 0.97 |
+
+The hot file, the followers' median and the read before repacking came out worse. Their aims still hold: 20,000 a second, a p99 of 20 ms, and 3 times a put before repacking and 1.1 after.
+
+The rows below were **not repeated** on the present code. [The journal](earlier-figures.md) has their conditions, and more of them.
+
+| | commit | |
+|---|---|---|
+| repacks a minute, of 100 pieces of 4 KiB | 7735593 | 94,448 |
+| the worst p99 after a store is killed; frozen, at 35,000 a second | 7735593 | 34 ms; 68 ms |
+| p99 with the repacker running against paused | 01b1862 | 1.12 and 1.27 times |
+| media as fast as it goes: written; read | 01b1862 | 366 MB/s; 3,194 MB/s |
+| 1,000 short-lived files a second: p99 | 01b1862 | 37 ms |
+
+### On separate machines
+
+Five meta nodes of two cores, ten stores of one, three gateways of three with a repacker each, and a driver of six; five replicas, HTTPS, and records of 4 KiB.
+Commits eca90d5 and b6c3093 ran on the same virtual machines (AMD EPYC), whose traffic goes through a tunnel that uses their own cores. On another set of such machines eca90d5 reached 5,000 a second, so compare only within this section.
+
+| what | aim | eca90d5, 64 shards | b6c3093, 64 shards | b6c3093, 256 shards |
+|---|---|---|---|---|
+| settled appends a second | three times eca90d5's | 2,000 | 6,000 in two runs of three: **narrowly missed** | under 4,000: **missed** |
+| idle median, above four round trips and two fsyncs | 15 % | 39 % | not measured | 16 and 21 %: **missed** |
+| slowest append when a store loses power | 200 ms | 78 ms | 116 ms (468bb79) | 145 ms: met, but see below |
+
+**Rates.** Each run lasted 100 s on a fresh cluster. None had a failed request or a wrong answer, and only the p99 was ever missed.
+
+| | appends a second | p50, ms | p99, ms | server CPU an append, µs |
+|---|---|---|---|---|
+| eca90d5¹ | 1,500 | 16.6 | 41 | 4,811 |
+| | 2,000 | 18.4 | 46 | 3,829 |
+| | 2,500 | 20.9 | **76** | 3,245 |
+| | 4,000 | 27.6 | **105** | 2,128 |
+| b6c3093, 64 shards | 6,000 | 24.2, 25.5, 28.3 | 43, 48, **56** | 1,115, 1,121, 1,175 |
+| b6c3093, 256 shards | 6,000 | 25.6 | **90** | 1,472 |
+| | 4,000¹ | 24.7 | **65** | 1,652 |
+
+¹ With `--quick`, which leaves out the last repacking, its CPU, and the check of the files' pieces.
+
+The meta nodes are the limit. These runs are why the default is 64 shards and [not 256](how-many-shards.md). At 12,000 a second, the first wave of repacking stalled appends for up to two seconds.
+
+**Idle.** At 50 appends a second, b6c3093 had medians of 16.5, 16.4 and 15.9 ms, just after four round trips and two fsyncs had taken 14.2. Later it had 18.4, 17.8 and 16.9 against 14.7.
+eca90d5 had 16.4, 16.1 and 16.4 against 11.8. So the two are equally quick, and what differed was the probe. On the faster machines, eca90d5 and 6d2977f had 11.4 and 11.5 ms against 11.3.
+
+**Power cuts.** Three stores in turn lost their power, and with it all that they had not synced, and were started again. The third was cut off first, so that it was silent. At 4,000 a second
+the slowest appends around the three cuts took 88, 145 and 116 ms. Three seconds after the third store came back one took **225 ms**, for a reason not known. No append failed,
+all 168,275 were read back and verified, and `fsck` found no chunk missing. The runs with 64 shards had 1,500 (eca90d5) and 5,000 appends a second.
+
+`scripts/machines.sh` lays such a cluster out and runs it, and `scripts/floor.py` times the round trips and fsyncs. [The journal](small-machines.md) has the other runs.
+
+    scripts/machines.sh layout trial "$metas" "$stores" "$gateways"
+    scripts/machines.sh start trial HOST /data/trial                                   # on each host
+    scripts/machines.sh bench trial appends --rate 6000 --size 4KiB --duration 100s    # on the driver
+
+## What faults cost before the panels
+
+The table shows the slowest append around each fault, retries included. [The journal](fault-runs.md) has the
+runs. The first were on one busy machine. The other two were on 25 small machines, different ones each time, with both
+APIs and cold files in use, and with nodes joining and leaving.
+
+| fault | aim | one machine, three runs | 25 machines, last run | 25 machines, the run before |
+|---|---|---|---|---|
+| a store killed, or its power cut | 200 ms | 61–92 ms | **0.3–0.4 s**, also for two at once | **0.4–0.5 s**; **1.1 s** for two |
+| a store paused, cut off or emptied | 200 ms | 51–184 ms; **up to 1.8 s** in one run | | |
+| a store's disk slow, or without a free byte | | | 0.3–0.4 s | 0.4–0.6 s |
+| a meta node killed, paused or cut off | 3 s | 1.3–1.6 s | 1.2–1.5 s, also for two of five | 1.1–1.6 s |
+| two meta nodes of five come back | 3 s | | up to 2.4 s | up to 2.1 s |
+| a leader paused, and two other meta disks rolled back in turn | 3 s | | 2.5 s | |
+| a leader that cannot hear its peers | 3 s | 1.4–1.9 s | 1.5 s | 1.6 s |
+| a minority of clocks five hours wrong, and a meta node down | 3 s | | 1.3–1.9 s | 1.1–2.4 s; **once 3.04 s** |
+| a rack lost, seen through the other racks' gateways | 3 s | | 1.1–2.0 s | 1.3–2.5 s |
+| a gateway paused or cut off, or lost with its rack | | the client's own timeout | the same | the same |
+| everything down | | the outage, plus under 1 s | the outage, plus 2–3 s | the same |
+| no majority of sound meta nodes, or of clocks | | until there is one | the same, plus 2–3 s | the same |
+| all stores full | | | until there is room | the same |
+
+**The aim for a store was missed on the 25 machines,** but those runs cannot tell by how much. Their meta nodes used up
+to 99 % of their two cores, and even between the faults one append in a hundred took over 0.11 s (0.16 s in the run
+before). In two earlier runs under a lighter load, a store's failure cost 0.12–0.21 s and 0.4–0.9 s. Avoiding a store
+takes one commit, to record a new slab. In all but the last run it could take several
+([since fixed](detours.md)).
+
+**Failover is now quicker than the table shows,** because the runs predate the present
+[failure detector](failover.md). A meta node that is killed now pauses writes for 0.1 to 0.3 s, and one that
+freezes or is cut off for under a second (`TestAFrozenLeaderPausesWritesForLessThanASecond`). If that node had already
+stalled in the ten seconds before, the others wait longer for it, up to 1.5 s. A leader that cannot hear its peers also
+costs 1.5 s (`TestALeaderThatFallsSilentPausesWritesBriefly`).
+
+The runs also predate [the panel](../docs/guarantees.md#the-panel). A member that falls silent delays one round of requests by 10 ms, and a rack by up to 50 ms.

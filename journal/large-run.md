@@ -65,3 +65,5 @@ unless it has no source to spare. In the next run the copying took 22 s, not 16,
 
 **Left.** In that run one driver had a median of 1.2 s for three seconds after the cut, and an append of 4.7 s. Perhaps it was opening connections, one for each request that waits; that is what the first seconds of every load look like.
 A client needs 1.5 s to give up a silent gateway, which leaves little of the 2 s. Why repacking lagged on the capped disks was not traced.
+
+The runs on 42 machines were of commit c68999ac or its near neighbours. Their gateways had a lock that 634c97c5 has replaced.

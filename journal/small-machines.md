@@ -1,7 +1,7 @@
 # Appends on small machines
 
 **The problem.** On five meta nodes of two cores, ten stores of one and three gateways of three, with five replicas, eca90d5 missed the p99 at a few
-thousand records of 4 KiB a second. The aim was three times its rate. [The performance page](../docs/performance.md#on-separate-machines) has the result.
+thousand records of 4 KiB a second. The aim was three times its rate. [The earlier figures](earlier-figures.md#on-separate-machines) have the result.
 
 Three sets of virtual machines were used, A, B and C. Their traffic goes through a tunnel that uses their own cores, a round trip takes 2 to 3.5 ms, and
 processors differ by up to a factor of two, between the sets and within one. **So compare only within a set.** Every figure is a single run.

@@ -61,6 +61,6 @@ On five cores and a disk shared with other tests, three runs at 2,000 a second p
 
 ## A stall that the short runs hid
 
-The whole rebuilt path, [timed for a minute](../docs/performance.md#the-present-append-path), stalls where 01c5657 did not. In two of three runs at 70,000 a second, all failures fell between seconds 30 and 40,
+The whole rebuilt path, [timed for a minute](earlier-figures.md#two-rounds-before-the-stall-was-found), stalls where 01c5657 did not. In two of three runs at 70,000 a second, all failures fell between seconds 30 and 40,
 while a separate probe's fsyncs took 8 ms at most. So it is not the disk. The suspects, none of them tested: the leader's buffer (f9edc5da), which the first swaps must sort or drain;
 the gateway's threads, which follow the load; and the smaller memtables (ce444f9f). An attempt to time 2b85b0b1, which lacks the buffer, was cut off by too short a limit and showed nothing. [It was none of them](the-stall-of-new-connections.md).
