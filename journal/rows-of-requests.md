@@ -65,7 +65,7 @@ That replaces the special case for a lone writer. Waiting for all of them would 
 | 20,000 a second: batches | 820 | 827 |
 
 On five busy cores with the data in memory, one run each of `hotfile --size 0 --rate 0`, 8 writers went from 2,976 appends a second to 5,642, 16 from 4,236 to 5,679, and 64 from 10,485 to 19,336.
-256 went from 26,874 **down** to 19,571. Runs there differ by a third, so that may be noise, but it was not repeated.
+256 went from 26,874 **down** to 19,571. In four more pairs on a still busier machine they gained about 13 % three times, and lost 36 % once.
 
 Loads that come at their own rate gain nothing, and their aims stay missed: 6.8 ms at 5,000 a second against 5.2, and 14 ms at 50,000 against 9. At 5,000, four threads on meta nodes and stores saved 7 % of their CPU;
 that was not tried under a heavy load, and so not kept.
@@ -107,5 +107,6 @@ waking threads. A timer slack of 0.05 ms gave 2.78, 2.51 and 2.48 ms against 2.9
 | `quarry append`, 34 MB | 0.53, 0.42, 0.41 | 0.45, 0.47, 0.41 |
 | the same with `--split` | 0.64, 0.56, 0.54 | 0.51, 0.57, 0.48 |
 
-Small writes were slower in two runs of three, by about a fifth, and in one pair on a real disk by up to a half. They now wait for witnesses. The large gets take a fifth more of the gateway's CPU, probably for the MACs, which 0742b95 did not have.
+Small writes were slower in two runs of three, by about a fifth, and in one pair on a real disk by up to a half. The cause was not found. The large gets take a fifth more of the gateway's CPU, probably for the MACs, which 0742b95 did not have.
 The Go client's `Producer` made 27,400 records a second against 31,100, in one pair.
+Recordings (`media --files 8`) were written at 181 and 122 MB/s against 125 and 118, for a quarter more of the servers' CPU. A pair that overlapped other loads gave 54 against 89.
