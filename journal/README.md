@@ -89,6 +89,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [the parts of a shard](shard-parts.md)
 - [the stall at each checkpoint](the-stall-at-each-checkpoint.md)
 - [the stall at 210 seconds](the-stall-at-210-seconds.md)
+- [what bounds the rate on one machine](what-bounds-the-rate.md)
 - [a meta node's room for garbage, and a lead handed back too soon](a-meta-nodes-room.md)
 - [the stall of new connections, and other convoys](the-stall-of-new-connections.md)
 - [reused staging files](reused-staging-files.md)
