@@ -23,6 +23,9 @@ type Status struct {
 	CompressionSavedBytes int64 `json:"compression_saved_bytes"`
 	// GarbageBytes are needed by no file, and lie in slabs that are still held.
 	GarbageBytes int64 `json:"garbage_bytes"`
+	// TrashFiles counts those of the Files that are in a trash. TrashBytes is the part of StoredBytes that purging them would free.
+	TrashFiles int64 `json:"trash_files"`
+	TrashBytes int64 `json:"trash_bytes"`
 	// SilentShards did not answer, and are missing from the totals.
 	SilentShards int `json:"silent_shards"`
 	// EndangeredSlabs have fewer than three good copies, or lack a fragment.
@@ -134,6 +137,8 @@ type Unreadable struct {
 type UnreadableFile struct {
 	FileID string   `json:"file_id"`
 	Names  []string `json:"names"`
+	// Trashed says that it is in the trash, under its FileID, and that its name may be another file's by now.
+	Trashed bool `json:"trashed,omitempty"`
 	// Lost says that some of its bytes are on no store for certain, and not merely out of reach.
 	Lost bool `json:"lost"`
 	// Ranges cover all of its bytes that were found unreadable.

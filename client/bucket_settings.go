@@ -17,6 +17,8 @@ type BucketSettings struct {
 	// CORSOrigins are the web origins whose pages may use the bucket, such as "https://example.com",
 	// "https://*.example.com" or "*". A list that is empty and not nil removes them all.
 	CORSOrigins []string `json:"cors_origins,omitzero"`
+	// TrashSeconds is how long files that are deleted or replaced from now on stay in the [Client.Trash]. Zero keeps none.
+	TrashSeconds *int64 `json:"trash_seconds,omitempty"`
 }
 
 // BucketSettings returns a bucket's settings.

@@ -73,19 +73,28 @@ func (c *Client) ListFolder(ctx context.Context, bucket, prefix string) iter.Seq
 }
 
 func (c *Client) walk(ctx context.Context, bucket, selection string) iter.Seq2[Entry, error] {
-	return func(yield func(Entry, error) bool) {
+	return walkPages(func(after string, limit int) ([]Entry, string, error) {
+		page, err := c.listPage(ctx, bucket, selection, after, limit)
+		return page.Files, page.Next, err
+	})
+}
+
+// walkPages yields the items of one page after another.
+func walkPages[Item any](fetch func(after string, limit int) (items []Item, next string, err error)) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
 		for after, limit := "", firstPage; ; limit = longestPage {
-			page, err := c.listPage(ctx, bucket, selection, after, limit)
+			items, next, err := fetch(after, limit)
 			if err != nil {
-				yield(Entry{}, err)
+				var none Item
+				yield(none, err)
 				return
 			}
-			for _, entry := range page.Files {
-				if !yield(entry, nil) {
+			for _, item := range items {
+				if !yield(item, nil) {
 					return
 				}
 			}
-			if after = page.Next; after == "" {
+			if after = next; after == "" {
 				return
 			}
 		}

@@ -124,6 +124,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 ## Operating it
 
 - [backups](backup.md)
+- [the trash](trash.md)
 - [the change feed](change-feed.md)
 - [the console](console.md)
 - [metrics](metrics.md)

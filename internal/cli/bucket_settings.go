@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,12 +16,13 @@ import (
 )
 
 func (a *app) bucketSettingsCommand() *cobra.Command {
-	var ingestKey string
+	var ingestKey, trash string
 	var prefixes, origins []string
 	cmd := &cobra.Command{
 		Use:   "settings BUCKET",
 		Short: "Show a bucket's settings, or change those that are given",
 		Example: `  quarry bucket settings logs --ingest-key '{namespace}/{service}/{date}.log'
+  quarry bucket settings logs --trash 7d
   quarry bucket settings media --public-prefix trailers/ --public-prefix posters/
   quarry bucket settings media --cors-origin https://example.com --public-prefix none`,
 		Args:              cobra.ExactArgs(1),
@@ -32,16 +34,17 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 			} else if template != "" {
 				changes.IngestKey = &template
 			}
-			var prefixErr, originErr error
+			var prefixErr, originErr, trashErr error
 			changes.PublicPrefixes, prefixErr = listSetting("public-prefix", prefixes)
 			changes.CORSOrigins, originErr = listSetting("cors-origin", origins)
-			if err := cmp.Or(prefixErr, originErr); err != nil {
+			changes.TrashSeconds, trashErr = trashSetting(trash)
+			if err := cmp.Or(prefixErr, originErr, trashErr); err != nil {
 				return err
 			}
 			if all := slices.Index(changes.PublicPrefixes, wholeBucket); all >= 0 {
 				changes.PublicPrefixes[all] = ""
 			}
-			if changes.IngestKey != nil || prefixes != nil || origins != nil {
+			if changes.IngestKey != nil || prefixes != nil || origins != nil || trash != "" {
 				if err := c.ChangeBucketSettings(cmd.Context(), args[0], changes); err != nil {
 					return fmt.Errorf("%s: %w", args[0], err)
 				}
@@ -51,16 +54,19 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			settings.IngestKey = cmp.Or(settings.IngestKey, new(ingest.DefaultTemplate))
+			settings.TrashSeconds = cmp.Or(settings.TrashSeconds, new(int64))
 			return a.print(cmd, settings, func(w io.Writer) {
 				fmt.Fprintf(w, "ingest key\t%s\n", *settings.IngestKey)
 				showList(w, "public prefix", settings.PublicPrefixes)
 				showList(w, "CORS origin", settings.CORSOrigins)
+				fmt.Fprintf(w, "trash\t%s\n", formatTrash(*settings.TrashSeconds))
 			})
 		}),
 	}
 	cmd.Flags().StringVar(&ingestKey, "ingest-key", "", "the `template` that names the file of each ingested log record, or default for "+ingest.DefaultTemplate)
 	cmd.Flags().StringArrayVar(&prefixes, "public-prefix", nil, "let anyone read the keys that begin with this `prefix`, or with '*' all. Repeat it to give the whole list, or say none")
 	cmd.Flags().StringArrayVar(&origins, "cors-origin", nil, "let the pages of this web `origin` use the bucket, or with '*' of any. Repeat it to give the whole list, or say none")
+	cmd.Flags().StringVar(&trash, "trash", "", "keep what is deleted or replaced from now on for this `duration`, or say none")
 	return cmd
 }
 
@@ -81,6 +87,30 @@ func listSetting(flag string, values []string) (list []string, _ error) {
 		list = append(list, value)
 	}
 	return list, nil
+}
+
+// trashSetting returns nil for a flag that was left out.
+func trashSetting(text string) (*int64, error) {
+	switch input.Name(text) {
+	case "":
+		return nil, nil
+	case "none", "0":
+		return new(int64), nil
+	}
+	span, err := input.Lifetime(text)
+	if err != nil {
+		return nil, usagef("--trash: %v", err)
+	} else if span%time.Second != 0 {
+		return nil, usagef("--trash takes whole seconds, as in 90s or 7d, or none")
+	}
+	return new(int64(span / time.Second)), nil
+}
+
+func formatTrash(seconds int64) string {
+	if seconds == 0 {
+		return "none"
+	}
+	return formatRuleTime(seconds)
 }
 
 func showList(w io.Writer, label string, values []string) {

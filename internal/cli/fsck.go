@@ -81,6 +81,9 @@ func describeUnreadable(w io.Writer, page *client.Unreadable) {
 		for _, name := range file.Names {
 			names = append(names, strconv.Quote(name))
 		}
+		if file.Trashed {
+			names = append(names, "in the trash, with the id "+file.FileID)
+		}
 		fmt.Fprintf(w, "%s\t%s\t%s\n", state, strings.Join(ranges, ","), cmp.Or(strings.Join(names, " "), "none; its id is "+file.FileID))
 	}
 	switch {

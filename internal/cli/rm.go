@@ -43,20 +43,25 @@ func (a *app) rmCommand() *cobra.Command {
 	return cmd
 }
 
-func planRemoval(ctx context.Context, c *client.Client, name string) (*mirror.Plan, error) {
+// treeNamed resolves the name of a file or a folder. It takes a whole bucket only if that is written with a slash.
+func treeNamed(ctx context.Context, c *client.Client, name string) (bucket, key string, _ error) {
 	full, err := qualify(ctx, c, name)
 	if err != nil {
-		return nil, err
+		return "", "", err
 	} else if full == name+"/" {
-		return nil, usagef("%s is a bucket: write %[1]s/ to remove all files in it, or %s/%[1]s for a folder of that name", name, client.DefaultBucket)
+		return "", "", usagef("%s is a bucket: write %[1]s/ for all files in it, or %s/%[1]s for a folder of that name", name, client.DefaultBucket)
 	}
-	bucket, key, err := cutPrefix(full)
+	return cutPrefix(full)
+}
+
+func planRemoval(ctx context.Context, c *client.Client, name string) (*mirror.Plan, error) {
+	bucket, key, err := treeNamed(ctx, c, name)
 	if err != nil {
 		return nil, err
 	}
 	plan, err := mirror.PlanRemoval(ctx, c, bucket, key)
 	if err == nil && plan.Steps() == 0 && key != "" {
-		return nil, errNoFiles(full)
+		return nil, errNoFiles(bucket + "/" + key)
 	}
 	return plan, err
 }

@@ -102,7 +102,7 @@ there is one of that name, and otherwise a key in the bucket "default".
 	group("Read and write", a.putCommand(), a.getCommand(), a.syncCommand(), a.catCommand(), a.appendCommand(), a.tailCommand(), a.grepCommand(),
 		a.truncateCommand(), a.mountCommand())
 	group("Manage files", a.lsCommand(), a.duCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
-		a.expireCommand(), a.shareCommand(), a.tierCommand(), a.bucketCommand())
+		a.expireCommand(), a.shareCommand(), a.tierCommand(), a.trashCommand(), a.bucketCommand())
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())
 	group("Back up", a.backupCommand(), a.restoreCommand())
 	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.upgradeCommand(), a.recoverCommand())

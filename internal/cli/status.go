@@ -52,6 +52,9 @@ func describeHealth(w io.Writer, status client.Status) {
 		fmt.Fprintf(w, "The files in %s that did not answer are not counted.\n", formatCount(int64(status.SilentShards), "shard"))
 	}
 	describeCompression(w, status.LogicalBytes, status.CompressionSavedBytes)
+	if status.TrashFiles > 0 {
+		fmt.Fprintf(w, "Of these, the trash has %s, and purging it would free %s.\n", formatCount(status.TrashFiles, "file"), formatBytes(status.TrashBytes))
+	}
 	for _, problem := range status.Problems {
 		fmt.Fprintf(w, "\nproblem:\t%s\n", problem.What)
 		if problem.Doing != "" {

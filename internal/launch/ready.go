@@ -161,5 +161,15 @@ func writeProbe(ctx context.Context, prober *client.Client) error {
 	} else if err != nil {
 		return err
 	}
+	defer purgeProbes(ctx, prober)
 	return file.Delete(ctx)
+}
+
+// purgeProbes keeps them out of the user's trash. What it misses soon expires.
+func purgeProbes(ctx context.Context, prober *client.Client) {
+	for trashed, err := range prober.Trash(ctx, client.DefaultBucket, probeKey) {
+		if err == nil && trashed.Key == probeKey {
+			_ = prober.Purge(ctx, client.DefaultBucket, trashed.ID)
+		}
+	}
 }

@@ -75,6 +75,8 @@ func (m metaMetrics) shards() prometheus.Collector {
 	return metrics.Table[ledShard]{Labels: []string{"shard"}, Rows: m.ledShards, Columns: []metrics.Column[ledShard]{
 		metrics.Number("quarry_shard_files", "Files in the shard.", ledShard.GetFiles),
 		metrics.Number("quarry_shard_logical_bytes", "The sum of their sizes.", ledShard.SumOfSizes),
+		metrics.Number("quarry_shard_trash_files", "Those of the files that are in a trash.", ledShard.GetTrashFiles),
+		metrics.Number("quarry_shard_trash_bytes", "What purging them would free on the stores, with copies and parity.", ledShard.GetTrashBytes),
 		metrics.Number("quarry_shard_written_bytes_total", "Bytes that users have written.", ledShard.GetWrittenBytes),
 		metrics.Number("quarry_shard_garbage_bytes", "Bytes that no file needs, in slabs that the shard still holds. Copies are not counted.", ledShard.GetGarbageBytes),
 		metrics.Number("quarry_shard_compression_saved_bytes", "What compression saves on one copy of the files.", ledShard.GetSavedBytes),

@@ -1111,6 +1111,69 @@ func (x *Content) GetSize() int64 {
 	return 0
 }
 
+// Trashed marks the entry that keeps what was deleted or replaced.
+type Trashed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	// It is gone from then on, unless it expires sooner.
+	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// What its extents take on the stores, with copies and parity.
+	StoredBytes   int64 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trashed) Reset() {
+	*x = Trashed{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trashed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trashed) ProtoMessage() {}
+
+func (x *Trashed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trashed.ProtoReflect.Descriptor instead.
+func (*Trashed) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Trashed) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Trashed) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Trashed) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
 // Entry is a file's record. All but its last few extents are stored apart, in pages.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1149,6 +1212,9 @@ type Entry struct {
 	// Set while an edit of the layout is pending. It names the layout that has the extents which
 	// the edit has yet to put in place. The counts of extents leave those out.
 	EditSource *uint64 `protobuf:"varint,23,opt,name=edit_source,json=editSource,proto3,oneof" json:"edit_source,omitempty"`
+	// These two need protocol.Trash. If the second is set, the edit's source is a layout of that file.
+	Trashed        *Trashed `protobuf:"bytes,900,opt,name=trashed,proto3" json:"trashed,omitempty"`
+	EditSourceFile uint64   `protobuf:"varint,901,opt,name=edit_source_file,json=editSourceFile,proto3" json:"edit_source_file,omitempty"`
 	// When a link or a rename last gave the file a name. Readers see that as a modification, but expiry and rules do not.
 	LastNamedAt  int64        `protobuf:"varint,24,opt,name=last_named_at,json=lastNamedAt,proto3" json:"last_named_at,omitempty"`
 	ExpirySource ExpirySource `protobuf:"varint,30,opt,name=expiry_source,json=expirySource,proto3,enum=quarry.entry.ExpirySource" json:"expiry_source,omitempty"`
@@ -1185,7 +1251,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1263,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1276,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetId() uint64 {
@@ -1374,6 +1440,20 @@ func (x *Entry) GetEditSource() uint64 {
 	return 0
 }
 
+func (x *Entry) GetTrashed() *Trashed {
+	if x != nil {
+		return x.Trashed
+	}
+	return nil
+}
+
+func (x *Entry) GetEditSourceFile() uint64 {
+	if x != nil {
+		return x.EditSourceFile
+	}
+	return 0
+}
+
 func (x *Entry) GetLastNamedAt() int64 {
 	if x != nil {
 		return x.LastNamedAt
@@ -1509,7 +1589,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1601,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1614,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Arrivals) GetLatest() int64 {
@@ -1586,7 +1666,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1678,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1691,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rule) GetBucket() string {
@@ -1673,14 +1753,16 @@ type BucketSettings struct {
 	// Keys that begin with one of these can be read without a token.
 	PublicPrefixes *Texts `protobuf:"bytes,3,opt,name=public_prefixes,json=publicPrefixes,proto3" json:"public_prefixes,omitempty"`
 	// The web origins whose pages may use the bucket.
-	CorsOrigins   *Texts `protobuf:"bytes,4,opt,name=cors_origins,json=corsOrigins,proto3" json:"cors_origins,omitempty"`
+	CorsOrigins *Texts `protobuf:"bytes,4,opt,name=cors_origins,json=corsOrigins,proto3" json:"cors_origins,omitempty"`
+	// How long deleted and replaced files are kept. It needs protocol.Trash.
+	TrashSeconds  *uint32 `protobuf:"varint,900,opt,name=trash_seconds,json=trashSeconds,proto3,oneof" json:"trash_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1774,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1787,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BucketSettings) GetBucket() string {
@@ -1736,6 +1818,13 @@ func (x *BucketSettings) GetCorsOrigins() *Texts {
 	return nil
 }
 
+func (x *BucketSettings) GetTrashSeconds() uint32 {
+	if x != nil && x.TrashSeconds != nil {
+		return *x.TrashSeconds
+	}
+	return 0
+}
+
 // Texts is a list that can be absent as well as empty.
 type Texts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1746,7 +1835,7 @@ type Texts struct {
 
 func (x *Texts) Reset() {
 	*x = Texts{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1847,7 @@ func (x *Texts) String() string {
 func (*Texts) ProtoMessage() {}
 
 func (x *Texts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1860,7 @@ func (x *Texts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Texts.ProtoReflect.Descriptor instead.
 func (*Texts) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Texts) GetItems() []string {
@@ -1800,7 +1889,7 @@ type RuleSet struct {
 
 func (x *RuleSet) Reset() {
 	*x = RuleSet{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1901,7 @@ func (x *RuleSet) String() string {
 func (*RuleSet) ProtoMessage() {}
 
 func (x *RuleSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1914,7 @@ func (x *RuleSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
 func (*RuleSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RuleSet) GetRevision() uint64 {
@@ -1878,7 +1967,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1979,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1992,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RuleChange) GetRevision() uint64 {
@@ -1953,7 +2042,7 @@ type LifetimeChange struct {
 
 func (x *LifetimeChange) Reset() {
 	*x = LifetimeChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2054,7 @@ func (x *LifetimeChange) String() string {
 func (*LifetimeChange) ProtoMessage() {}
 
 func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2067,7 @@ func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
 func (*LifetimeChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LifetimeChange) GetPrefix() string {
@@ -2042,7 +2131,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2143,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2156,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Past) GetCreatedAt() int64 {
@@ -2142,7 +2231,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2243,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2256,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Description) GetNames() []string {
@@ -2296,7 +2385,11 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\aContent\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12'\n" +
 	"\x0fcontent_version\x18\x02 \x01(\x04R\x0econtentVersion\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xf7\f\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"R\n" +
+	"\aTrashed\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12!\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\"\xd4\r\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -2326,7 +2419,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x0fpermanent_holds\x18\x15 \x01(\bR\x0epermanentHolds\x12\x1c\n" +
 	"\tassembled\x18\x16 \x01(\bR\tassembled\x12$\n" +
 	"\vedit_source\x18\x17 \x01(\x04H\x00R\n" +
-	"editSource\x88\x01\x01\x12\"\n" +
+	"editSource\x88\x01\x01\x120\n" +
+	"\atrashed\x18\x84\a \x01(\v2\x15.quarry.entry.TrashedR\atrashed\x12)\n" +
+	"\x10edit_source_file\x18\x85\a \x01(\x04R\x0eeditSourceFile\x12\"\n" +
 	"\rlast_named_at\x18\x18 \x01(\x03R\vlastNamedAt\x12?\n" +
 	"\rexpiry_source\x18\x1e \x01(\x0e2\x1a.quarry.entry.ExpirySourceR\fexpirySource\x12\x19\n" +
 	"\bruled_as\x18\x1f \x01(\tR\aruledAs\x12'\n" +
@@ -2362,14 +2457,16 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\x12\x1a\n" +
-	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xd1\x01\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\"\x8e\x02\n" +
 	"\x0eBucketSettings\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
 	"\n" +
 	"ingest_key\x18\x02 \x01(\tH\x00R\tingestKey\x88\x01\x01\x12<\n" +
 	"\x0fpublic_prefixes\x18\x03 \x01(\v2\x13.quarry.entry.TextsR\x0epublicPrefixes\x126\n" +
-	"\fcors_origins\x18\x04 \x01(\v2\x13.quarry.entry.TextsR\vcorsOriginsB\r\n" +
-	"\v_ingest_key\"\x1d\n" +
+	"\fcors_origins\x18\x04 \x01(\v2\x13.quarry.entry.TextsR\vcorsOrigins\x12)\n" +
+	"\rtrash_seconds\x18\x84\a \x01(\rH\x01R\ftrashSeconds\x88\x01\x01B\r\n" +
+	"\v_ingest_keyB\x10\n" +
+	"\x0e_trash_seconds\"\x1d\n" +
 	"\x05Texts\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\tR\x05items\"\xe1\x01\n" +
 	"\aRuleSet\x12\x1a\n" +
@@ -2442,7 +2539,7 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),              // 0: quarry.entry.Code
 	(Anchor)(0),            // 1: quarry.entry.Anchor
@@ -2459,16 +2556,17 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(*PartRun)(nil),        // 12: quarry.entry.PartRun
 	(*Attributes)(nil),     // 13: quarry.entry.Attributes
 	(*Content)(nil),        // 14: quarry.entry.Content
-	(*Entry)(nil),          // 15: quarry.entry.Entry
-	(*Arrivals)(nil),       // 16: quarry.entry.Arrivals
-	(*Rule)(nil),           // 17: quarry.entry.Rule
-	(*BucketSettings)(nil), // 18: quarry.entry.BucketSettings
-	(*Texts)(nil),          // 19: quarry.entry.Texts
-	(*RuleSet)(nil),        // 20: quarry.entry.RuleSet
-	(*RuleChange)(nil),     // 21: quarry.entry.RuleChange
-	(*LifetimeChange)(nil), // 22: quarry.entry.LifetimeChange
-	(*Past)(nil),           // 23: quarry.entry.Past
-	(*Description)(nil),    // 24: quarry.entry.Description
+	(*Trashed)(nil),        // 15: quarry.entry.Trashed
+	(*Entry)(nil),          // 16: quarry.entry.Entry
+	(*Arrivals)(nil),       // 17: quarry.entry.Arrivals
+	(*Rule)(nil),           // 18: quarry.entry.Rule
+	(*BucketSettings)(nil), // 19: quarry.entry.BucketSettings
+	(*Texts)(nil),          // 20: quarry.entry.Texts
+	(*RuleSet)(nil),        // 21: quarry.entry.RuleSet
+	(*RuleChange)(nil),     // 22: quarry.entry.RuleChange
+	(*LifetimeChange)(nil), // 23: quarry.entry.LifetimeChange
+	(*Past)(nil),           // 24: quarry.entry.Past
+	(*Description)(nil),    // 25: quarry.entry.Description
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -2485,32 +2583,33 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	10, // 11: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
 	3,  // 12: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
 	13, // 13: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
-	2,  // 14: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
-	14, // 15: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
-	16, // 16: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
-	16, // 17: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
-	16, // 18: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
-	16, // 19: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
-	16, // 20: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
-	16, // 21: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
-	8,  // 22: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	19, // 23: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
-	19, // 24: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
-	17, // 25: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	21, // 26: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
-	18, // 27: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
-	17, // 28: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	8,  // 29: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	8,  // 30: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	23, // 31: quarry.entry.Description.past:type_name -> quarry.entry.Past
-	8,  // 32: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
-	3,  // 33: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
-	13, // 34: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	15, // 14: quarry.entry.Entry.trashed:type_name -> quarry.entry.Trashed
+	2,  // 15: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
+	14, // 16: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
+	17, // 17: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
+	17, // 18: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
+	17, // 19: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
+	17, // 20: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
+	17, // 21: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
+	17, // 22: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
+	8,  // 23: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	20, // 24: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
+	20, // 25: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
+	18, // 26: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	22, // 27: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	19, // 28: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
+	18, // 29: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	8,  // 30: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	8,  // 31: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	24, // 32: quarry.entry.Description.past:type_name -> quarry.entry.Past
+	8,  // 33: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
+	3,  // 34: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
+	13, // 35: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -2518,15 +2617,15 @@ func file_internal_base_entry_entry_proto_init() {
 	if File_internal_base_entry_entry_proto != nil {
 		return
 	}
-	file_internal_base_entry_entry_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_base_entry_entry_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

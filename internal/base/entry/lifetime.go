@@ -22,11 +22,13 @@ const (
 
 // ExpiresAt is the moment from which the file is gone.
 func (e *Entry) ExpiresAt() int64 {
-	return e.Expiry.Deadline(e.CreatedAt+e.CreatedDoubt, e.ModifiedAt+e.ModifiedDoubt)
+	return e.Trashed.limit(e.Expiry.Deadline(e.CreatedAt+e.CreatedDoubt, e.ModifiedAt+e.ModifiedDoubt))
 }
 
 // MayExpireAt is the moment from which the file is not served. It is ExpiresAt, unless the file's dates are in doubt.
-func (e *Entry) MayExpireAt() int64 { return e.Expiry.Deadline(e.CreatedAt, e.ModifiedAt) }
+func (e *Entry) MayExpireAt() int64 {
+	return e.Trashed.limit(e.Expiry.Deadline(e.CreatedAt, e.ModifiedAt))
+}
 
 // Deadline is when a file with these settings and times expires.
 func (x *Expiry) Deadline(createdAt, modifiedAt int64) int64 {

@@ -8,6 +8,8 @@ package protocol
 const (
 	// First is the version of a cluster that has recorded none.
 	First = 8 + iota
+	// Trash lets buckets keep what is deleted or replaced.
+	Trash
 
 	// afterNewest stays last.
 	afterNewest
@@ -21,4 +23,4 @@ const (
 )
 
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.
-var raisingTheFormat = []uint32{}
+var raisingTheFormat = []uint32{Trash}

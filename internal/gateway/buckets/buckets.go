@@ -109,7 +109,10 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 		return err
 	}
 	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected, Match: call.Match, Existing: call.Existing, KeepsNever: call.KeepsNever}
-	put.Settings = call.Settings
+	var err error
+	if put.Settings, err = s.gateTrash(ctx, call.Settings); err != nil {
+		return err
+	}
 	if rules != nil {
 		put.Rules = (&entry.RuleSet{Rules: rules}).CloneVT()
 		for _, rule := range put.Rules.Rules {

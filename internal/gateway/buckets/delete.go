@@ -113,5 +113,8 @@ func (s *Service) checkEmpty(ctx context.Context, bucket string) error {
 	if len(listed) > 0 {
 		return ErrNotEmpty
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.checkTrashEmpty(ctx, bucket) // In this order, a file that is deleted meanwhile is seen.
 }

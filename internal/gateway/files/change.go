@@ -60,6 +60,8 @@ type Request struct {
 
 	// ingest is set for an append of log records.
 	ingest *Ingest
+	// pointer leads to a file in the trash, which no name does.
+	pointer *catalog.Pointer
 	// assembly makes a rename the completion of an upload.
 	assembly *catalog.Assembly
 	// sender is the key that the request came with, or nil for the cluster's own.
@@ -95,6 +97,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		return nil, ErrOverloaded
 	}
 	w := write{router: s.router, request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
+	w.route.target.Pointer, w.route.lost = request.pointer, request.pointer
 	w.key, w.term = s.hashKey(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
 	defer func() {
 		if w.body.release(); err != nil && !w.uncertain {

@@ -173,7 +173,11 @@ func (s *Service) Stat(ctx context.Context, name string) (*catalog.Info, error) 
 }
 
 func (f *finder) stat(ctx context.Context, name string) (*catalog.Info, error) {
-	v, err := f.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}}, f.ask)
+	return f.statBy(ctx, name, f.ask)
+}
+
+func (f *finder) statBy(ctx context.Context, name string, ask asker) (*catalog.Info, error) {
+	v, err := f.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}}, ask)
 	if err != nil {
 		return nil, err
 	}

@@ -78,6 +78,7 @@ func (ls *lister) list(ctx context.Context, l Listing, root, after string) (list
 	limit, query := min(l.Limit, MaxListed), &catalog.List{Prefix: root + l.Prefix, Delimiter: l.Delimiter}
 	confined := keyring.From(ctx).Scoped()
 	ctx = keyring.Without(ctx) // A link to a file of another bucket is listed too.
+	repeatedTo := ""           // No range is asked for again more than once.
 	// Each round that finds dead candidates asks for more extra ones, so that a long run of them costs few rounds.
 	for cursor, extra := query.Past(after), 0; len(listed) <= limit; extra = min(2*extra+8, catalog.MaxListPage) {
 		wanted := limit + 1 - len(listed) + extra
@@ -87,6 +88,12 @@ func (ls *lister) list(ctx context.Context, l Listing, root, after string) (list
 		}
 		if err := ls.confirm(ctx, candidates); err != nil {
 			return nil, false, err
+		}
+		if endedRenames(candidates, repeatedTo) {
+			if repeatedTo = candidates[len(candidates)-1].end; len(candidates) < wanted {
+				repeatedTo = catalog.PastGroup(root)
+			}
+			continue
 		}
 		for _, c := range candidates {
 			if confined {
@@ -164,7 +171,11 @@ func (ls *lister) hasLiveName(ctx context.Context, shard uint32, prefix string) 
 
 // statIfLive returns nil for a name that is free.
 func (ls *lister) statIfLive(ctx context.Context, name string) (*catalog.Info, error) {
-	info, err := ls.finder.stat(ctx, name)
+	stat := ls.finder.stat
+	if entry.IsTrashName(name) {
+		stat = ls.finder.statTrashed
+	}
+	info, err := stat(ctx, name)
 	if errors.Is(err, ErrNotFound) {
 		return nil, nil
 	}

@@ -31,7 +31,7 @@ type route struct {
 	target   *catalog.Target
 	deadline time.Duration
 	backoff  task.Backoff
-	// lost is set if the request is for a link to which its name does not lead (see lostfound.go).
+	// lost is set if the request is for a link to which its name does not lead (see lostfound.go and trash.go).
 	lost *catalog.Pointer
 }
 

@@ -34,7 +34,7 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 	if err != nil || !w.goesOn(ctx, locked) {
 		return locked, err
 	}
-	decide := &catalog.Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: locked.Pointer.GetGeneration(), Assembly: w.request.assembly}
+	decide := &catalog.Decide{Transaction: t.Id, MayReplace: t.MayReplace(), Displaced: locked.Pointer.GetGeneration(), Assembly: w.request.assembly}
 	decide.FollowsRules, decide.DatesFile, decide.StandsIn = true, true, w.route.lost != nil
 	decide.Restores = w.request.Past != nil
 	var replaced *catalog.Info
@@ -42,7 +42,7 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination, FollowsRules: true}
 		times = w.term.Times(entry.ShardOf(held.Pointer.File))
 		freeze.BeganAt, freeze.AwaitedAt, freeze.HeardAt, freeze.Age, freeze.Timing = times.BeganAt, times.AwaitedAt, times.HeardAt, times.Age, times.Timing
-		if t.KeepsSource {
+		if !t.MayReplace() {
 			freeze.Conditions = &catalog.Conditions{NoneMatch: []string{"*"}}
 		} else if decide.Assembly.GetCopyOf() != held.Pointer.File {
 			freeze.Conditions, freeze.Confined = w.request.DestinationConditions, w.request.sender.Scoped()

@@ -18,11 +18,12 @@ type settingsJSON struct {
 	IngestKey      *string  `json:"ingest_key,omitempty"`
 	PublicPrefixes []string `json:"public_prefixes,omitempty"`
 	CORSOrigins    []string `json:"cors_origins,omitempty"`
+	TrashSeconds   *uint32  `json:"trash_seconds,omitempty"`
 }
 
 // changes checks the settings of a request, and returns nil if it has none.
 func (s settingsJSON) changes() (*entry.BucketSettings, error) {
-	changes := &entry.BucketSettings{IngestKey: s.IngestKey}
+	changes := &entry.BucketSettings{IngestKey: s.IngestKey, TrashSeconds: s.TrashSeconds}
 	if template := changes.GetIngestKey(); template != "" {
 		if err := ingest.CheckTemplate(template); err != nil {
 			return nil, err
@@ -67,6 +68,9 @@ func describeSettings(settings *entry.BucketSettings) settingsJSON {
 	s := settingsJSON{PublicPrefixes: settings.GetPublicPrefixes().GetItems(), CORSOrigins: settings.GetCorsOrigins().GetItems()}
 	if settings.GetIngestKey() != "" {
 		s.IngestKey = settings.IngestKey
+	}
+	if settings.GetTrashSeconds() != 0 {
+		s.TrashSeconds = settings.TrashSeconds
 	}
 	return s
 }

@@ -58,6 +58,10 @@ var attempts = []attempt{
 	{"rename", "POST /v1/files/{A}/file?rename={A}/new", "", "", "write", "{A}"},
 	{"rename", "POST /v1/files/{A}/file?rename={B}/file", "", "", "write", "{A} {B}"},
 	{"rename", "POST /v1/files/{B}/file?rename={A}/new", "", "", "write", "{A} {B}"},
+	{"list_trash", "GET /v1/trash/{A}", "", "", "read", "{A}"},
+	{"undelete", "POST /v1/trash/{A}/1?restore", "", "", "admin", "{A}"},
+	{"undelete", "POST /v1/trash/{A}/1?restore={B}/new", "", "", "admin", "{A} {B}"},
+	{"purge", "DELETE /v1/trash/{A}/1", "", "", "admin", "{A}"},
 	{"import", "PUT /v1/files/{A}/file?import", `{"replace": true, "size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}` + "\nx", "", "cluster", ""},
 	{"import_written", "POST /v1/files/{A}/file?import", `{"size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}`, "", "cluster", ""},
 	{"import_link", "POST /v1/files/{A}/file?import-link={A}/new", "", "", "cluster", ""},
@@ -214,8 +218,9 @@ func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 			if !key.may(a) {
 				continue
 			}
-			// A request about the cluster may name what is not there.
-			if status := key.try(a); status/100 != 2 && (a.buckets != "" || status != http.StatusNotFound) {
+			// A request about the cluster or the trash may name what is not there.
+			mayMiss := a.buckets == "" || a.operation == "undelete" || a.operation == "purge"
+			if status := key.try(a); status/100 != 2 && (!mayMiss || status != http.StatusNotFound) {
 				t.Errorf("%+v with %s: %d", a, key.label, status)
 			}
 			if a.operation == "delete" || a.operation == "link" || a.operation == "import_link" || a.operation == "rename" {

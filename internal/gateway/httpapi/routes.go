@@ -49,6 +49,11 @@ var routes = map[string][]route{
 		{"list", "GET", "list", []string{"prefix", "delimiter", "after", "limit"}, needs(keyring.Read), (*exchange).list},
 		{"search", "GET", "grep", []string{"prefix", "since", "until", "limit", "limit-per-file", "after", "checkpoints", "unbroken"}, needs(keyring.Read), whileAwaited((*exchange).search)},
 	},
+	"/v1/trash/": {
+		{"list_trash", "GET", "", []string{"prefix", "after", "limit"}, needs(keyring.Read), (*exchange).listTrash},
+		{"undelete", "POST", "restore", nil, needs(keyring.Admin), (*exchange).undelete},
+		{"purge", "DELETE", "", nil, needs(keyring.Admin), (*exchange).purge},
+	},
 	"/v1/shares/": {{"share", "POST", "", []string{"seconds"}, readsTheFile, (*exchange).share}},
 	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},
 	"/v1/cells":   {{"cells", "GET", "", nil, appendsSomewhere, (*exchange).cells}},

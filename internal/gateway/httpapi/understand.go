@@ -11,7 +11,7 @@ import (
 )
 
 // valuedParameters are those of writes that take a value. The others only name what is to be done.
-var valuedParameters = []string{"offset", "truncate", "tier", "link", "import-link", "rename", "count"}
+var valuedParameters = []string{"offset", "truncate", "tier", "link", "import-link", "rename", "restore", "count"}
 
 // isSet reports whether a parameter that takes no value has none, or one that only says yes.
 func isSet(value string) bool { return value == "" || value == "true" || value == "1" }

@@ -68,7 +68,7 @@ func (o observation) problems() []Problem {
 				`If its disk is not mounted, stop it, mount the disk, copy each *.slab file that the right folder lacks into it from the wrong one, with its *.padded file, and start it. Overwrite nothing: an old copy has shorter files of the same names. If the folder is the right one, or the newest that is left, delete "slabs/WITNESS.emptied" in it.`})
 		case node.Disk == roster.Disk_DISK_FULL:
 			problems = append(problems, Problem{node.Name + " is full.",
-				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", "Delete files, or add stores."})
+				"Writes go to the other stores, and fail unless three have room. Reads, deletes and reclamation go on.", o.adviceWhenFull()})
 		case report.ScratchFull:
 			problems = append(problems, Problem{node.Name + " has no room for its temporary files.",
 				"Through it, long uploads that are slow get 429, and reads of very long layouts fail.", "Make room on the file system of its folder."})

@@ -26,6 +26,8 @@ type Status struct {
 	// CompressionSavedBytes is how much less than LogicalBytes one copy of all files takes.
 	CompressionSavedBytes int64 `json:"compression_saved_bytes"`
 	GarbageBytes          int64 `json:"garbage_bytes"`
+	TrashFiles            int64 `json:"trash_files"`
+	TrashBytes            int64 `json:"trash_bytes"`
 	// SilentShards did not answer, and are missing from the totals.
 	SilentShards int `json:"silent_shards"`
 	// EndangeredSlabs have fewer than three good copies, or lack a fragment.
@@ -141,6 +143,8 @@ func (s *Status) add(shard *catalog.Summary, overdue time.Duration) {
 	s.WrittenBytes += shard.WrittenBytes
 	s.CompressionSavedBytes += shard.SavedBytes
 	s.GarbageBytes += shard.GarbageBytes
+	s.TrashFiles += shard.TrashFiles
+	s.TrashBytes += shard.TrashBytes
 	s.Cold.add(shard)
 	r := &s.Repack
 	r.Paused = r.Paused || shard.RepackPaused

@@ -32,6 +32,8 @@ type Unreadable struct {
 type UnreadableFile struct {
 	FileID string   `json:"file_id"`
 	Names  []string `json:"names"`
+	// Trashed says that it is in the trash, under its FileID, and that its name may be another file's by now.
+	Trashed bool `json:"trashed,omitempty"`
 	// Lost says that some of its bytes are on no store for certain, and not merely out of reach.
 	Lost bool `json:"lost"`
 	// Ranges cover all of its bytes that were found unreadable.
@@ -146,7 +148,7 @@ func (n *naming) name(owner *catalog.Owner, x *entry.Extent, fate chunks.Fate) {
 			n.page.Next = last.FileID
 			return
 		}
-		n.page.Files = append(n.page.Files, UnreadableFile{FileID: id, Names: []string{}})
+		n.page.Files = append(n.page.Files, UnreadableFile{FileID: id, Names: []string{}, Trashed: owner.Trashed})
 		last = &n.page.Files[len(n.page.Files)-1]
 		for _, name := range owner.Names {
 			last.Names, n.nameBytes = append(last.Names, strings.Clone(name)), n.nameBytes+len(name)

@@ -61,7 +61,7 @@ func (v *View) owners(q *Audit) *Answer {
 				a.More, a.NextAudit = true, &Audit{File: e.Id}
 				return
 			}
-			last = &Owner{File: e.Id}
+			last = &Owner{File: e.Id, Trashed: e.Trashed != nil}
 			for _, link := range e.Links {
 				last.Names, nameBytes = append(last.Names, strings.Clone(link.Name)), nameBytes+len(link.Name)
 			}

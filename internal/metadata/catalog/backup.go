@@ -39,7 +39,7 @@ func (p *censusPage) hasRoom() bool {
 // count adds a file, and reports false if it is nil, or none that a backup keeps.
 func (p *censusPage) count(e *entry.Entry) bool {
 	p.visited, p.bytes = p.visited+max(len(e.GetLinks()), 1), p.bytes+e.SizeVT()
-	if e == nil || e.ExpiresAt() <= p.summary.Now || entry.IsUpload(e.Links[0].Name) {
+	if e == nil || e.ExpiresAt() <= p.summary.Now || entry.IsUpload(e.Links[0].Name) || e.Trashed != nil {
 		return false
 	}
 	p.answer.Counted = append(p.answer.Counted, &Counted{

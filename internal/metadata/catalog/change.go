@@ -69,7 +69,7 @@ func (s *Shard) change(c *Change) *Result {
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
 		return s.transactions.begin(c, e, link).despite(superseded)
 	}
-	if e.EditPending() && c.editsLayout() {
+	if e.EditPending() && (c.editsLayout() || s.changeTrashes(c, e, link)) {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_EDIT_PENDING).about(e)
 	}
 	if s.exhausted() && s.raisesManyFor(e, c) {
@@ -89,6 +89,8 @@ func (s *Shard) change(c *Change) *Result {
 	if e == nil {
 		e = s.create(c.Target.Name, s.rules.expiryOf(c, c.Target.Name))
 		e.Attributes, e.ExpirySource = c.newAttributes(), c.expirySource()
+	} else if c.replacesContent(e) {
+		s.trash(e, link)
 	}
 	s.noteChange(e, c)
 	offset := s.alter(e, c, times)

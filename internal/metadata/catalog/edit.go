@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -45,6 +46,11 @@ func (l *layoutEditor) beginEdit(e *entry.Entry, source uint64, edit *Edit) {
 	l.advance(e, edit)
 }
 
+// editSource has the extents that a pending edit has yet to put in place.
+func editSource(e *entry.Entry) *entry.Entry {
+	return detached(cmp.Or(e.EditSourceFile, e.Id), *e.EditSource)
+}
+
 func (l *layoutEditor) resumeEdit(e *entry.Entry) { l.advance(e, load[Edit](l.r, editQueue.key(e.Id))) }
 
 // advance works on an edit until it is done, or the log entry's budget is used up.
@@ -65,6 +71,9 @@ func (l *layoutEditor) advance(e *entry.Entry, edit *Edit) {
 		save(l.w, editQueue.key(e.Id), edit)
 		return
 	}
+	if e.EditSourceFile != 0 { // All of that source has moved, so it needs no sweep.
+		l.forgetEdit(e)
+	}
 	l.endEdit(e)
 	readyLastPage(e)
 }
@@ -73,7 +82,7 @@ func (l *layoutEditor) advance(e *entry.Entry, edit *Edit) {
 func (l *layoutEditor) move(e *entry.Entry, m *Move, times *timeindex.Cursor) {
 	// moveCost stands for the pages that are rewritten on both sides, however few extents move.
 	const moveCost = 16
-	source := detached(e.Id, *e.EditSource)
+	source := editSource(e)
 	w := l.chargedWindow(source, m.From, m.To)
 	left, right := w.overhangs()
 	l.pages.rewrite(source, w, slices.Concat(left, right))
@@ -82,6 +91,9 @@ func (l *layoutEditor) move(e *entry.Entry, m *Move, times *timeindex.Cursor) {
 		x.Offset += m.Offset - m.From
 	}
 	entry.Date(moved, times, 0)
+	if source.Id != e.Id {
+		l.holds.backRefs.reassign(moved, e.Id)
+	}
 	l.splice(e, l.chargedWindow(e, m.Offset, end), moved)
 	l.charge(moveCost)
 	m.From, m.Offset = w.to, end
@@ -90,10 +102,14 @@ func (l *layoutEditor) move(e *entry.Entry, m *Move, times *timeindex.Cursor) {
 // endEdit finishes or abandons a pending edit, if there is one. What is left in its source is garbage.
 func (l *layoutEditor) endEdit(e *entry.Entry) {
 	if e.EditPending() {
-		l.drop(e.Id, *e.EditSource)
-		l.w.Delete(editQueue.key(e.Id))
-		e.EditSource = nil
+		l.drop(editSource(e).Id, *e.EditSource)
+		l.forgetEdit(e)
 	}
+}
+
+func (l *layoutEditor) forgetEdit(e *entry.Entry) {
+	l.w.Delete(editQueue.key(e.Id))
+	e.EditSource, e.EditSourceFile = nil, 0
 }
 
 // continueEdit answers EDIT_PENDING as long as there is more to do.

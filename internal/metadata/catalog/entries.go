@@ -106,16 +106,16 @@ func blocked(by *Blocker) *Result { return &Result{Outcome: Outcome_OUTCOME_BLOC
 
 // retire ends one name of a file, and with the last name the file.
 func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
-	s.entries.setLinks(e, linksWithout(e, link))
-	s.noteEnding(link.Origin, s.endingOf(e))
-	if entry.IsUpload(link.Name) {
-		s.parts.endUpload(e)
+	others := linksWithout(e, link)
+	if len(others) == 0 {
+		s.trash(e, link)
 	}
-	home := entry.ShardOfName(link.Name, s.Shards)
-	if home != s.Shard {
-		s.addTombstone(link.Name, changesOf(e)) // Requests come here until the name's shard has been told.
+	s.entries.setLinks(e, others)
+	if e.Trashed != nil {
+		s.leaveTrash(e, link)
+	} else {
+		s.freeName(e, link)
 	}
-	s.notify(home, &Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation, Writes: changesOf(e)}}})
 	if len(e.Links) > 0 {
 		s.entries.put(e.Id, e)
 		return
@@ -127,4 +127,18 @@ func (s *Shard) retire(e *entry.Entry, link *entry.Link) {
 	s.rules.planTransition(e)
 	s.summary.Files--
 	s.entries.put(e.Id, nil)
+}
+
+// freeName tells a name's followers and its shard that its link has ended.
+func (s *Shard) freeName(e *entry.Entry, link *entry.Link) {
+	s.unfreeze(e, link) // A frozen file may expire.
+	s.noteEnding(link.Origin, s.endingOf(e))
+	if entry.IsUpload(link.Name) {
+		s.parts.endUpload(e)
+	}
+	home := entry.ShardOfName(link.Name, s.Shards)
+	if home != s.Shard {
+		s.addTombstone(link.Name, changesOf(e)) // Requests come here until the name's shard has been told.
+	}
+	s.notify(home, &Command{Kind: &Command_Unbind{&Unbind{Name: link.Name, Generation: link.Generation, Writes: changesOf(e)}}})
 }

@@ -54,7 +54,7 @@ func (v *View) find(q *FileQuery) (*Answer, *entry.Entry) {
 	switch {
 	case redirect != nil:
 		return &Answer{Result: redirect}, nil
-	case e == nil:
+	case e == nil, q.Describe && e.Trashed != nil: // Backups leave the trash out.
 		return answered(Outcome_OUTCOME_NOT_FOUND), nil
 	case e.ExpiresAt() <= v.now:
 		// Saying "gone" now would let a leader with a slower clock bring it back.

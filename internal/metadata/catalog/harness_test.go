@@ -88,6 +88,9 @@ func (h *harness) ask(kind isQuery_Kind) *Answer { return h.view().Ask(&Query{Ki
 // file returns a live file and its extents, or nil.
 func (h *harness) file(name string) (*entry.Entry, []*entry.Extent) {
 	v := h.view()
+	if trashed := h.hidden(name); len(trashed) > 0 { // The name of the last deletion begins so.
+		name = trashed[len(trashed)-1].Name
+	}
 	e, _, _ := v.locate(&Target{Name: name})
 	if e == nil {
 		return nil, nil
@@ -130,7 +133,7 @@ func (h *harness) prepare(e *entry.Entry, extents []*entry.Extent, into *Slab) *
 // transact takes a link or a rename that has begun through all its steps.
 func (h *harness) transact(t *Transaction, assembly *Assembly) *Result {
 	pointer := h.do(&Command_Lock{&Lock{Transaction: t.Id, Name: t.Destination}}).Pointer
-	decide := &Decide{Transaction: t.Id, MayReplace: !t.KeepsSource, Displaced: pointer.GetGeneration(), Assembly: assembly, FollowsRules: true}
+	decide := &Decide{Transaction: t.Id, MayReplace: t.MayReplace(), Displaced: pointer.GetGeneration(), Assembly: assembly, FollowsRules: true}
 	if pointer != nil && h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer, FollowsRules: true}}).Outcome == Outcome_OUTCOME_DONE {
 		decide.Replaced = pointer
 	}

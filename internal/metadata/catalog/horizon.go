@@ -56,7 +56,7 @@ func (l *layoutEditor) raiseHolds(e *entry.Entry, before int64) {
 	}
 	l.pages.scanExtents(e, 0, entry.MaxSize, raise)
 	if e.EditPending() {
-		l.pages.scanExtents(detached(e.Id, *e.EditSource), 0, entry.MaxSize, raise)
+		l.pages.scanExtents(editSource(e), 0, entry.MaxSize, raise)
 	}
 }
 

@@ -56,6 +56,11 @@ func TestHoldsCoverTheirFiles(t *testing.T) {
 					copied = copied[1:]
 				}
 			},
+			"trash": func(t *rapid.T) { h.setTrash(names.Draw(t, "bucket"), time.Duration(spans.Draw(t, "kept"))) },
+			"leave the trash": func(t *rapid.T) {
+				verb := rapid.SampledFrom([]Verb{Verb_VERB_RENAME, Verb_VERB_DELETE}).Draw(t, "verb")
+				h.takeFromTrash(verb, names.Draw(t, "name"), rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "to"))
+			},
 			"wait":    func(t *rapid.T) { h.now = h.now.Add(time.Duration(spans.Draw(t, "pause"))) },
 			"sweep":   func(*rapid.T) { h.do(&Command_Sweep{&Sweep{}}) },
 			"restart": func(*rapid.T) { h.restart() },
@@ -105,6 +110,7 @@ func checkInvariants(t rapid.TB, v *View, slabs []*Slab) {
 		}
 		return true
 	})
+	checkTrash(t, v)
 	checkOwners(t, v)
 	queued := len(firstKeys(v.r, v.repacks.start(), repackQueue.end(), MaxPage))
 	if hidden := firstKeys(v.r, repackQueue.key(), v.repacks.start(), 1); len(hidden) > 0 {
@@ -128,7 +134,7 @@ func checkEdit(t rapid.TB, v *View, e *entry.Entry) {
 		t.Fatalf("entry %v has the edit %v", e, edit)
 	}
 	if e.EditPending() {
-		for _, x := range v.extentsIn(detached(e.Id, *e.EditSource), 0, entry.MaxSize) {
+		for _, x := range v.extentsIn(editSource(e), 0, entry.MaxSize) {
 			if until := v.holds.get(x.Chunk.Slab).Until; until < heldUntil(e) {
 				t.Fatalf("horizon %d, hold in the edit's source until %d", e.Horizon, until)
 			}
@@ -138,10 +144,17 @@ func checkEdit(t rapid.TB, v *View, e *entry.Entry) {
 
 // checkOwners holds that each page belongs to exactly one of a file, its pending edit and a dropped layout.
 func checkOwners(t rapid.TB, v *View) {
+	sources := map[[2]uint64]int{}
+	v.scanEntries(0, func(e *entry.Entry) bool {
+		if e.EditPending() {
+			sources[[2]uint64{editSource(e).Id, *e.EditSource}]++
+		}
+		return true
+	})
 	v.r.Scan(pageSpace.key(), pageSpace.end(), func(key, _ []byte) bool {
-		file, layout, owners := number(key, 0), number(key, 1), 0
-		e := v.entries.get(file)
-		for _, owns := range []bool{e != nil && e.Layout == layout, e.EditPending() && *e.EditSource == layout, v.r.Get(droppedQueue.key(file, layout), func([]byte) {})} {
+		file, layout := number(key, 0), number(key, 1)
+		e, owners := v.entries.get(file), sources[[2]uint64{file, layout}]
+		for _, owns := range []bool{e != nil && e.Layout == layout, v.r.Get(droppedQueue.key(file, layout), func([]byte) {})} {
 			if owns {
 				owners++
 			}

@@ -76,6 +76,8 @@ func (l *layoutEditor) splice(e *entry.Entry, w window, laid []*entry.Extent) {
 	left, right := w.overhangs()
 	inside := slices.Concat(left, laid, right)
 	countExtents(e, inside, +1)
+	l.countTrash(e, w.inside, -1)
+	l.countTrash(e, inside, +1)
 	l.pages.rewrite(e, w, inside)
 }
 

@@ -88,8 +88,8 @@ func (t *nameTable) sweepPreviousShards() {
 // free, and a redirect if this shard cannot tell.
 func (s *state) locate(target *Target) (e *entry.Entry, link *entry.Link, redirect *Result) {
 	if pointer := target.GetPointer(); pointer != nil {
-		if e, link, redirect = s.entries.follow(pointer); e == nil && redirect == nil {
-			redirect = ended(Outcome_OUTCOME_RETIRED)
+		if e, link, redirect = s.entries.follow(pointer); e == nil && redirect == nil || inOtherTrash(target, link) {
+			return nil, nil, ended(Outcome_OUTCOME_RETIRED)
 		}
 		return e, link, redirect
 	}

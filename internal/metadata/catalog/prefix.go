@@ -7,16 +7,6 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 )
 
-// publicSettings is all that a shard keeps of the buckets' settings.
-func publicSettings(rules *entry.RuleSet) (kept []*entry.BucketSettings) {
-	for _, settings := range rules.Settings {
-		if len(settings.GetPublicPrefixes().GetItems()) > 0 {
-			kept = append(kept, &entry.BucketSettings{Bucket: settings.Bucket, PublicPrefixes: settings.PublicPrefixes})
-		}
-	}
-	return kept
-}
-
 // isPublic judges a name, or a "bucket/prefix". A gateway may have older settings, but every shard has the new ones once their change is answered.
 func (v *View) isPublic(name string) bool {
 	bucket, prefix, _ := strings.Cut(name, "/")

@@ -1150,10 +1150,12 @@ func (x *Audit) GetWithOwners() bool {
 
 // Owner is a file with some of its extents.
 type Owner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
-	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
-	Extents       []*entry.Extent        `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	File    uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Names   []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	Extents []*entry.Extent        `protobuf:"bytes,3,rep,name=extents,proto3" json:"extents,omitempty"`
+	// It needs protocol.Trash.
+	Trashed       bool `protobuf:"varint,900,opt,name=trashed,proto3" json:"trashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1209,13 @@ func (x *Owner) GetExtents() []*entry.Extent {
 		return x.Extents
 	}
 	return nil
+}
+
+func (x *Owner) GetTrashed() bool {
+	if x != nil {
+		return x.Trashed
+	}
+	return false
 }
 
 type Answer struct {
@@ -1940,11 +1949,12 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
 	"\x05slabs\x18F \x03(\x04R\x05slabs\x12\x1f\n" +
 	"\vwith_owners\x18G \x01(\bR\n" +
-	"withOwners\"a\n" +
+	"withOwners\"|\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
-	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\"\xd4\n" +
+	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12\x19\n" +
+	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xd4\n" +
 	"\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +

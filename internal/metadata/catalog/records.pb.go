@@ -164,6 +164,9 @@ type Summary struct {
 	StripedBytes int64 `protobuf:"varint,17,opt,name=striped_bytes,json=stripedBytes,proto3" json:"striped_bytes,omitempty"`
 	// Cold files that wait in copies for more stores.
 	UnstripedFiles int64 `protobuf:"varint,18,opt,name=unstriped_files,json=unstripedFiles,proto3" json:"unstriped_files,omitempty"`
+	// Those of the files that are in a trash, and what they take on the stores. They need protocol.Trash.
+	TrashFiles int64 `protobuf:"varint,900,opt,name=trash_files,json=trashFiles,proto3" json:"trash_files,omitempty"`
+	TrashBytes int64 `protobuf:"varint,901,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
 	// The last key of the expiry queue that was swept, less its first byte.
 	ExpiriesFrom []byte `protobuf:"bytes,19,opt,name=expiries_from,json=expiriesFrom,proto3" json:"expiries_from,omitempty"`
 	// No file's repack is due before this time.
@@ -358,6 +361,20 @@ func (x *Summary) GetStripedBytes() int64 {
 func (x *Summary) GetUnstripedFiles() int64 {
 	if x != nil {
 		return x.UnstripedFiles
+	}
+	return 0
+}
+
+func (x *Summary) GetTrashFiles() int64 {
+	if x != nil {
+		return x.TrashFiles
+	}
+	return 0
+}
+
+func (x *Summary) GetTrashBytes() int64 {
+	if x != nil {
+		return x.TrashBytes
 	}
 	return 0
 }
@@ -2839,8 +2856,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xd4\n" +
-	"\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\x98\v\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2863,7 +2879,11 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\fleast_roster\x18\x0f \x01(\x04R\vleastRoster\x12#\n" +
 	"\rgarbage_bytes\x18\x10 \x01(\x03R\fgarbageBytes\x12#\n" +
 	"\rstriped_bytes\x18\x11 \x01(\x03R\fstripedBytes\x12'\n" +
-	"\x0funstriped_files\x18\x12 \x01(\x03R\x0eunstripedFiles\x12#\n" +
+	"\x0funstriped_files\x18\x12 \x01(\x03R\x0eunstripedFiles\x12 \n" +
+	"\vtrash_files\x18\x84\a \x01(\x03R\n" +
+	"trashFiles\x12 \n" +
+	"\vtrash_bytes\x18\x85\a \x01(\x03R\n" +
+	"trashBytes\x12#\n" +
 	"\rexpiries_from\x18\x13 \x01(\fR\fexpiriesFrom\x12!\n" +
 	"\frepacks_from\x18\x14 \x01(\x03R\vrepacksFrom\x12\x1b\n" +
 	"\tscrub_end\x18\x15 \x01(\x04R\bscrubEnd\x12!\n" +

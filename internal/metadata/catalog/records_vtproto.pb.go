@@ -45,6 +45,8 @@ func (m *Summary) CloneVT() *Summary {
 	r.GarbageBytes = m.GarbageBytes
 	r.StripedBytes = m.StripedBytes
 	r.UnstripedFiles = m.UnstripedFiles
+	r.TrashFiles = m.TrashFiles
+	r.TrashBytes = m.TrashBytes
 	r.RepacksFrom = m.RepacksFrom
 	r.ScrubEnd = m.ScrubEnd
 	r.RuleChanges = m.RuleChanges
@@ -1013,6 +1015,12 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.TimesKeptFrom != that.TimesKeptFrom {
+		return false
+	}
+	if this.TrashFiles != that.TrashFiles {
+		return false
+	}
+	if this.TrashBytes != that.TrashBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2176,6 +2184,20 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrashBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashBytes))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.TrashFiles != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashFiles))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.TimesKeptFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimesKeptFrom))
@@ -4774,6 +4796,12 @@ func (m *Summary) SizeVT() (n int) {
 	if m.TimesKeptFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimesKeptFrom))
 	}
+	if m.TrashFiles != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashFiles))
+	}
+	if m.TrashBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6545,6 +6573,44 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimesKeptFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashFiles", wireType)
+			}
+			m.TrashFiles = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashFiles |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashBytes", wireType)
+			}
+			m.TrashBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12978,6 +13044,44 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimesKeptFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashFiles", wireType)
+			}
+			m.TrashFiles = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashFiles |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashBytes", wireType)
+			}
+			m.TrashBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

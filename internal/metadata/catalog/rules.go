@@ -76,8 +76,18 @@ func (t *ruleTable) adopt(rules *entry.RuleSet) {
 	}
 	t.queueChanged(rules, before)
 	t.queueChanged(t.current(), rules)
-	t.ruleSet = (&entry.RuleSet{Revision: rules.Revision, Rules: rules.Rules, Settings: publicSettings(rules)}).CloneVT()
+	t.ruleSet = (&entry.RuleSet{Revision: rules.Revision, Rules: rules.Rules, Settings: shardSettings(rules.Settings)}).CloneVT()
 	save(t.w, ruleSetSpace.key(), t.ruleSet)
+}
+
+// shardSettings is all that a shard keeps of the buckets' settings.
+func shardSettings(all []*entry.BucketSettings) (kept []*entry.BucketSettings) {
+	for _, s := range all {
+		if len(s.GetPublicPrefixes().GetItems()) > 0 || s.GetTrashSeconds() > 0 {
+			kept = append(kept, &entry.BucketSettings{Bucket: s.Bucket, PublicPrefixes: s.PublicPrefixes, TrashSeconds: s.TrashSeconds})
+		}
+	}
+	return kept
 }
 
 // giveUp lets any rule set take the place of one revision, and reports whether that is the present one.
@@ -85,7 +95,11 @@ func (t *ruleTable) giveUp(revision uint64) bool {
 	if t.current().GetRevision() != revision {
 		return false
 	}
-	t.ruleSet = &entry.RuleSet{Rules: t.current().GetRules()}
+	settings := shardSettings(t.current().Settings)
+	for _, s := range settings { // Until the next rule set comes, nothing is public, and each trash stays.
+		s.PublicPrefixes = nil
+	}
+	t.ruleSet = &entry.RuleSet{Rules: t.current().GetRules(), Settings: shardSettings(settings)}
 	save(t.w, ruleSetSpace.key(), t.ruleSet)
 	return true
 }

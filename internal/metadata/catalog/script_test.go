@@ -182,7 +182,7 @@ func (s *script) play(verb, subject string, o options) string {
 	case "backlog":
 		return fmt.Sprint(s.view().summary.BacklogFiles)
 	default:
-		return "no such verb"
+		return s.playTrash(verb, subject, o)
 	}
 	return "done"
 }

@@ -77,9 +77,15 @@ func (l *layoutEditor) hasMoreExtents(e *entry.Entry, from, to int64, than int) 
 // detach gives a file a new and empty layout, and returns the old one.
 func (l *layoutEditor) detach(e *entry.Entry) (old uint64) {
 	l.pages.closeAll(e)
-	old, e.Layout, e.LastPageFrom = e.Layout, l.newID(), 0
-	e.Extents, e.Progress.StagedExtents, e.Progress.StagedBytes = 0, 0, 0
+	old, e.Layout = e.Layout, l.newID()
+	clearLayout(e)
 	return old
+}
+
+// clearLayout makes an entry forget extents that now have another owner.
+func clearLayout(e *entry.Entry) {
+	e.LastPage, e.LastPageFrom = nil, 0
+	e.Extents, e.Progress.StagedExtents, e.Progress.StagedBytes = 0, 0, 0
 }
 
 // drop leaves a detached layout to sweeps.

@@ -1,0 +1,62 @@
+package entry
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A file in the trash has one link, with the name that it had. That name is not bound to it. Its own shard binds a hidden
+// one instead, for listings: a mark that no bucket's name has, the name, a zero byte, the time of deletion and the file's id.
+const (
+	// TrashMark begins the hidden names of the files in the trash.
+	TrashMark = "~"
+	// TrashGeneration is the generation of the link. It is no id, so a pointer with it leads to no other file.
+	TrashGeneration = 1 << shardBits
+
+	hexBytes = 16
+)
+
+// TrashName returns a file's hidden name. It has no time if a rename is only about to send the file to the trash.
+func TrashName(name string, deletedAt int64, file uint64) string {
+	return fmt.Sprintf("%s%s\x00%016x%016x", TrashMark, name, deletedAt, file)
+}
+
+// IsTrashName reports whether a name is such a one.
+func IsTrashName(name string) bool { return strings.HasPrefix(name, TrashMark) }
+
+// CutTrashName takes the time and the id off its end.
+func CutTrashName(hidden string) (rest string, deletedAt int64, file uint64) {
+	end := len(hidden) - 2*hexBytes
+	deletedAt, _ = strconv.ParseInt(hidden[end:][:hexBytes], 16, 64) // TrashName wrote both.
+	file, _ = strconv.ParseUint(hidden[end+hexBytes:], 16, 64)
+	return hidden[:end-1], deletedAt, file
+}
+
+// TrashFor returns how long a bucket keeps what is deleted or replaced under a name.
+func (s *RuleSet) TrashFor(name string) time.Duration {
+	return time.Duration(s.SettingsOf(BucketOf(name)).GetTrashSeconds()) * time.Second
+}
+
+// TrashLink returns the link under whose name a file's content goes into the trash, if it is lost through the given one.
+// That is nil if no trash takes it. A guest link does not get round the trash of the file's own bucket.
+func (s *RuleSet) TrashLink(e *Entry, through *Link) *Link {
+	for _, link := range e.Links {
+		if through.Guest && !link.Guest && s.TrashFor(link.Name) > 0 {
+			return link
+		}
+	}
+	if s.TrashFor(through.Name) > 0 {
+		return through
+	}
+	return nil
+}
+
+// limit ends a life with the time in the trash. It may be called on nil.
+func (t *Trashed) limit(expiry int64) int64 {
+	if t == nil {
+		return expiry
+	}
+	return min(expiry, t.Until)
+}
