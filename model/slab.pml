@@ -9,6 +9,9 @@
  * With SILENCES, slab 0 also has a length, and is closed and sealed as in the code:
  * a shard may fail to answer a fence, and the slab then closes without it.
  *
+ * With TRASH, what a delete or a write takes from the file of shard 0 may go to a
+ * second entry, which is swapped, purged or restored in its turn.
+ *
  * Each WITHOUT_ flag takes one rule out, and must give a counterexample.
  */
 
@@ -73,6 +76,13 @@ byte noted;			/* While not 0, renewals do not pass this index. */
 byte reading = NONE;
 bool covered;			/* No lease has expired under the read. */
 
+/* The one file in shard 0's trash. */
+byte trash = NONE;		/* Its slab. */
+byte trashID;			/* Each deletion makes a new entry, which a digest tells from the others. */
+byte trashContent;		/* Which deletion its bytes are from. */
+bool restored;
+
+#define TRASH_INTACT (trash == NONE || HAS(stored, trash) && trashContent == trashID)
 #define INTACT(s) (shard[s].file == NONE || \
 	HAS(stored, shard[s].file) && shard[s].fileEnd <= onStores && shard[s].content == shard[s].version)
 
@@ -83,6 +93,49 @@ inline repoint(s, slab) {
 	:: else
 	fi;
 	shard[s].file = slab; shard[s].fileEnd = 0
+}
+
+/* Goes before the file loses its bytes, in the same entry of the log. */
+inline keepInTrash(s) {
+#ifdef TRASH
+	if
+	:: s == 0 && trash == NONE && shard[0].file != NONE -> trash = shard[0].file; trashID++; trashContent = trashID
+	:: else
+	fi
+#else
+	skip
+#endif
+}
+
+/* A read that began before the deletion may still need the slab that the trash lets go of. */
+inline repointTrash(slab) {
+	shard[0].index = shard[0].index + READERS;
+	if
+#ifndef WITHOUT_WATERMARK_AFTER_PURGE
+	:: READERS && trash != slab -> shard[0].died[trash] = shard[0].index
+#else
+	:: READERS && trash != slab -> shard[0].died[trash] = 0
+#endif
+	:: else
+	fi;
+	trash = slab
+}
+
+proctype SwapInTrash(byte slab; byte digest) {
+	atomic {
+		if
+		:: (shard[0].leased && HAS(shard[0].open, slab) && trash != NONE
+#ifndef WITHOUT_NEW_ID_IN_TRASH
+		   && trashID == digest
+#endif
+		   ) ->
+			repointTrash(slab);
+			shard[0].holds = shard[0].holds | BIT(slab);
+			trashContent = digest
+		:: true
+		fi;
+		slab = 0; digest = 0
+	}
 }
 
 /* A commit under way. The writer may have given up on it long ago. */
@@ -98,6 +151,9 @@ proctype Commit(byte s; byte slab; bool swap; byte digest; byte chunkEnd) {
 		                && shard[s].version == digest
 #endif
 		   )) ->
+#ifdef TRASH
+			if :: !swap -> keepInTrash(s) :: else fi;
+#endif
 			repoint(s, slab);
 			shard[s].holds = shard[s].holds | BIT(slab);
 			shard[s].died[slab] = 0;
@@ -136,6 +192,7 @@ end:	do
 		:: HAS(stored, slab) -> run Commit(0, slab, false, 0, written)
 		:: HAS(stored, slab) -> run Commit(1, slab, false, 0, written)
 		:: HAS(stored, slab) -> run Commit(0, slab, true, shard[0].version, written)
+		:: HAS(stored, slab) && trash != NONE -> run SwapInTrash(slab, trashID)
 		:: else
 		fi
 	}
@@ -205,6 +262,9 @@ inline tend(s, slab) {
 #ifndef WITHOUT_LIVE_BYTES
 	            && shard[s].file != slab
 #endif
+#ifndef WITHOUT_HOLDS_FOR_TRASH
+	            && (s != 0 || trash != slab)
+#endif
 #ifndef WITHOUT_WATERMARK
 	            && (s != 0 || !readLeased || watermark >= shard[s].died[slab])
 #endif
@@ -232,7 +292,13 @@ end:	do
 #endif
 	}
 	/* The file is deleted, or its expiry is committed. */
-	:: d_step { s == 0 && shard[s].file != NONE -> repoint(s, NONE) }
+	:: d_step { s == 0 && shard[s].file != NONE -> keepInTrash(s); repoint(s, NONE) }
+	:: d_step { s == 0 && trash != NONE -> repointTrash(NONE) }	/* A purge, or the end of its time. */
+	:: d_step { s == 0 && trash != NONE && shard[s].file == NONE && !restored ->
+		repoint(s, trash);
+		shard[s].version++; shard[s].content = shard[s].version;
+		trash = NONE; restored = true
+	}
 	:: d_step { s == 0 && readLeased ->	/* The reader's lease expires. */
 		readLeased = false; watermark = 0; pin = NONE; covered = false
 	}
@@ -358,7 +424,7 @@ end:	do
 
 proctype Promises() {
 end:	if
-	:: atomic { !INTACT(0) || !INTACT(1) -> printf("a file has lost its bytes\n"); assert(false) }
+	:: atomic { !INTACT(0) || !INTACT(1) || !TRASH_INTACT -> printf("a file has lost its bytes\n"); assert(false) }
 	:: atomic { reading != NONE && covered && !HAS(stored, reading) ->
 		printf("a covered read has lost its slab\n"); assert(false)
 	}

@@ -19,7 +19,7 @@ func (c *cluster) checkRefusal(route rpc.Route, caller rpc.Caller, refusal *rpc.
 	switch {
 	case refusal.Reason == rpc.Removed:
 		c.record.exercised["check: a removed node refused"]++
-	case refusal.Reason == rpc.Incompatible && c.mayBeUpgraded && caller.Speaks != nextProgram():
+	case refusal.Reason == rpc.Incompatible && c.mayBeUpgraded && caller.Speaks == formerProgram():
 		c.record.exercised["check: an old program refused"]++
 	case route.Name == "store.Read" && caller.Role == string(config.Store):
 		// A store forgets its grants when it restarts.

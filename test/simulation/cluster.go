@@ -34,8 +34,10 @@ type cluster struct {
 	requests uint64
 	// long is set in a run that outlasts the receipts, and lull while its clients take it easy.
 	long, lull bool
-	// mayBeUpgraded is set once the operator has tried to finish an upgrade while every node had the next program.
+	// mayBeUpgraded is set once the operator has tried to finish an upgrade while every node had the new program.
 	mayBeUpgraded bool
+	// gated is set in a run that begins with the former program, and trashing in one whose buckets get a trash.
+	gated, trashing bool
 }
 
 func oneOf[T any](world *sim.World, choices ...T) T { return choices[world.Rand().IntN(len(choices))] }

@@ -32,6 +32,8 @@ type load struct {
 	// leftovers are the names outside the families that may be in use.
 	leftovers []string
 	dated     datedFile
+	// lastWords check and delete what some clients have left.
+	lastWords []func() error
 }
 
 func newLoad(c *cluster, end time.Duration) *load {
@@ -61,6 +63,9 @@ func (l *load) run() {
 	if family := l.families; l.limits.Budget != 0 {
 		l.families++
 		jobs = append(jobs, func() { l.workOnLongFiles(family) })
+	}
+	if l.trashing {
+		jobs = append(jobs, l.useTrash)
 	}
 	task.All(l.director, jobs...)
 	l.over = true
@@ -117,6 +122,9 @@ func (l *load) readAndDeleteAll() error {
 }
 
 func (l *load) deleteLeftovers() (err error) {
+	for _, lastWord := range l.lastWords {
+		err = errors.Join(err, lastWord())
+	}
 	for _, name := range l.leftovers {
 		layout := &operation{kind: kindLayout, request: files.Request{Name: name}}
 		layout.answer = l.retry(layout)

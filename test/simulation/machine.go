@@ -99,6 +99,9 @@ func (m *machine) assemble() (*node.Node, error) {
 	}
 	c.network.Install(m.Address, w.Speaks)
 	c.network.Certify(m.Address, w.Config.Certified())
+	if c.gated {
+		w.Network = gatekeeper{w.Network, c}
+	}
 	if m.Role == config.Gateway || m.Role == config.Repacker {
 		w.Network = stepCounter{w.Network, c.record}
 	}

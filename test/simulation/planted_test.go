@@ -38,10 +38,21 @@ const (
 	lastMoment = `lost in the last moment`
 	// Nor this, which sends one to TestCells.
 	acrossCells = `lost between cells`
+	// Only TestTrash and TestUpgrading can find this.
+	wrongTrash = `the trash (lacks|has too much|keeps|gave back|does not give up)`
 )
 
 func plantedBugs() []plantedBug {
 	return []plantedBug{
+		{"the trash takes a file's extents, but not their holds", lostBytes + `|no file is left|` + wrongTrash, []edit{
+			{"metadata/catalog/trash.go", "clearLayout(from)", ""},
+		}},
+		{"the trash outlasts a file's expiry", wrongTrash, []edit{
+			{"base/entry/trash.go", "min(expiry, t.Until)", "t.Until"},
+		}},
+		{"a listing of the trash does not wait for renames", wrongTrash, []edit{
+			{"metadata/catalog/transaction.go", "s.doom(e, link)", ""},
+		}},
 		{"lifetime rounded down", `does not cover its file`, []edit{
 			{"base/entry/lifetime.go", "later(padded, (unit-padded%unit)%unit)", "max(padded-padded%unit, expiry/Never*Never)"},
 		}},
@@ -147,13 +158,13 @@ func plantedBugs() []plantedBug {
 			{"metadata/meta/rootreceipts.go", "w.Set(key, rpc.Marshal(command.Receipt))", "_ = rpc.Marshal(command.Receipt)"},
 		}},
 		{"what lay between chosen parts kept", `no file is left`, []edit{
-			{"metadata/catalog/edit.go", "l.drop(e.Id, *e.EditSource)", "if !e.Assembled { l.drop(e.Id, *e.EditSource) }"},
+			{"metadata/catalog/edit.go", "l.drop(editSource(e).Id, *e.EditSource)", "if !e.Assembled { l.drop(editSource(e).Id, *e.EditSource) }"},
 		}},
 		{"a layout read in the middle of an edit", wrongAnswer + `|is not its parts`, []edit{
 			{"metadata/catalog/filequery.go", "case e.EditPending():", "case false:"},
 		}},
 		{"a write in the middle of an edit", wrongAnswer, []edit{
-			{"metadata/catalog/change.go", "e.EditPending() && c.editsLayout()", "false"},
+			{"metadata/catalog/change.go", "e.EditPending() && (c.editsLayout() ||", "e.EditPending() && ("},
 		}},
 		{"a file grows long, and its holds stay short", `does not cover its file`, []edit{
 			{"metadata/catalog/horizon.go", "e.PermanentHolds = true\n\t\tl.raiseHolds(e, before)", "e.PermanentHolds, _ = true, before"},
@@ -244,6 +255,9 @@ func plantedOutageBugs() []plantedBug {
 // plantedUpgradeBugs each skip the gate of the cluster's version.
 func plantedUpgradeBugs() []plantedBug {
 	return []plantedBug{
+		{"a bucket gets a trash before the upgrade has finished", `has passed the gate`, []edit{
+			{"gateway/buckets/trash.go", "change == nil || change.TrashSeconds == nil", "true"},
+		}},
 		{"a shard adopts its leader's version, not the cluster's", `gave up on a sound disk: .*too old`, []edit{
 			{"maintenance/upgrade/upgrade.go", "version := client.Roster().ClusterVersion", "var version uint32\nfor _, n := range client.Roster().Nodes { version = max(version, n.NewestVersion) }"},
 		}},
@@ -276,6 +290,8 @@ func TestPlantedBugs(t *testing.T) {
 				test = "TestLastMoment$"
 			} else if strings.Contains(bug.caughtAs, acrossCells) {
 				test = "TestCells$"
+			} else if strings.Contains(bug.caughtAs, wrongTrash) {
+				test = "TestTrash$"
 			} else if i >= len(plantedBugs())+len(plantedOutageBugs()) {
 				test = "TestUpgrading$"
 			} else if i >= len(plantedBugs()) {

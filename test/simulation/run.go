@@ -44,13 +44,27 @@ func RunReshaping(seed uint64, log io.Writer) Result {
 	})
 }
 
-// RunUpgrading is Run with an operator who takes the cluster to the next version, node by node.
+// RunTrashing is Run in buckets with a trash, and with clients who restore and purge.
+func RunTrashing(seed uint64, log io.Writer) Result {
+	return simulate(seed, log, func(c *cluster) error {
+		c.trashing = true
+		return direct(c, endureFaults)
+	})
+}
+
+// RunUpgrading is RunTrashing with an operator who first takes the cluster from the former version to this one, node by node.
 func RunUpgrading(seed uint64, log io.Writer) Result {
-	return run(seed, log, func(n *nemesis) []func() error {
-		u := &upgrader{nemesis: n}
-		n.director.Go(u.run)
-		n.run()
-		return []func() error{u.finished}
+	return simulate(seed, log, func(c *cluster) error {
+		c.gated, c.trashing = true, true
+		for _, m := range c.machines {
+			m.speaks = formerProgram()
+		}
+		return direct(c, func(n *nemesis) []func() error {
+			u := &upgrader{nemesis: n}
+			n.director.Go(u.run)
+			n.run()
+			return []func() error{u.finished}
+		})
 	})
 }
 

@@ -119,9 +119,18 @@ func TestUpgrading(t *testing.T) {
 		count = (count + 4) / 5
 	}
 	ran, exercised := runSeeds(t, count, RunUpgrading)
-	for _, what := range []string{"upgrade: a node put back", "upgrade: refused", "check: an old program refused"} {
+	for _, what := range []string{"upgrade: a node put back", "upgrade: refused", "check: an old program refused", "trash: allowed under faults"} {
 		if ran >= 40 && exercised[what] == 0 {
 			t.Errorf("never exercised: %s", what)
+		}
+	}
+}
+
+func TestTrash(t *testing.T) {
+	ran, exercised := runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunTrashing)
+	for _, what := range []string{"VERB_DELETE", "VERB_PUT", "VERB_TRUNCATE", "VERB_RENAME", "restored", "a mortal file"} {
+		if ran >= 20 && exercised["trash: "+what] == 0 {
+			t.Errorf("never exercised: trash: %s", what)
 		}
 	}
 }

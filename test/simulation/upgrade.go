@@ -14,9 +14,9 @@ import (
 	"fernhill.example/quarry/internal/node"
 )
 
-// nextProgram speaks one version more than this one.
-func nextProgram() protocol.Range {
-	return protocol.Range{Oldest: protocol.Version, Newest: protocol.Version + 1}
+// formerProgram is the release before this program's newest version.
+func formerProgram() protocol.Range {
+	return protocol.Range{Oldest: protocol.Oldest, Newest: protocol.Version - 1}
 }
 
 // upgrader replaces one program after another while the faults go on. It puts some
@@ -30,9 +30,9 @@ type upgrader struct {
 
 func (u *upgrader) run() {
 	for len(u.old()) > 0 {
-		u.install(oneOf(u.world, u.old()...), nextProgram())
-		if m := u.victim(); u.world.Elapsed() < u.end && u.world.Chance(0.15) && m.speaks == nextProgram() {
-			u.install(m, protocol.Spoken())
+		u.install(oneOf(u.world, u.old()...), protocol.Spoken())
+		if m := u.victim(); u.world.Elapsed() < u.end && u.world.Chance(0.15) && m.speaks == protocol.Spoken() {
+			u.install(m, formerProgram())
 			u.record.exercised["upgrade: a node put back"]++
 		}
 		if len(u.old()) > 0 && u.world.Chance(0.3) {
@@ -53,8 +53,8 @@ func (u *upgrader) run() {
 	u.over = true
 }
 
-func (u *upgrader) old() []*machine {
-	return slices.DeleteFunc(slices.Clone(u.machines), func(m *machine) bool { return m.lost || m.speaks == nextProgram() })
+func (c *cluster) old() []*machine {
+	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.lost || m.speaks == protocol.Spoken() })
 }
 
 // install restarts a node with another program, unless a fault keeps it down or frozen for now.
@@ -79,7 +79,7 @@ func (u *upgrader) finishTooEarly() {
 		u.record.exercised["upgrade: refused"]++
 	}
 	for _, m := range u.machines {
-		if m.node != nil && len(u.old()) > 0 && m.node.Meta.Roster().Allows(nextProgram().Newest) {
+		if m.node != nil && len(u.old()) > 0 && m.node.Meta.Roster().Allows(protocol.Version) {
 			u.world.Fail(fmt.Errorf("the version has risen, though %s has the old program", u.old()[0].Name))
 		}
 	}
@@ -90,22 +90,22 @@ func (u *upgrader) raceWithAnOldProgram() {
 	m := u.victim()
 	u.director.Go(func() { _ = u.finish() })
 	u.sleepBetween(0, 10*time.Millisecond)
+	u.install(m, formerProgram())
 	u.install(m, protocol.Spoken())
-	u.install(m, nextProgram())
 }
 
 func (u *upgrader) putBackTooLate() {
 	m := u.victim()
-	u.install(m, protocol.Spoken())
+	u.install(m, formerProgram())
 	u.sleepBetween(0, 10*time.Second)
-	u.install(m, nextProgram())
+	u.install(m, protocol.Spoken())
 }
 
 // removeTheLost takes out the stores that are gone for good, as the refusal advises.
 func (u *upgrader) removeTheLost() {
 	lost := slices.DeleteFunc(u.with(config.Store), func(m *machine) bool { return !m.lost })
 	for _, m := range lost {
-		m.speaks = nextProgram() // So does its successor.
+		m.speaks = protocol.Spoken() // So does its successor.
 	}
 	for _, m := range lost {
 		(&operator{nemesis: u.nemesis}).replace(m)
@@ -117,7 +117,7 @@ func (u *upgrader) finished() error {
 		return fmt.Errorf("the upgrade has still not ended: %w", u.finish())
 	}
 	return u.tell(func(ctx context.Context, g *node.Gateway) error {
-		if v := g.Inspector.Status(ctx).Version; v.Cluster != nextProgram().Newest || v.AdoptingShards+len(v.AdoptingNodes) > 0 {
+		if v := g.Inspector.Status(ctx).Version; v.Cluster != protocol.Version || v.AdoptingShards+len(v.AdoptingNodes) > 0 {
 			return fmt.Errorf("the upgrade has not reached every shard and node: %+v", v)
 		}
 		return nil
