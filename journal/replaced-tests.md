@@ -1241,3 +1241,8 @@ Someone who did not write the three changes has checked them, and accepts them.
 
 `TestBatchesArePacedUnderLoadButNotForALoneWriter` demanded that 50 writers who each wait for their answer be paced. [They no longer are](rows-of-requests.md#the-pace), on purpose.
 The same number of appends now comes at random, at 20,000 a second, against the same limits. Nobody else has checked this yet.
+
+## Upgrades across a real version
+
+`TestPromisesHoldThroughAnUpgrade`, `TestTheGateOfTheClustersVersion` and `TestUpgrading` crossed a made-up next version. They now go from version 8 to 9, the first two from an earlier commit.
+Each keeps its steps and checks, and gains the trash's. Two planted bugs were fitted to changed lines. [The trash's entry](trash.md#what-the-new-tests-got-wrong) has two seeds that failed on the way. Nobody else has read this yet.

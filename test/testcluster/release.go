@@ -9,6 +9,15 @@ import (
 	"testing"
 )
 
+// oldestRolling is the oldest commit from which a cluster must upgrade node by node. It speaks only version 8.
+const oldestRolling = "ca38779072ac6f75c9446b411d817168bd6d6ac3"
+
+// OldestRolling returns the path of that commit's program.
+func OldestRolling(t testing.TB) string {
+	t.Helper()
+	return Release(t, oldestRolling)
+}
+
 // releases has a function for each commit, which builds it once.
 var releases sync.Map
 

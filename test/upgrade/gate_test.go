@@ -37,21 +37,22 @@ func refuseEach(t *testing.T, cluster *testcluster.Cluster, program, complaint s
 
 func TestTheGateOfTheClustersVersion(t *testing.T) {
 	t.Parallel()
-	present, next, far := testcluster.Binary(t), testcluster.NextProgram(t), testcluster.FarProgram(t)
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2})
+	old, present, far := testcluster.OldestRolling(t), testcluster.Binary(t), testcluster.FarProgram(t)
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2, Program: old})
 	file := testcluster.FilePath("kept")
 	cluster.Gateway(0).Do(t, "PUT", file, []byte("kept")).Want(t, http.StatusOK)
 	first := cluster.WaitHealthy(t).Version.Cluster
 	wantOutput(t, cluster, 0, "which is the newest", "upgrade", "finish")
 
 	for _, node := range cluster.Nodes[1:] {
-		node.Install(t, next)
+		node.Install(t, present)
 	}
 	cluster.WaitHealthy(t)
 	last := cluster.Nodes[0]
 	wantOutput(t, cluster, 0, "still need the new program: "+last.Name, "status")
 	wantOutput(t, cluster, 1, "first replace the program of "+last.Name, "upgrade", "finish")
-	last.Install(t, next)
+	last.Install(t, present)
+	cluster.UseProgram(present)
 	refuseEach(t, cluster, far, tooNew)
 	absent := cluster.Node("store-1")
 	absent.Kill(t)
@@ -59,6 +60,13 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 	absent.Restart(t)
 	cluster.WaitHealthy(t)
 	wantOutput(t, cluster, 0, `"quarry upgrade finish" moves there`, "status")
+	wantOutput(t, cluster, 1, `run "quarry upgrade finish"`, "bucket", "settings", "default", "--trash", "1d")
+	wantOutput(t, cluster, 0, "none", "bucket", "settings", "default", "--trash", "none")
+	// Neither has left anything that the old program cannot read.
+	for _, program := range []string{old, present} {
+		cluster.Node("meta-2").Install(t, program)
+		cluster.WaitHealthy(t)
+	}
 
 	wantOutput(t, cluster, 0, "which is the newest", "upgrade", "finish")
 	if version := cluster.Status(t).Version.Cluster; version != first+1 {
@@ -69,17 +77,21 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 			t.Errorf("the metrics of %s lack the version:\n%s", node.Name, metrics)
 		}
 	}
-	refuseEach(t, cluster, present, "this program is too old")
+	wantOutput(t, cluster, 0, "1d", "bucket", "settings", "default", "--trash", "1d")
+	cluster.Gateway(1).Do(t, "DELETE", file, nil).Want(t, http.StatusNoContent)
+	refuseEach(t, cluster, old, "this program is too old")
 	// The folders are marked too, in case an identity goes back.
 	absent.Kill(t)
 	if err := os.Remove(filepath.Join(cluster.Dir, "identity", absent.Name, "roster")); err != nil {
 		t.Fatal(err)
 	}
 	cluster.KillAll(t)
-	absent.WantRefusedBy(t, present, "written by a newer Quarry")
+	absent.WantRefusedBy(t, old, "written by a newer Quarry")
 
-	cluster.UseProgram(next)
 	cluster.Up(t)
+	cluster.WaitHealthy(t)
+	wantOutput(t, cluster, 0, "the trash has 1 file, and purging it would free 12 B", "status")
+	wantOutput(t, cluster, 0, "1 restored", "trash", "restore", "default/kept")
 	if got := cluster.Gateway(0).Do(t, "GET", file, nil).Want(t, http.StatusOK).Body; string(got) != "kept" {
 		t.Errorf("the file holds %q", got)
 	}

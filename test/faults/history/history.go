@@ -24,6 +24,7 @@ type History struct {
 	Shipments    []Shipment
 	ShippedFiles []ShippedFile
 	PeriodReads  []PeriodRead
+	TrashRounds  []TrashRound
 }
 
 // Fault is something done to the cluster at Start and undone by End.
@@ -82,6 +83,7 @@ type Event struct {
 	Shipment    *Shipment    `json:",omitzero"`
 	ShippedFile *ShippedFile `json:",omitzero"`
 	PeriodRead  *PeriodRead  `json:",omitzero"`
+	TrashRound  *TrashRound  `json:",omitzero"`
 }
 
 // Load reads history files and merges them. There can be several, because the
@@ -122,6 +124,8 @@ func (h *History) load(path string) error {
 			h.Audits = append(h.Audits, *event.Audit)
 		case event.Key != nil:
 			h.Keys = append(h.Keys, *event.Key)
+		case event.TrashRound != nil:
+			h.TrashRounds = append(h.TrashRounds, *event.TrashRound)
 		case event.Call != nil:
 			h.Calls = append(h.Calls, *event.Call)
 		case event.Shipment != nil:
