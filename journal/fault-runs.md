@@ -1255,3 +1255,27 @@ For the test's 672 MiB that is up to 2,016, and a disk of 2,048 gives users 1,79
 
 Commit a767ac37 let writes of 64 KiB to 1 MiB wait up to 45 s for room. That passed this test, but a cluster that was really full then refused them later than the Go client waits, and
 `TestAClusterFilledWithStagedBytesCanRepackThem` failed. It was taken back. Stores now [stop reserving room for what has been repacked](a-full-cluster.md#a-burst-counted-three-times).
+
+## The outside check just before the trash
+
+Someone who wrote none of the code ran it once on 5d947685, with the new seed 81712, on a machine with a load of about 190. **Every promise held in all eleven parts.** That commit lacks the trash, and the check does not know of one.
+
+| parts | faults | appends saved | result |
+|---|--:|--:|---|
+| three replicas, five replicas, long faults, disks in turn | 192 | 2,673,171 | none lost, and no file unreadable |
+| six with old meta nodes | | 223,833 | each stopped until the right folders were back, and lost nothing |
+| three stores emptied at once, which is beyond the fault model | | 70,388 | 359 files unreadable, and both the status and `fsck` showed harm |
+
+## A review of the trash
+
+The same reviewer read [the trash](trash.md) just before it became 30f30322, and tried it on real processes. No fault was found.
+
+| tried | result |
+|---|---|
+| 2,200 random operations through both APIs, with multipart uploads, repacks and the cold tier, beside `backup --follow` | the trash matched a model after each, all 286 restores had the right bytes, and the backup equalled the cluster. In the end 712 MB on the stores fell to 642 bytes |
+| a file of 9,000 extents and 20 others in the trash, while all meta nodes were killed, a dead store and two live ones were removed, and slabs were emptied | all came back right |
+| nodes of versions 8 and 9 side by side, one put back | the setting got 409 until the upgrade had finished. Answers were compared, but not the replicas' states |
+| each right, a shared URL, a public prefix, expiry, the mount | as documented |
+| 150 seeds of `TestTrash` and 60 of `TestUpgrading`, from 817000 on, and the model | passed |
+
+A file escapes the trash if it is linked into a bucket without one, and loses that name last. Like a rename there, this needs the `write` right in both buckets.
