@@ -1166,7 +1166,7 @@ A model that wrote neither change reviewed both. No run was repeated or left out
 |---|---|
 | `TestForgetfulMachine`, 120 seeds from 770001, on e34806e4 | none failed. Its stores never go back, so it could not find what follows |
 | a script in which one machine goes back with its meta node and its store, on e34806e4 | **an acknowledged write was lost.** 92defd72 mends that: a bare majority [needs its whole panel](vouching.md) |
-| that script with five replicas, two of whose machines go back, with the fix | **an acknowledged write was lost.** No vouching takes part. It is [open](../docs/known-issues.md#lost-writes) |
+| that script with five replicas, two of whose machines go back, with the fix | **an acknowledged write was lost.** No vouching takes part. It is open |
 | the same 120 seeds with the fix | none failed |
 | `TestSeeds`, `TestGivenUpHistory` and `TestOutages`, 40 seeds each from 880001, on 92defd72 | none failed |
 
