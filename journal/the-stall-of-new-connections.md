@@ -48,3 +48,9 @@ half of them to eight names. Five runs each:
 | the first of these, with a `BriefMutex` for the line's gate | 1,583 to 1,908 |
 
 None was kept. The last shows that a `BriefMutex` suits only short holds. Half of the wait is for the mutex, under which the search takes 60 µs, and half for the heads and bodies of earlier connections.
+
+## A crowd at a brief mutex
+
+Each waiter looked 10,000 times after every sleep of at most 4 ms. For 10,000 waiters that is about twelve cores, and under the race detector far more:
+the tests of `base/rpc` stood for 16 minutes with 10,145 goroutines in `Lock`. Now a spin ends after 5 µs, nobody spins among 64 or more waiters,
+and the longest sleep grows with their number. Those tests then took 32 s. The change was not timed by itself.
