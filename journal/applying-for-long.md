@@ -46,3 +46,19 @@ flushes and compactions 1.0, and the collector 0.4. Most of that waits for memor
 
 If receipts and staged pages never entered Pebble, that would save about 1 µs on a node, by those shares. So it would take the rest too: entries that are changed in place in one flat record beside their name,
 without being decoded. Then every rule about an append would exist twice, which was refused before.
+
+## Batches
+
+**The aim of 300,000 appends a second in batches of 256, with a p99 under 50 ms, was missed.** One run each of d6568664 on 32 cores, with `scripts/bench.sh appends --quick --batch 256 --duration 20s`:
+
+| offered | got through | p50, ms | p99, ms | µs an append: gateway, meta nodes, stores, repacker |
+|---|---|---|---|---|
+| 150,000 of 1 KiB | 148,000 | 30 | 244 | 29, 47, 23, 12 |
+| 200,000 of 256 bytes | 174,000 | 138 | 2,834 | 46, 49, 24, 7 |
+| 300,000 of 256 bytes; the host withheld 7 cores | 82,000 | 3,604 | 4,456 | 86, 74, 40, 9 |
+
+The second run kept up for ten seconds, and then fell ever further behind. Its records were short, so the limit is CPU and not the disk: 300,000 on 22 cores would need about 50 µs, less than half of today's.
+In a profile on three cores, applying was half of the meta nodes' time. Reads, at one for a hundred appends, took about an eighth of theirs and a third of the gateway's, as a hot file's tail has hundreds of staged extents.
+Such a layout is also walked up to three times: as a lookup, as a long query and as a scan. Next: defer it at once by the entry's count of extents, and batch the stores' reads.
+
+A leader's full buffer is now drained at once. It used to wait for its turn among the followers' runs, so that a hot shard's applier could have to drain it itself. That was found by reading, and not timed alone.

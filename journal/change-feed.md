@@ -42,3 +42,19 @@ So an export leaves out those that are older than the caller's version. A repack
 the whole file, which the test found. An export now says at what time of the log it was made. After a recovery old extents prove nothing, because the overwrite that the backup has may be lost.
 
 The fault test's files are too short for this path. It passed twice with all three thresholds set to one byte.
+
+## Speed
+
+`SECONDS_OF_LOAD=55 scripts/backup-bench.sh follow`, three runs of d6c4f33f in the default shape on a quiet machine of 32 cores: 50,000 appends a second to 100,000 files, and none failed.
+Each run had two full rounds, of about 60,000 files and 1 GB in 6 or 7 s.
+
+| | first | second | third |
+|---|---|---|---|
+| longest lag, s | 26 | 26 | 26 |
+| append p99, ms | **80** | 29 | 27 |
+| bytes sent for each byte of text read | 0.20 | 0.20 | 0.20 |
+
+The first run had ten seconds with a p99 of 258 ms, which overlap its second round. The cause is not known. These runs are too short to show that the load settles.
+[The earlier ones](backup.md#speed) were in the production shape, and other changes lie between, so the gain of the feed alone is not known either. The cost without a backup was not measured.
+
+On three busy cores, in one run each, a backup of 200,000 small files fell from 10.5 to 8.3 s, and one that found no change from 2.7 to 0.7 s.
