@@ -25,6 +25,8 @@ const (
 	witnessReportLife = 5 * time.Second
 	// witnessReportPause is the least time between two rounds of questions.
 	witnessReportPause = 250 * time.Millisecond
+	// It grows to outdatedReportPause while they find outdated groups, which may wait hours for the operator.
+	outdatedReportPause = time.Second
 	// AcceptanceLife is how long a replica remembers that the operator accepts a loss.
 	// It is short, so that the acceptance cannot cover a later mistake.
 	AcceptanceLife = 30 * time.Second
@@ -85,13 +87,17 @@ type acceptance struct {
 
 // runWitnessReports asks the witnesses whenever an election waits for them.
 func (h *Host) runWitnessReports(ctx context.Context) {
+	var pause time.Duration
 	for h.rt.Wait(ctx, h.wantWitnessReport, task.Forever) && ctx.Err() == nil {
-		h.askWitnesses(ctx)
+		if len(h.askWitnesses(ctx).Outdated) == 0 {
+			pause = 0
+		}
+		pause = min(pause+witnessReportPause, outdatedReportPause)
 		h.rt.Wait(ctx, h.wantWitnessReport, 0) // Those who came meanwhile get this answer too.
 		for _, g := range h.allGroups() {
 			g.do(g.countVotes)
 		}
-		task.Sleep(ctx, h.rt, witnessReportPause)
+		task.Sleep(ctx, h.rt, pause)
 	}
 }
 
