@@ -29,6 +29,8 @@ type Config struct {
 	Stores  Stores
 	// Find returns a store's address.
 	Find func(store string) (string, error)
+	// IsHardDisk tells the stores that are asked last. It must not block.
+	IsHardDisk func(store string) bool
 	// Key is known to the meta nodes alone.
 	Key []byte
 	// Identity may be nil, and may hold ExcludedStoresFile.

@@ -204,6 +204,7 @@ func (p *Polls) benchFor(quorum witness.Quorum) *bench {
 		}
 		b.line = append(b.line, store)
 	}
+	b.moveToEnd(b.isHardDisk)
 	p.benches = append(slices.DeleteFunc(p.benches, func(b *bench) bool { return len(b.waiting) == 0 }), b)
 	return b
 }
@@ -266,8 +267,16 @@ func (b *bench) takeDecided() (ended []*heldRequest) {
 	return ended
 }
 
-// sendBack moves some stores to the end of the line.
+// sendBack moves some stores behind the others of their class. Hard disks stay at the end of
+// the line, or one that answers just within hedgeAfter would keep a place at the front for good.
 func (b *bench) sendBack(late func(*polledStore) bool) {
+	b.moveToEnd(late)
+	b.moveToEnd(b.isHardDisk)
+}
+
+func (b *bench) isHardDisk(store *polledStore) bool { return b.panels.config.IsHardDisk(store.Name) }
+
+func (b *bench) moveToEnd(late func(*polledStore) bool) {
 	early := func(store *polledStore) bool { return !late(store) }
 	b.line = slices.Concat(slices.DeleteFunc(slices.Clone(b.line), late), slices.DeleteFunc(slices.Clone(b.line), early))
 }

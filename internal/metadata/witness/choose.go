@@ -7,6 +7,8 @@ import (
 
 const (
 	smallestPanel = 3
+	// sturdyPanel outlives any two stores, as a slab does.
+	sturdyPanel = 5
 	// LargestPanel keeps the cost of a change or a read the same in a cluster of any size.
 	LargestPanel = 9
 )
@@ -38,14 +40,14 @@ type Candidate struct {
 // With three racks or more it has a majority without any one of them, even if that leaves stores out.
 // Within that bound it shares as few stores with other cells as it can. Where all else is equal it keeps the current members.
 func Choose(current []string, candidates []Candidate) (members []string) {
-	candidates = sparingHardDisks(candidates)
-	size, mostInRack := dimensions(candidates)
+	size, mostInRack, sparing := dimensions(candidates)
+	lastResort := func(c Candidate) int { return oneIf(c.Fitness > Slow || sparing && c.HardDisk) }
 	left, inRack := slices.Clone(candidates), map[string]int{}
 	newcomer := func(c Candidate) int { return oneIf(!slices.Contains(current, c.Name)) }
 	for len(members) < size && len(left) > 0 {
 		best := slices.MinFunc(left, func(a, b Candidate) int {
-			return cmp.Or(cmp.Compare(a.Fitness, b.Fitness), oneIf(a.HardDisk)-oneIf(b.HardDisk), a.OtherSeats-b.OtherSeats,
-				inRack[a.Rack]-inRack[b.Rack], newcomer(a)-newcomer(b), cmp.Compare(a.Name, b.Name))
+			return cmp.Or(lastResort(a)-lastResort(b), cmp.Compare(a.Fitness, b.Fitness), oneIf(a.HardDisk)-oneIf(b.HardDisk),
+				a.OtherSeats-b.OtherSeats, inRack[a.Rack]-inRack[b.Rack], newcomer(a)-newcomer(b), cmp.Compare(a.Name, b.Name))
 		})
 		members = append(members, best.Name)
 		inRack[best.Rack]++
@@ -69,24 +71,9 @@ func ChooseAnswering(current []string, candidates []Candidate) []string {
 
 // IsSound reports whether a panel outlives as many stores, and a rack, as one from Choose would.
 func IsSound(members []string, candidates []Candidate) bool {
-	size, mostInRack := dimensions(sparingHardDisks(candidates))
+	size, mostInRack, _ := dimensions(candidates)
 	own := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return !slices.Contains(members, c.Name) })
 	return len(members) == min(size, len(candidates)) && seats(usableByRack(own), mostInRack) >= min(size, seats(usableByRack(candidates), mostInRack))
-}
-
-// sparingHardDisks has the hard disks leave, if the other stores make a panel that outlives a rack as well. It may then be a smaller one.
-func sparingHardDisks(candidates []Candidate) []Candidate {
-	quick := usableByRack(slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.HardDisk }))
-	if seats(quick, smallestPanel) < smallestPanel || len(quick) < min(len(usableByRack(candidates)), smallestPanel) {
-		return candidates
-	}
-	candidates = slices.Clone(candidates)
-	for i, c := range candidates {
-		if c.HardDisk {
-			candidates[i].Fitness = max(c.Fitness, Leaving)
-		}
-	}
-	return candidates
 }
 
 func oneIf(holds bool) int {
@@ -97,9 +84,19 @@ func oneIf(holds bool) int {
 }
 
 // dimensions returns how many members a panel is to have, and how many of them may stand in one rack.
-func dimensions(candidates []Candidate) (size, mostInRack int) {
-	racks := usableByRack(candidates)
-	for size = LargestPanel; ; size -= 2 {
+// It spares the hard disks if the other stores outlive a rack as well. They then only fill up a sturdyPanel, whose majority needs none of them.
+func dimensions(candidates []Candidate) (size, mostInRack int, sparing bool) {
+	all, quick := usableByRack(candidates), usableByRack(slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.HardDisk }))
+	largest := LargestPanel
+	if sparing = seats(quick, smallestPanel) >= smallestPanel && len(quick) >= min(len(all), smallestPanel); sparing {
+		largest, _ = fit(quick, LargestPanel)
+	}
+	size, mostInRack = fit(all, max(largest, sturdyPanel))
+	return size, mostInRack, sparing
+}
+
+func fit(racks map[string]int, largest int) (size, mostInRack int) {
+	for size = largest; ; size -= 2 {
 		if mostInRack = size; len(racks) >= 3 {
 			mostInRack = size / 2
 		}

@@ -67,10 +67,10 @@ func TestHardDisksWitnessOnlyWhileTheOthersAreTooFew(t *testing.T) {
 	for _, step := range []struct {
 		last Fitness
 		size int
-	}{{Fit, 3}, {Slow, 3}, {Gone, 9}, {Fit, 3}, {Leaving, 9}} {
+	}{{Fit, 5}, {Slow, 5}, {Gone, 9}, {Fit, 5}, {Leaving, 9}} {
 		stores[11].Fitness, stores[10].OtherSeats = step.last, 4
 		panel = Choose(panel, stores)
-		if len(panel) != step.size || !slices.Contains(panel, "010") || slices.Contains(panel, "011") != (step.size == 3) || !IsSound(panel, stores) {
+		if len(panel) != step.size || !slices.Contains(panel, "010") || slices.Contains(panel, "011") != (step.size == 5) || !IsSound(panel, stores) {
 			t.Errorf("%+v: %v", step, panel)
 		}
 	}

@@ -61,6 +61,10 @@ func TestFullOrLostSSDsCostNoWrite(t *testing.T) {
 		"all full": {fill(true), fill(false)},
 		"one dead": {func(c *rig.Cluster) { c.CutPower("store-2") }, func(c *rig.Cluster) { c.Start("store-2") }},
 		"one hung": {func(c *rig.Cluster) { c.Disks["store-2"].Hung = true }, func(c *rig.Cluster) { c.Disks["store-2"].Hung = false }},
+		"two dead": {
+			func(c *rig.Cluster) { c.CutPower("store-1"); c.CutPower("store-2") },
+			func(c *rig.Cluster) { c.Start("store-1"); c.Start("store-2") },
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			rig.Play(t, mixed, func(c *rig.Cluster) {
