@@ -44,18 +44,20 @@ func New(gateways int, probe Probe) *Balancer {
 
 // Pick returns the gateway for a request, which is in flight there until [Gateway.Done].
 // One that has failed is chosen only if all others have too.
-func (b *Balancer) Pick() *Gateway {
+func (b *Balancer) Pick() *Gateway { return b.pick(b.turn.Add(1)) }
+
+func (b *Balancer) pick(turn uint64) *Gateway {
 	best := b.gateways[0]
 	if len(b.gateways) > 1 {
-		best, _ = b.choose(b.gateways)
+		best, _ = b.choose(b.gateways, turn)
 	}
 	best.inFlight.Add(1)
 	return best
 }
 
 // choose also reports whether it has gone by turns, and not by cost.
-func (b *Balancer) choose(among []*Gateway) (_ *Gateway, byTurns bool) {
-	turn, count := b.turn.Add(1), uint64(len(among))
+func (b *Balancer) choose(among []*Gateway, turn uint64) (_ *Gateway, byTurns bool) {
+	count := uint64(len(among))
 	if turn%uint64(len(b.gateways)) == 0 {
 		b.findUsual()
 	}

@@ -72,13 +72,14 @@ func (b *Balancer) RouteByCell(urls []string, ask AskCells) {
 // the gateways of the name's cell, unless those have failed, or are slower or busier than the others.
 func (b *Balancer) PickFor(name string) *Gateway {
 	b.askForCellsIfDue()
+	turn := b.turn.Add(1) // One for both choices, or a round-robin would skip every other gateway.
 	if cells := b.router.cells.Load(); cells != nil && name != "" {
-		if best := b.chooseInCell(cells.gateways[cells.of(name)]); best != nil {
+		if best := b.chooseInCell(cells.gateways[cells.of(name)], turn); best != nil {
 			best.inFlight.Add(1)
 			return best
 		}
 	}
-	return b.Pick()
+	return b.pick(turn)
 }
 
 // InEachCell splits a batch of writes by cell, keeps the order within each part, and sends the parts side by side.
@@ -107,8 +108,8 @@ func InEachCell[Write any](b *Balancer, batch []Write, nameOf func(Write) string
 }
 
 // chooseInCell returns nil if another gateway would do better.
-func (b *Balancer) chooseInCell(own []*Gateway) *Gateway {
-	best, blind := b.choose(own)
+func (b *Balancer) chooseInCell(own []*Gateway, turn uint64) *Gateway {
+	best, blind := b.choose(own, turn)
 	if health(best.health.Load()) != sound {
 		return nil
 	}

@@ -136,3 +136,20 @@ func TestALargeBatchIsSplitByCellInItsOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedWriteTriesEveryGatewayOnceAllHaveFailed(t *testing.T) {
+	for count := 2; count <= 6; count++ {
+		b, tried := New(count, nil), map[int]bool{}
+		b.router.ordered = b.gateways
+		b.router.cells.Store(b.divide([]int{0, 1}))
+		for _, g := range b.gateways {
+			g.Failed(time.Minute)
+		}
+		for range count {
+			tried[b.PickFor("default/log").Number] = true
+		}
+		if len(tried) != count {
+			t.Errorf("of %d gateways it tried %v", count, tried)
+		}
+	}
+}
