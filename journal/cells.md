@@ -17,7 +17,7 @@ They are a plan in the roster, which the planners of replicas and panels follow.
 | A new cluster | Is founded in a ring as before, and forms its cells in a few seconds | Founding it in cells: old logs are replayed from the founding roster, so that would need a flag in every identity |
 | Who routes? | The client | A gateway that forwards: one more hop and one more request for each append, to save a share of a call |
 | Reads | Go to any gateway | By cell: a client does not see the bytes that a gateway is sending, so one busy file could fill a few links |
-| Hard disks in a panel | Only if the SSDs cannot outlive a rack by themselves | Nine members in any case: each append would wait for hard disks. The price is that of three SSDs, two that fail together stop the metadata |
+| Hard disks in a panel | To fill it up to five, asked last; more only if the SSDs cannot outlive a rack by themselves. Simulated p99: 7.9 ms, and 8.0 on SSDs alone | Nine members in any case: each append would wait for hard disks. Three SSDs alone, as at first: two that failed together stopped the metadata. All three together still do, as they must if they alone can be a quorum |
 
 Replicas copied, of 325 (64 shards and the root group, five replicas, three racks): 86 to form five cells on 25 nodes, 21 for a 26th node, 32 for then draining another,
 50 for five more nodes, and 79 when a drain leaves 29.
@@ -51,6 +51,11 @@ Spin already had a change between disjoint panels. It now also demands a counter
 `TestCells` first took all meta machines back to before a split. In over two minutes of seeds it did not catch a planted bug that changes the panel in one step: the old panel always
 knew of some later commit, and stopped everything. It now cuts the old panel off in the middle of the split, copies the machines at that moment, and later lets the copies reach only that panel.
 That caught each of three planted bugs within 54 seeds.
+
+On real processes, `TestPromisesHoldInCells` took ten meta nodes through eight faults, among them a dead cell, a dead rack, a merge and a split. Its 47,276 operations broke no promise.
+
+Freezing one of two gateways and then killing the other held all writes for 7 to 9 s in 2 runs of 12. A write that left its cell took two turns of the round-robin, so once all
+gateways had failed, its repeats met only every other one. It takes one turn now.
 
 ## Limits that showed
 

@@ -1215,12 +1215,43 @@ The gaps of d7b4895d:
 
 `TestARecoveryDoesNotBringBackAnEndedSalt` revoked an identity, put the meta folders back, and waited for the status to call them an old copy. In 8 of 25 worlds that never came:
 the cluster was healthy, and still had the revocation. That is right for folders that lack only one write, which the marks hold. So the test passed by the luck of its one world.
-It now makes a second change before the folders go back, and reaches its recovery in 40 worlds of 40. Its checks are the same. Nobody else has read this yet.
+It now makes a second change before the folders go back, and reaches its recovery in 40 worlds of 40. Its checks are the same.
+
+Checked by someone else: accepted. A cluster that loses nothing need not stop, and the added key only makes the recovery certain.
 
 ## A group spans the racks of its cell
 
 `TestPlansEndWithGroupsThatOutliveARack` and the simulation's `reshaped` demanded that a group span as many racks as all meta nodes do. With [cells](cells.md) they demand as many
-as its cell has, and three if the cluster has three. `reshaped` also demands that all replicas are in that cell. Below ten meta nodes both ask what they did before. No second reader has checked this yet.
+as its cell has, and three if the cluster has three. `reshaped` also demands that all replicas are in that cell. Below ten meta nodes both ask what they did before.
+
+Checked by someone else: the old demand cannot hold in cells, and the guarantees do not make it. But **the new one is not as strict, and was added to.** With four racks or more, the old one
+implied that no rack has three of five replicas; "three racks" allows 3, 1 and 1. `TestGroupsOutliveAnyOfLopsidedRacksWhileNodesComeAndGo` now demands the promise itself, wherever the
+nodes in service could keep it, also while a cell borrows nodes. The planner passes.
+
+## Two allowances in the tests of cells: accepted
+
+Read by someone who wrote neither. Both stories take most of a group's machines back, where the fault model lets the cluster stop if it says why, loses nothing and answers nothing wrongly.
+So the first versions, which demanded health without an operator, asked for more than is promised.
+
+- `TestACellThatResumesAfterItsShardsHaveLeftAnswersNothingOld` restarts only the stores that the status calls foreign, as it advises, and only after 30 right reads. A store cannot simply believe the
+  next leader that claims its point: the resumed one could reach that index with other entries.
+- `TestCells` runs a recovery only where the former panel knew of nothing later. That does nothing unless some replica reports an objection, and no checker excuses a loss after it.
+  It is looser in one way: a stop in those 15 s for a wrong objection would be recovered from, and not reported.
+
+The reverse story was tried once: a cell goes back to before a shard came to it. Everything stops and the status says why. With the right machines back, and a restart of the stores that it names, nothing is lost.
+
+## e5dfbeb5, the player may cancel a segment: accepted
+
+The test was at fault, by reading: hls.js reports `aborted` when it cancels its own request, which a seek does. A status, a broken connection or a timeout has another name and still fails the test, as does every fatal error.
+
+## The bound of `TestAFoundingDoesNotCostTheSquareOfItsStores`: accepted
+
+Its author loosened it twice before it was committed. Each of 40 stores gets 50 calls, and each of 160 gets 72, where the bound is twice as many. A cost of the square would be four times.
+So the test holds what its name says, but not that the calls to a store are constant: they are not.
+
+## A panel of three SSDs
+
+`TestHardDisksWitnessOnlyWhileTheOthersAreTooFew` expects five members where it expected three, because [the design changed](cells.md). `TestFullOrLostSSDsCostNoWrite` gained the case of two dead SSDs. No second reader has checked this yet.
 ## With the classes of disk, and the release of reserved room
 
 | test | change |

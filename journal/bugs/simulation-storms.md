@@ -184,3 +184,10 @@ Without a plant, 500 seeds of `TestReshaping`, 250 of `TestSeeds` and 80 of `Tes
 Of 400 new seeds of `TestReshaping` with panels, the new check failed two, and was right: while a panel lacked its quorum, each poll of an empty member asked the whole panel again, 200 calls a second for 14 requests.
 A refill that is refused now waits a second. After that all default seeds passed, and none used 80 % of a budget.
 Of 400 more seeds of `TestReshaping` none had a storm, and one used over 80 %. One **FAILED** for another cause: the root group waited for its panel for good, after two stores had been lost.
+
+## While outdated metadata waits
+
+Seed 70028 of `TestLastMoment` on 7db8746a made 90,273 steps, 0.5 % over the cluster's budget. Its window has three starts of all meta nodes, one of all twelve stores, and 19 s in which the metadata was known to be outdated.
+All that time each meta node asked every store four times a second, as it would have until an operator came: 40,000 calls a second for 25 meta nodes and 400 stores.
+That pause now grows to a second while the answers name outdated groups. The stopped cluster makes about 1,400 steps a second, not 1,800. Most of the rest are repeats of requests, and of questions for the roster.
+The seed has another history since, so that it passes proves little, and one of its windows still uses over 80 % of a budget.
