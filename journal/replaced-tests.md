@@ -1277,3 +1277,8 @@ The same number of appends now comes at random, at 20,000 a second, against the 
 
 `TestPromisesHoldThroughAnUpgrade`, `TestTheGateOfTheClustersVersion` and `TestUpgrading` crossed a made-up next version. They now go from version 8 to 9, the first two from an earlier commit.
 Each keeps its steps and checks, and gains the trash's. Two planted bugs were fitted to changed lines. [The trash's entry](trash.md#what-the-new-tests-got-wrong) has two seeds that failed on the way. Nobody else has read this yet.
+
+## A thief that was given no repair
+
+`TestAStoreThatFeignsProgressIsSoonRemoved` failed before its story began: all 20 slabs were repaired, after 66 s, on the two honest stores (5 and 15), and none was sent to the thief.
+That happened in one of 16 simulated worlds, and the trash had moved the test into that one. It now plants 80 slabs, against the same limits, and passes in 24 of 24 worlds.

@@ -53,7 +53,7 @@ func TestAStoreThatFeignsProgressIsSoonRemoved(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
 		ctx, stop := context.WithCancel(context.Background())
 		defer stop()
-		c.PlantSlabs(20, "store-1", "store-2", "store-3")
+		c.PlantSlabs(80, "store-1", "store-2", "store-3") // Enough that chance sends some repair to the thief.
 		var steps uint64
 		keepBeating(ctx, c, "store-6", func(*roster.Node) {}, rpc.Mux{
 			"store.Fetch": func(context.Context, []byte) (rpc.Message, error) {
