@@ -1251,7 +1251,8 @@ So the test holds what its name says, but not that the calls to a store are cons
 
 ## A panel of three SSDs
 
-`TestHardDisksWitnessOnlyWhileTheOthersAreTooFew` expects five members where it expected three, because [the design changed](cells.md). `TestFullOrLostSSDsCostNoWrite` gained the case of two dead SSDs. No second reader has checked this yet.
+`TestHardDisksWitnessOnlyWhileTheOthersAreTooFew` expects five members where it expected three, because [the design changed](cells.md). `TestFullOrLostSSDsCostNoWrite` gained the case of two dead SSDs. [A second reader accepts this](#a-second-reading-of-the-tests-that-changed-with-the-trash).
+
 ## With the classes of disk, and the release of reserved room
 
 | test | change |
@@ -1271,14 +1272,37 @@ Someone who did not write the three changes has checked them, and accepts them.
 ## With the pace that spares writers who wait
 
 `TestBatchesArePacedUnderLoadButNotForALoneWriter` demanded that 50 writers who each wait for their answer be paced. [They no longer are](rows-of-requests.md#the-pace), on purpose.
-The same number of appends now comes at random, at 20,000 a second, against the same limits. Nobody else has checked this yet.
+The same number of appends now comes at random, at 20,000 a second, against the same limits. [A second reader accepts this](#a-second-reading-of-the-tests-that-changed-with-the-trash).
 
 ## Upgrades across a real version
 
 `TestPromisesHoldThroughAnUpgrade`, `TestTheGateOfTheClustersVersion` and `TestUpgrading` crossed a made-up next version. They now go from version 8 to 9, the first two from an earlier commit.
-Each keeps its steps and checks, and gains the trash's. Two planted bugs were fitted to changed lines. [The trash's entry](trash.md#what-the-new-tests-got-wrong) has two seeds that failed on the way. Nobody else has read this yet.
+Each keeps its steps and checks, and gains the trash's. Two planted bugs were fitted to changed lines. [The trash's entry](trash.md#what-the-new-tests-got-wrong) has two seeds that failed on the way. [A second reader accepts this](#a-second-reading-of-the-tests-that-changed-with-the-trash).
 
 ## A thief that was given no repair
 
 `TestAStoreThatFeignsProgressIsSoonRemoved` failed before its story began: all 20 slabs were repaired, after 66 s, on the two honest stores (5 and 15), and none was sent to the thief.
 That happened in one of 16 simulated worlds, and the trash had moved the test into that one. It now plants 80 slabs, against the same limits, and passes in 24 of 24 worlds.
+
+## A second reading of the tests that changed with the trash
+
+Someone who wrote none of them read the changes to existing tests and models from 18509d1f to da98ff6a, but for those of cells, which are judged above. **No fault test has a looser check or limit.**
+
+| test | verdict |
+|---|---|
+| `TestPromisesHoldThroughAnUpgrade` | Stricter: a real old program, two more kills and two more promises. Each step now waits until every gateway serves, so the next restart comes a little later |
+| `TestTheGateOfTheClustersVersion` | Stricter. Version 9 raises the folders' format, so their marks are still tested |
+| `TestUpgrading` | As strict: the same steps, one version lower. No test now runs this program as the older of two, beside a later version's nodes |
+| the gate's checker, after seed 33 | The check was wrong, as the version may rise once no old program is left. **It had a gap:** it saw a proposed command only as bytes, so a new field in the log showed only if some answer repeated it. With those decoded, 40 seeds pass, and the planted bug is caught in its proposal |
+| the two planted bugs that were fitted to new lines | By reading, the same bugs. They run in `TestSeeds`, which has no trash |
+| `TestARecoveryDoesNotBringBackAnEndedSalt` | The test was wrong, and is as strict. It fails if a recovery leaves the salt out |
+| `TestBatchesArePacedUnderLoadButNotForALoneWriter` | As strict about the pace: without one, its batches are 0.26 ms apart and it fails. It passes if writers who wait are paced too, but `TestWritersThatWaitForTheirAnswersAreNotPaced` then fails |
+| `TestAStoreThatFeignsProgressIsSoonRemoved` | The test was wrong: nothing promises the thief a repair. Each repair draws one of four rings. If one of them leads to the thief, 20 repairs all miss it once in 300 worlds, and 80 practically never. Four times the work now has the same limits |
+| `TestReadersOfTheFeedAgreeWithACensus`, e63279da | The test was wrong to read one page. It is stricter now, as it excuses an expired file only in the two cases that the manual names |
+| the panel of three SSDs | As strict under the new design, and the case of two dead SSDs is new |
+
+These were not listed, and have no faults:
+
+- `TestAPeriodLeavesNoAppendOut` went with the code that it tested. `TestWriteTimesOutlastAllChanges` demands the exact bytes of each second, and not a superset, but has six fixed seeds.
+- `TestEachKeyCanDoWhatItMayAndNothingElse` accepts 404 from its two new requests to the trash.
+- `TestNamesAreOnlyEverText` no longer counts the listing's entries, as that has folders now. It still opens every name.
