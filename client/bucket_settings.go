@@ -13,11 +13,17 @@ type BucketSettings struct {
 	IngestKey *string `json:"ingest_key,omitempty"`
 	// PublicPrefixes begin the keys that anyone may read by name, without a token. The prefix ""
 	// is the whole bucket. A list that is empty and not nil removes them all.
+	// They let a player fetch the segments of a stream by plain URLs. There are none by default, as files are private:
+	// name only what all may see. See journal/media.md.
 	PublicPrefixes []string `json:"public_prefixes,omitzero"`
 	// CORSOrigins are the web origins whose pages may use the bucket, such as "https://example.com",
 	// "https://*.example.com" or "*". A list that is empty and not nil removes them all.
+	// There are none by default, so that no foreign page can read the answers. Name the origin of a page that plays or
+	// uploads files. See journal/media.md.
 	CORSOrigins []string `json:"cors_origins,omitzero"`
 	// TrashSeconds is how long files that are deleted or replaced from now on stay in the [Client.Trash]. Zero keeps none.
+	// It lets a mistake be undone. It is off by default because such files keep their space that long, and deleting takes
+	// about a fifth longer. Set it where files cannot be made again. See journal/trash.md.
 	TrashSeconds *int64 `json:"trash_seconds,omitempty"`
 }
 

@@ -46,8 +46,12 @@ go back to. One that is killed loses nothing, and the next goes on where it was.
 	}
 	b.place.addFlags(cmd)
 	flags := cmd.Flags()
+	// --follow keeps the backup within about a minute of the cluster. It is off because the command then never ends, and
+	// its reads compete with appends. Use it for a live archive (journal/backup.md, journal/change-feed.md).
 	flags.BoolVar(&b.follow, "follow", false, "keep running, and outlast any failure of the cluster or of DEST")
 	flags.DurationVar(&b.interval, "interval", 20*time.Second, "with --follow, the time from the start of one round to that of the next")
+	// --full makes a point that needs no earlier bytes. It is off because it reads and stores everything again. Use it in
+	// the two cases of its help (journal/backup.md).
 	flags.BoolVar(&b.full, "full", false, "copy everything again: after damage, or to go on with another cluster")
 	flags.DurationVar(&b.overdue, "overdue-after", 0, "the lag from which the status and the alerts call this backup overdue (default 26h; with --follow, 10m plus the interval)")
 	cmd.AddCommand(a.backupPointsCommand(), a.backupVerifyCommand(), a.backupPruneCommand(), a.backupForgetCommand())

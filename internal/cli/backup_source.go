@@ -24,6 +24,8 @@ type backupPlace struct{ endpoint, keyFile string }
 
 func (p *backupPlace) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&p.endpoint, "s3-endpoint", "", "the S3 service's `URL` (default $AWS_ENDPOINT_URL_S3, then $AWS_ENDPOINT_URL)")
+	// A key hides the backup from whoever can read its place. There is none by default, as a lost key loses the backup.
+	// Give one for a place that others run. Its cost was not measured for journal/backup.md.
 	cmd.Flags().StringVar(&p.keyFile, "key-file", "", "`path` of the secret key, from age-keygen, with which the backup is encrypted")
 }
 

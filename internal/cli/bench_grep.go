@@ -20,6 +20,8 @@ func (b *benchVerbs) searchCommand() *cobra.Command {
 	flags.Var(positive(&s.Files), "files", "logs to search")
 	flags.Var((*byteCount)(&s.Bytes), "size", "of each log")
 	flags.Var(positive(&s.Searches), "searches", "for each pattern, of which the median counts")
+	// --rate shows what searches cost appends, and --copy lets another program search the same logs. They are off because
+	// they take time and local space. Use them to repeat the comparisons of journal/search.md.
 	flags.Var(positive(&s.Beside.Rate), "rate", `then search without a pause beside "bench appends" at this rate`)
 	flags.DurationVar(&s.Beside.Duration, "duration", s.Beside.Duration, "of the appends")
 	flags.StringVar(&s.CopyDir, "copy", "", "also write the logs into this `folder` as .zst files, to compare with another program")

@@ -36,6 +36,8 @@ func (b *benchVerbs) mergeCommand() *cobra.Command {
 	}
 	cmd.Flags().DurationVar(&stretch.From, "from", stretch.From, "where the stretch to judge begins, after the first driver's start")
 	cmd.Flags().DurationVar(&stretch.To, "to", stretch.To, "where it ends")
+	// These three only choose what is judged, and are off so that a report leaves nothing out. Use --together for drivers
+	// that did not start at once, and the others for a run with a fault (journal/large-run.md).
 	cmd.Flags().BoolVar(&stretch.Together, "together", false, "judge only the time in which all drivers offered their load")
 	cmd.Flags().Var((*momentFlag)(&stretch.Before), "before", "judge only what came before a fault at this time")
 	cmd.Flags().Var((*momentFlag)(&stretch.Fault), "fault", "judge how the cluster bore the loss of machines at this time, and their repair")

@@ -158,6 +158,8 @@ func (b *benchVerbs) ballastCommand() *cobra.Command {
 	cmd.Flags().Var(positive(&s.Files), "files", "in the set")
 	cmd.Flags().Var((*byteCount)(&s.Bytes), "size", "of each file")
 	cmd.Flags().Var(positive(&s.Workers), "workers", "files under way at once")
+	// --verify shows that no byte was lost. It is off because a set must be put first. Use it after a fault and its repair
+	// (journal/large-run.md).
 	cmd.Flags().BoolVar(&s.Verify, "verify", false, "read back what a run with the same flags has put")
 	return cmd
 }

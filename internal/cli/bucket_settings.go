@@ -64,6 +64,8 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 		}),
 	}
 	cmd.Flags().StringVar(&ingestKey, "ingest-key", "", "the `template` that names the file of each ingested log record, or default for "+ingest.DefaultTemplate)
+	// These three are off by default: client.BucketSettings says what each gains, and when to set it (journal/media.md,
+	// journal/trash.md).
 	cmd.Flags().StringArrayVar(&prefixes, "public-prefix", nil, "let anyone read the keys that begin with this `prefix`, or with '*' all. Repeat it to give the whole list, or say none")
 	cmd.Flags().StringArrayVar(&origins, "cors-origin", nil, "let the pages of this web `origin` use the bucket, or with '*' of any. Repeat it to give the whole list, or say none")
 	cmd.Flags().StringVar(&trash, "trash", "", "keep what is deleted or replaced from now on for this `duration`, or say none")

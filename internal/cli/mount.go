@@ -51,6 +51,9 @@ of reach, programs wait for five minutes, or for --retry-for, and then get EIO.`
 			return a.withClient(func(c *client.Client) error { return serveMount(cmd, c, args[1], options) })
 		},
 	}
+	// Neither of these gains speed. --read-only guards an archive from programs that should only read it, and is off
+	// because the usual mount takes logs. --allow-other is for a service that runs as another user, and is off because it
+	// lends your key to everyone on the machine. See journal/mount.md.
 	cmd.Flags().BoolVar(&options.ReadOnly, "read-only", false, "refuse all changes")
 	cmd.Flags().BoolVar(&options.AllowOther, "allow-other", false, "let this machine's other users read the files")
 	return cmd

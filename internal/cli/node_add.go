@@ -95,6 +95,8 @@ func describeNewGateway(w io.Writer, added config.Member) {
 func placeFlags(cmd *cobra.Command, spec *config.NodeSpec) {
 	cmd.Flags().StringVar(&spec.Host, "host", "", "the `name` or IP address of the new node's machine")
 	cmd.Flags().StringVar(&spec.Rack, "rack", "", "the new node's failure `domain`")
+	// The class hdd keeps appends off a slow disk: beside six simulated hard disks, three SSDs had the p99 of nine, 8 ms.
+	// It is not the default, as it slows that store's repairs. Give it to each hard disk (journal/hard-disks.md).
 	cmd.Flags().TextVar(&spec.Class, "class", spec.Class, "the `kind` of a new store's disk: ssd or hdd (default: ssd, or that of the store that it replaces)")
 }
 

@@ -128,6 +128,8 @@ is lost for good, --accept-loss removes the store all the same, and at once if i
 			return a.tell(cmd, args[0], "removed")
 		}),
 	}
+	// --accept-loss ends a removal that would wait for ever. It is off because files may lose bytes. Use it once the disk
+	// is surely gone (journal/who-vouches-for-a-folder.md).
 	cmd.Flags().BoolVar(&accepted, "accept-loss", false, "give up the bytes that only this store's disk may have")
 	return cmd
 }

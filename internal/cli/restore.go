@@ -48,6 +48,8 @@ since, one whose name is taken (exit code 4), and one that damage has cost (exit
 	flags.Var((*pastTime)(&r.at), "at", "take the last point that was finished by this `time`: RFC 3339, a date, or how long ago, such as 2h")
 	flags.StringVar(&r.prefix, "prefix", "", "only the names that begin with this `BUCKET/PREFIX`")
 	flags.StringVar(&r.folder, "to", "", "write each file as `FOLDER`/BUCKET/KEY, also if it has expired, and need no cluster")
+	// --overwrite takes files back to the point in place. It is off because what they gained since is lost. Use it after a
+	// mistake has spoilt them (journal/backup.md).
 	flags.BoolVar(&r.overwrite, "overwrite", false, "replace the files that are in the way, and the rules and settings of buckets that are restored whole")
 	return cmd
 }

@@ -70,6 +70,8 @@ func roleCommand(role config.Role, short string) *cobra.Command {
 	cmd.Flags().StringVar(&identityDir, "identity", "", "the node's identity `folder`, from \"quarry init\"")
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's data `folder`")
 	if role == config.Gateway {
+		// With it, clients need not know the cluster's CA. It is unset by default, as only the operator can get such a
+		// certificate. Set it for browsers and players (journal/media.md).
 		cmd.Flags().StringVar(&certificate, "tls-cert", "", "serve HTTPS with your own certificate and its chain, from this PEM `file`, which is read again when it changes")
 		cmd.Flags().StringVar(&key, "tls-key", "", "the PEM `file` with that certificate's key")
 		cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")

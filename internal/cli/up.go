@@ -62,6 +62,8 @@ On a folder that was used before, the same cluster comes back.`,
 	shape.StringVar(&options.Listen, "listen", "127.0.0.1:7400", "the first gateway's `address`; all other ports lie just above it")
 	shape.IntVar(&options.Meta, "meta", 3, "meta nodes")
 	shape.IntVar(&options.Stores, "store", 4, "stores, at least 3")
+	// None by default, as all these stores share one disk. Use it to try the classes: placeFlags says what they gain
+	// (journal/hard-disks.md).
 	shape.IntVar(&options.HardDisks, "hard-disks", 0, "how many of the stores have the class hdd")
 	shape.IntVar(&options.Gateways, "gateways", 1, "gateways")
 	shape.IntVar(&options.Repackers, "repackers", 1, "repackers")
