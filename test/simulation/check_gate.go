@@ -10,6 +10,9 @@ import (
 
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // firstNewField is where the numbers of the newest version's fields begin.
@@ -36,6 +39,9 @@ func (g gatekeeper) check(route rpc.Route, sent rpc.Message) {
 	if !ok || g.cluster.mayBeUpgraded || len(g.cluster.old()) == 0 {
 		return
 	}
+	if proposal, ok := sent.(*meta.ProposeRequest); ok {
+		g.checkCommand(route, proposal)
+	}
 	if err := protorange.Range(message.ProtoReflect(), func(values protopath.Values) error {
 		if field := values.Path.Index(-1).FieldDescriptor(); field != nil && field.Number() >= firstNewField {
 			return fmt.Errorf("%s has passed the gate: it is in %s before the upgrade has finished", field.FullName(), route.Name)
@@ -44,4 +50,16 @@ func (g gatekeeper) check(route rpc.Route, sent rpc.Message) {
 	}); err != nil {
 		g.cluster.world.Fail(err)
 	}
+}
+
+// checkCommand looks into what is meant for the log, which a proposal carries as bytes.
+func (g gatekeeper) checkCommand(route rpc.Route, proposal *meta.ProposeRequest) {
+	var command rpc.Message = &catalog.Batch{}
+	if proposal.Group == roster.RootGroup {
+		command = &roster.Command{}
+	}
+	if err := command.UnmarshalVTUnsafe(proposal.Command); err != nil {
+		g.cluster.world.Fail(err)
+	}
+	g.check(route, command)
 }
