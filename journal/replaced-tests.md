@@ -1306,3 +1306,9 @@ These were not listed, and have no faults:
 - `TestAPeriodLeavesNoAppendOut` went with the code that it tested. `TestWriteTimesOutlastAllChanges` demands the exact bytes of each second, and not a superset, but has six fixed seeds.
 - `TestEachKeyCanDoWhatItMayAndNothingElse` accepts 404 from its two new requests to the trash.
 - `TestNamesAreOnlyEverText` no longer counts the listing's entries, as that has folders now. It still opens every name.
+
+## The loss of most of a panel lasts until the recovery
+
+Seed 13 of `TestUpgrading` failed on a4845b95: "no fault excuses" a change of rules that took 124 s. Two of a panel's three stores had been lost for good within 13 s, so that shard
+rightly waited for `quarry recover`, which the simulated operator runs two minutes after the faults. The checker of promptness had taken the fault for over. It now counts the time from the last loss
+to that recovery as disturbed, and only if the simulation's own count finds that no majority of a panel can return. No draw or other check changed, so the history is the same. No second reader has checked this yet.

@@ -139,7 +139,7 @@ func (n *nemesis) loseStore() bool {
 	return len(left) > placement.Copies && n.withStoreLoss(func(m *machine) {
 		n.note("%s is lost for good", m.Name)
 		m.replace(newStorage(n.world))
-		m.lost = true
+		m.lost, n.lastStoreLoss = true, n.world.Elapsed()
 	})
 }
 

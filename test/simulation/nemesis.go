@@ -23,6 +23,8 @@ type nemesis struct {
 	// cuts holds what each fault is cutting now.
 	cuts     []*[]direction
 	triggers []*trigger
+	// lastStoreLoss is when a store was last lost for good.
+	lastStoreLoss time.Duration
 }
 
 // fault inflicts something, and undoes it before it returns. It reports false

@@ -181,6 +181,9 @@ func (o *operator) recoverIfMostOfAPanelIsLost() {
 			return nil
 		}
 		o.record.exercised["check: most of a panel lost"]++
+		if o.lastStoreLoss > 0 { // That fault has lasted until now.
+			o.record.disturbances = append(o.record.disturbances, &disturbance{during: interval{o.lastStoreLoss, o.world.Elapsed()}})
+		}
 		return g.Operator().AcceptLoss(ctx)
 	})
 }
