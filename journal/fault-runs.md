@@ -1279,3 +1279,23 @@ The same reviewer read [the trash](trash.md) just before it became 30f30322, and
 | 150 seeds of `TestTrash` and 60 of `TestUpgrading`, from 817000 on, and the model | passed |
 
 A file escapes the trash if it is linked into a bucket without one, and loses that name last. Like a rename there, this needs the `write` right in both buckets.
+
+## The outside check with the trash in the program
+
+Someone who wrote none of the product's code ran it once on 82c908ce, with the new seed 174791, on twelve cores beside CI, at a load of 150 to 240. **Every promise held in all eleven parts.**
+The check sets no trash, reads nothing by time, and has neither cells nor hard disks.
+
+| parts | faults | appends saved | result |
+|---|--:|--:|---|
+| three replicas, five replicas, long faults, disks in turn | 218 | 4,295,777 | none lost, and no file unreadable |
+| six with old meta nodes | | 213,656 | each stopped until the right folders were back, and lost nothing |
+| three stores emptied at once, which is beyond the fault model | | 68,318 | 11 files unreadable, and both the status and `fsck` showed harm |
+
+## A hunt for tests that fail by chance
+
+On 4455ed40 it found none. The simulation's seeds are fixed, so only other tests can differ from run to run of one commit.
+
+- Each property test outside `test/lifecycle` ran for up to 45 s, or 4 minutes for five of the catalog's and placement's. That gave 447 to 300,000 cases each, where CI draws 100.
+  Two outlasted that deadline, and passed with 500 and 2,000 cases.
+- `TestStoreAgreesWithAMap` fails at its 65,537th case, where its own prefix of two bytes comes round again. CI never gets there.
+- The tests added to `internal` and `client` since 18509d1f passed eight times each. Those in `test` were not repeated.
