@@ -388,3 +388,10 @@ stalled in the ten seconds before, the others wait longer for it, up to 1.5 s. A
 costs 1.5 s (`TestALeaderThatFallsSilentPausesWritesBriefly`).
 
 The runs also predate [the panel](../docs/guarantees.md#the-panel). A member that falls silent delays one round of requests by 10 ms, and a rack by up to 50 ms.
+
+## A backup before the change feed
+
+One that found no change in 200,000 files checked 49,000 to 66,000 a second.
+`scripts/backup-bench.sh follow` ran twice, for 55 s of 50,000 appends a second to 100,000 files, with `UP_FLAGS='--meta 5 --replicas 5 --shards 64 --gateways 4'`. The longest lag was 42 and 57 s.
+The backup sent 0.20 bytes for each byte of text that it read, of which its indexes were 0.006. **That load is not settled,** and the backup makes it worse: the appends' p99 was 102 ms
+in one run of 40 s without it, and 334 and 864 ms with it, when 0.14 and 0.21 % of them failed.

@@ -40,3 +40,12 @@ At 120,000 a second the gateway took 10 cores, the meta nodes 5.1, the stores 2.
 1. Write fewer bytes: compress a whole batch, which needs extents that share a chunk. One record of 1 KiB compresses badly by itself.
 2. After the disk's stall, reads piled up in the gateway to 1.3 GB of live memory, and it stayed behind when fsyncs were quick again. Find out why.
 3. A gateway allocates 5 kB an append. At 70,000 a second, about every third second had a p99 of 45 ms and the others of 25, which fits its collections.
+
+## Five minutes
+
+[The performance page](../docs/performance.md#settled-appends-a-second) has the runs. Those of five minutes, and those at 5,000 a second, were of 4455ed40. The pairs at 50,000, the kill, the production shape at 35,000 and ingest were of 3cfb18c7.
+The plan was to begin at 60,000 and go down by 10,000 after a failure. The first run failed while the host withheld four cores, so 60,000 has not been tried on a quiet host. Its p99 by ten seconds went from 36 ms to 2 s at second 30,
+stood at 10 s from second 80 to 170, and was 64 ms at second 200. No answer was wrong.
+
+At 50,000, an append cost 185 µs over 45 s and 261 over five minutes: the meta nodes 110, the gateway 88, the stores 41 and the repacker 22. [Commit b6c3093](earlier-figures.md#appends-a-second), which had no panels,
+took 194 µs at 72,000 and settled there twice in three runs. So what the panels cost has not been won back, and the meta nodes (65 µs then) and the stores (22) are where to look.
