@@ -21,3 +21,5 @@ The first whole run shared its 32 cores with other work, and got about a third o
 
 **The aim of 15 minutes is missed.** With all but the memory test overlapping, a run took 19 minutes, but the load reached 290, a drill saw no append for 12 s, and tests
 failed for that. So the race detector and the floods now run alone, and a run takes 23 minutes. The longest stages are the fault tests (8 minutes) and the race detector (8).
+
+With the mount, the trash, cells and the package, a run of 82c908ce passed in 25 minutes. The outside check shared the machine for the first six.

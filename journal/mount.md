@@ -32,3 +32,6 @@ On s3fs and `rclone mount`, a `>>` of two bytes uploaded the whole file, and era
 | `ls -l` of 10,000 files, s | 0.2 | |
 
 Each request waits for its last chunk and its commit before the next begins. Sending the next one's body meanwhile, and holding back only its last byte, was not tried.
+
+On the idle machine, small appends were slower than on the busy one: 8,600 to 13,000 a second. Each is a round trip through the kernel and waits for no request, so
+the time probably goes into waking idle cores. That was not profiled.
