@@ -51,7 +51,7 @@ Seen, and left:
   and a busy machine. Its shard waits meanwhile.
 - Each extent of a compressed chunk carries the chunk's table of blocks, up to about 500 bytes. So by estimate sixteen full windows
   are 35 MB, not the few that the repacker expects. That takes sixteen files of 32 GiB, due in one shard at once.
-- A file that is left with one name belongs to that name's bucket, as [api.md](../docs/api.md#keys) says. So whoever once had
+- A file that is left with one name belongs to that name's bucket, as [api.md](../docs/api/access.md#keys) says. So whoever once had
   the right to link a log into another bucket has left that bucket's keys all that the log holds when its owner deletes it.
 
 ### What more seeds found

@@ -387,7 +387,7 @@ freezes or is cut off for under a second (`TestAFrozenLeaderPausesWritesForLessT
 stalled in the ten seconds before, the others wait longer for it, up to 1.5 s. A leader that cannot hear its peers also
 costs 1.5 s (`TestALeaderThatFallsSilentPausesWritesBriefly`).
 
-The runs also predate [the panel](../docs/guarantees.md#the-panel). A member that falls silent delays one round of requests by 10 ms, and a rack by up to 50 ms.
+The runs also predate [the panel](../docs/availability.md#the-panel). A member that falls silent delays one round of requests by 10 ms, and a rack by up to 50 ms.
 
 ## A backup before the change feed
 

@@ -1313,5 +1313,5 @@ Seed 13 of `TestUpgrading` failed on a4845b95: "no fault excuses" a change of ru
 rightly waited for `quarry recover`, which the simulated operator runs two minutes after the faults. The checker of promptness had taken the fault for over. It now counts the time from the last loss
 to that recovery as disturbed, and only if the simulation's own count finds that no majority of a panel can return. No draw or other check changed, so the history is the same.
 
-A second reader replayed the seed, and accepts this. The stores go at 16.0 and 29.0 s, within the 25 s in which a panel replaces a member, and [the shard must then wait](../docs/guarantees.md#the-panel).
+A second reader replayed the seed, and accepts this. The stores go at 16.0 and 29.0 s, within the 25 s in which a panel replaces a member, and [the shard must then wait](../docs/availability.md#the-panel).
 The allowance is a little wider than its reason. Like any fault it excuses delays in all shards, and lets the cluster's time lag by two network delays. It excuses no lost or misordered write, and no read that loses its data.

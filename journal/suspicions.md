@@ -135,7 +135,7 @@ and [frozen-witness-keeps-a-frozen-gateway](bugs/frozen-witness-keeps-a-frozen-g
 - A rename that its shard's outage has caught blocks names in running shards. Real, and [open](bugs/caught-rename-blocks-its-destination.md).
 - A head that is cut within three bytes is dated by its rest. Real, and [fixed](bugs/cut-head-is-dated-by-its-rest.md).
 - An acknowledged `?expiry` just after `ffmpeg -http_persistent 1` has exited is reset by puts that were still in the client's socket. True, and no broken promise: they reach the gateway's machine after it,
-  and a put starts the expiry anew. [The API](../docs/api.md#late-requests) says that a request which is held back whole cannot be told from a new one.
+  and a put starts the expiry anew. [The API](../docs/api/order.md#late-requests) says that a request which is held back whole cannot be told from a new one.
 - An upload in parts may go wrong across `quarry recover`. Not in the simulation: a completion that names a lost or replaced part is refused, and succeeds once that is sent again (`TestAnUploadIsNotCompletedWithPartsThatARecoveryTookBack`).
   Not run: parts whose bytes were freed since the backup, and a recovery of only some shards. By reading, an upload then fares as any other file does.
 

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// GatewayMemoryBound and OtherMemoryBound are what docs/guarantees.md states for a node under attack.
+	// GatewayMemoryBound and OtherMemoryBound are what docs/limits.md states for a node under attack.
 	GatewayMemoryBound = 2 << 30
 	OtherMemoryBound   = 1 << 30
 

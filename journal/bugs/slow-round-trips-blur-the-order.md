@@ -3,7 +3,7 @@
 **Found by** a review of the fix of [set-back-clocks-admit-late-requests](set-back-clocks-admit-late-requests.md).
 
 **How it showed.** In 17 of about 2,400 random rounds of [a review](set-back-clocks-admit-late-requests.md), a put whose sender had left undid one that had come 30 to 150 ms after it. Every clock was right, and messages
-were delayed by up to 100 or 500 ms. [The API](../../docs/api.md#late-requests) counts only requests within some tens of milliseconds as simultaneous.
+were delayed by up to 100 or 500 ms. [The API](../../docs/api/order.md#late-requests) counts only requests within some tens of milliseconds as simultaneous.
 
 It needs no restart and no second gateway. With 150 ms each way, and the abandoned put held up until the later one had been **acknowledged**, the file went back:
 

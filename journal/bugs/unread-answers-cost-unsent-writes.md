@@ -26,7 +26,7 @@ for a client that leaves its first answer unread. It does not cover one that rea
 save that client. But each client that pipelines and reads would then stall for a quarter to half a second in each round, and could no longer avoid the wait that follows.
 
 That was tried, and not kept. The client that reads its first answer kept all 1,000 files in two runs. The one that leaves it unread kept 960 and 970, so the marked test still failed.
-`TestAClientThatHasWaitedForAnAnswerIsNeverKeptWaitingAgain` failed too. And clients that had waited for their first answer, as [the API](../../docs/api.md#clients-that-do-not-wait) advises, fared like this with writes of 1 ms:
+`TestAClientThatHasWaitedForAnAnswerIsNeverKeptWaitingAgain` failed too. And clients that had waited for their first answer, as [the API](../../docs/api/order.md#clients-that-do-not-wait) advises, fared like this with writes of 1 ms:
 
 | writes under way | answers in 3 s | with all answers held |
 |---|---|---|

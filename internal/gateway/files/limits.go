@@ -21,7 +21,7 @@ const (
 
 // setLimits is the gateway's admission control. Access keys share each limit fairly, which the
 // queues behind them cannot do: those serve in order of arrival. Each kind of request has limits
-// of its own, so that none can starve another. docs/guarantees.md lists them for operators.
+// of its own, so that none can starve another. docs/limits.md lists them for operators.
 func (s *Service) setLimits() {
 	limit := func(capacity int64, wait time.Duration) *flow.Limit {
 		return flow.NewLimit(s.rt, flow.Config{Capacity: capacity, Queue: mostWaiting, Wait: wait})
