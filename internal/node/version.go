@@ -57,9 +57,6 @@ func (n *Node) adoptVersion() error {
 
 // raiseFormats marks a node's directory, and the folders in it, with the format of a version.
 func raiseFormats(w World, path string, version uint32) error {
-	if formatOf(version) <= w.format {
-		return nil
-	}
 	paths := []string{path}
 	for _, part := range parts {
 		if part.role == w.Config.Role {

@@ -62,7 +62,12 @@ func Claim(dir Dir, target int, kind, clusterID, nodeName string, migrations ...
 		if err := dir.Sync(); err != nil {
 			return err
 		}
-		return migrate(dir, found, max(target, found.Version), migrations)
+		target = max(target, found.Version)
+		err := migrate(dir, found, target, migrations)
+		if IsFull(err) && lacksOnlyItsMark(found, target, migrations) {
+			return nil // A full node must start, as only it can make room.
+		}
+		return err
 	}
 }
 

@@ -3,7 +3,11 @@ package disk
 import (
 	"cmp"
 	"fmt"
+	"slices"
 )
+
+// firstVersionedFormat is the earliest whose programs keep out of a cluster of a later version, whatever its directories say.
+const firstVersionedFormat = 12
 
 // A Migration converts the files of one kind of directory from the format before To.
 type Migration struct {
@@ -23,6 +27,14 @@ func Raise(dir Dir, target int) error {
 	}
 	mark.Version, mark.MigratingFrom = target, cmp.Or(mark.MigratingFrom, mark.Version)
 	return writeFormat(dir, mark)
+}
+
+// lacksOnlyItsMark reports whether a directory can be used in the target format as it is.
+func lacksOnlyItsMark(mark format, target int, migrations []Migration) bool {
+	from := cmp.Or(mark.MigratingFrom, mark.Version)
+	return from >= firstVersionedFormat && !slices.ContainsFunc(migrations, func(m Migration) bool {
+		return m.Kind == mark.Kind && from < m.To && m.To <= target
+	})
 }
 
 // migrate raises the version first, so that no older program opens a directory that is half converted.

@@ -140,3 +140,21 @@ func TestAMigrationThatFindsTheDiskFullGoesOnAtTheNextStart(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullDirectoryOpensIfNothingInItIsToBeConverted(t *testing.T) {
+	for _, raisedTo := range []int{12, 13} {
+		withOldDisk(t, 1, func(_ *sim.World, director *sim.Process, device *sim.Disk) {
+			dir := device.Mount(director)
+			if err := errors.Join(disk.ClaimWhole(dir, 12, "slabs", "c", "n"), disk.Raise(dir, raisedTo)); err != nil {
+				t.Error(err)
+			}
+			device.Full = true
+			if err := disk.ClaimWhole(dir, 13, "slabs", "c", "n", conversion(12)); err != nil {
+				t.Errorf("marked with format %d, it does not open: %v", raisedTo, err)
+			}
+			if err := disk.ClaimWhole(dir, 13, "slabs", "c", "n", conversion(13)); !errors.Is(err, syscall.ENOSPC) {
+				t.Errorf("marked with format %d, it gives %v though a conversion is due", raisedTo, err)
+			}
+		})
+	}
+}

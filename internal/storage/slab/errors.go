@@ -3,7 +3,6 @@ package slab
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"fernhill.example/quarry/internal/base/disk"
 )
@@ -19,7 +18,7 @@ var (
 
 // writeError marks the errors that mean a full disk.
 func writeError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if disk.IsFull(err) {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err

@@ -3,7 +3,6 @@ package slab
 import (
 	"context"
 	"errors"
-	"syscall"
 	"time"
 
 	"fernhill.example/quarry/internal/base/disk"
@@ -40,7 +39,7 @@ func (e *Engine) Probe(ctx context.Context, rt task.Runtime) {
 			return
 		}
 		unusable := err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, ErrFailed) && !disk.IsShortage(err)
-		e.cramped.Store((errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && e.hasRoom(SpaceNormal) == nil)
+		e.cramped.Store(disk.IsFull(err) && e.hasRoom(SpaceNormal) == nil)
 		wasUnusable, wasStalled := e.unusable.Swap(unusable), e.stalled.Swap(false)
 		if unusable && !wasUnusable {
 			e.logger.Error("the disk cannot be used, so its copies will be replaced unless it recovers", "error", err)
