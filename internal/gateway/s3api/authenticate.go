@@ -45,15 +45,17 @@ func (x *exchange) identify() error {
 
 // authenticate finds out who signed the request, if anyone has. Afterwards a presigned one looks like any other.
 func (x *exchange) authenticate() (err error) {
+	verify := (*exchange).verifyV4
 	switch presigned := x.query.Has("X-Amz-Algorithm") || x.query.Has("X-Amz-Credential"); {
-	case presigned && x.has("Authorization"):
+	case (presigned || x.query.Has("AWSAccessKeyId")) && x.has("Authorization"):
 		return invalidArgument("sign either the URL or the headers, not both")
 	case presigned:
 		x.signature, err = x.signatureInQuery()
 	case x.has("Authorization"):
 		x.signature, err = x.signatureInHeaders()
 	case x.query.Has("AWSAccessKeyId"):
-		return errOldSignature
+		verify = (*exchange).verifyV2
+		x.signature, err = x.signatureV2()
 	case x.r.Method == http.MethodOptions:
 		return badRequest("BadRequest", "a preflight needs a bucket, an Origin and an Access-Control-Request-Method")
 	case strings.HasPrefix(x.header("Content-Type"), "multipart/form-data"):
@@ -67,7 +69,11 @@ func (x *exchange) authenticate() (err error) {
 	if x.caller, err = x.Keys.ByAccessKey(httpserver.UntilClosed(x.r), x.signature.accessKey); err != nil {
 		return err
 	}
-	if err := x.signature.verify(x.r, x.query, x.caller.Secret(), x.signingKeys); err != nil {
+	return verify(x, x.caller.Secret())
+}
+
+func (x *exchange) verifyV4(secret string) error {
+	if err := x.signature.verify(x.r, x.query, secret, x.signingKeys); err != nil {
 		return err
 	}
 	if err := x.checkAllSigned(); err != nil {
@@ -77,7 +83,10 @@ func (x *exchange) authenticate() (err error) {
 	return nil
 }
 
-var errOldSignature = notImplemented("any signature but %s", signatureAlgorithm)
+var (
+	errOldSignature = notImplemented("any signature but Version 4 (%s), except Version 2 in the presigned URL of an object", signatureAlgorithm)
+	errExpiredURL   = accessDenied("Request has expired")
+)
 
 func (x *exchange) signatureInHeaders() (*signature, error) {
 	const code = "AuthorizationHeaderMalformed"
@@ -119,7 +128,7 @@ func (x *exchange) signatureInQuery() (*signature, error) {
 	case x.query.Get("X-Amz-Algorithm") != signatureAlgorithm || dateErr != nil || lifeErr != nil || seconds > int64(longestPresigned/time.Second):
 		return nil, badRequest(code, "a presigned URL needs X-Amz-Algorithm=%s, X-Amz-Date, and X-Amz-Expires of up to a week", signatureAlgorithm)
 	case time.Since(signed) > life: // Clients know these two from any other denial only by S3's own words.
-		return nil, withFields(accessDenied("Request has expired"),
+		return nil, withFields(errExpiredURL,
 			"X-Amz-Expires", seconds, "Expires", signed.Add(life).Format(time.RFC3339), "ServerTime", serverTime())
 	case time.Until(signed) > clockSkew:
 		return nil, withFields(accessDenied("Request is not valid yet"), "ServerTime", serverTime())
