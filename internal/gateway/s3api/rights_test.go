@@ -44,6 +44,7 @@ var attempts = append(settingAttempts(), []attempt{
 	{"list", "GET /one?list-type=2", "", "", "read:one"},
 	{"list", "GET /one/", "", "", "read:one"},
 	{"delete_many", "POST /one?delete", "", "<Delete><Object><Key>file</Key></Object><Object><Key>../two/file</Key></Object></Delete>", "write:one"},
+	{"get_attributes", "GET /one/file?attributes", "X-Amz-Object-Attributes: ETag", "", "read:one"},
 	{"begin_upload", "POST /one/file?uploads", "", "", "write:one"},
 	{"put_part", "PUT /one/file?uploadId=ID&partNumber=1", "", "other", "write:one"},
 	{"copy_part", "PUT /one/file?uploadId=ID&partNumber=1", "X-Amz-Copy-Source: one/file", "", "write:one"},

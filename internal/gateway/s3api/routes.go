@@ -63,6 +63,8 @@ var routes = append(settingRoutes(), []route{
 	{"list", onBucket, "GET", "", "", needs(keyring.Read), (*exchange).listByMarker, "max-keys marker fetch-owner" + listOptions, ""},
 	{"delete_many", onBucket, "POST", "delete", "", needs(keyring.Write), (*exchange).deleteMany, "", ""},
 
+	{"get_attributes", onObject, "GET", "attributes", "", needs(keyring.Read), (*exchange).getAttributes, "", objectAttributesHeaders},
+
 	{"begin_upload", onObject, "POST", "uploads", "", needs(keyring.Write), (*exchange).beginUpload, "", "x-amz-checksum-algorithm x-amz-checksum-type x-amz-metadata-directive" + attributeHeaders},
 	{"copy_part", onObject, "PUT", "uploadId", "x-amz-copy-source", needs(keyring.Write), (*exchange).copyPart, "partNumber", "x-amz-copy-source-range x-amz-checksum-algorithm" + sourceHeaders},
 	{"put_part", onObject, "PUT", "uploadId", "", needs(keyring.Write), (*exchange).putPart, "partNumber", ""},
