@@ -15,17 +15,23 @@ const (
 	RightRead Right = "read"
 	// RightAppend is to add to files and create them, but neither to read them nor to set an expiry.
 	RightAppend Right = "append"
+	// RightCreate is to store whole files under names that are free, but neither to read, replace nor delete any.
+	RightCreate Right = "create"
 	// RightWrite is everything that can be done with files.
 	RightWrite Right = "write"
 	// RightAdmin is also to create and configure buckets, and in all buckets to run the cluster.
 	RightAdmin Right = "admin"
 )
 
-// Scope is what a key may do, and where.
+// Scope is what a key may do, where, and until when.
 type Scope struct {
 	Right Right `json:"right"`
 	// Buckets is empty for all, those made later too.
 	Buckets []string `json:"buckets"`
+	// Prefix limits it to the files whose keys begin so, in each of its buckets. An admin has none.
+	Prefix string `json:"prefix,omitempty"`
+	// Expires is zero for never. A key expires with its maker at the latest.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // Key describes an access key.

@@ -122,7 +122,7 @@ func TestOverlappingAttemptsMakeOneKeyAndDoNotBringItBack(t *testing.T) {
 			return nil
 		},
 		func(c *rig.Cluster) error {
-			record, _, err := ring.Create(t.Context(), "k", "name", keyring.Read, nil)
+			record, _, err := ring.Create(t.Context(), "k", "name", keyring.Scope{Right: keyring.Read})
 			id = cmp.Or(id, record.GetId())
 			c.Check(id == record.GetId(), "a second key was made: %v", err)
 			return err

@@ -125,7 +125,7 @@ func (s *Service) groupByName(ctx context.Context, all []Append, batched []batch
 			if unreachable[shard] = cmp.Or(unreachable[shard], s.meta.CheckUp(shard)); unreachable[shard] == nil {
 				unreachable[shard] = s.session.Ensure(ctx, shard)
 			}
-			group.refusal = cmp.Or(buckets.checkName(ctx, a.Name), unreachable[shard])
+			group.refusal = cmp.Or(sender.Reach(a.Name), buckets.checkName(ctx, a.Name), unreachable[shard])
 			byName[a.Name], groups = group, append(groups, group)
 		}
 		if b.Err = group.refusal; b.Err != nil {

@@ -76,7 +76,7 @@ func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, 
 	if err := s.check(ctx, request); err != nil {
 		return nil, err
 	}
-	return s.change(ctx, request)
+	return s.changeAsAllowed(ctx, request)
 }
 
 // Serve is Change for a request whose answer goes to a client. One that has closed only its own half counts as having left,

@@ -19,7 +19,7 @@ import (
 )
 
 func asNewKey(c *rig.Cluster) context.Context {
-	_, key, err := c.Keys.Create(context.Background(), "", "test", keyring.Write, nil)
+	_, key, err := c.Keys.Create(context.Background(), "", "test", keyring.Scope{Right: keyring.Write})
 	c.Must(err)
 	return keyring.With(context.Background(), key)
 }

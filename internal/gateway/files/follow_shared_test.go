@@ -129,7 +129,7 @@ func TestFollowersOfOneFileKeepTheirOwnRights(t *testing.T) {
 		c.Must(c.Buckets.Create(ctx, buckets.Call{Bucket: "other"}))
 		c.Must(c.Append("default/log", []byte("1")))
 		listenWithKey := func(scope ...string) (*listener, *keyring.Key) {
-			_, key, err := c.Keys.Create(ctx, "", "test", keyring.Read, scope)
+			_, key, err := c.Keys.Create(ctx, "", "test", keyring.Scope{Right: keyring.Read, Buckets: scope})
 			c.Must(err)
 			defer c.Sleep(time.Second)
 			return listen(keyring.With(ctx, key), c, 0, 0), key

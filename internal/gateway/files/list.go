@@ -56,6 +56,10 @@ func (s *Service) checkListing(ctx context.Context, l Listing) error {
 	if l.Limit < 1 || max(len(l.Prefix), len(l.After), len(l.Delimiter)) > MaxKeyBytes {
 		return fmt.Errorf("%w: limit is at least 1, and prefix and after have at most %d bytes", ErrInvalid, MaxKeyBytes)
 	}
+	// A listing that was narrowed instead would look whole, and "sync --delete" would act on it.
+	if err := keyring.From(ctx).Reach(l.Bucket + "/" + l.Prefix); err != nil {
+		return err
+	}
 	return s.checkBucket(ctx, l.Bucket)
 }
 

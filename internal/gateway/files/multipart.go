@@ -24,7 +24,7 @@ func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, 
 	if strings.Contains(name, "\x00") { // In the upload's name that ends the key, so it would be listed out of order.
 		return "", fmt.Errorf("%w: a key with a zero byte cannot be uploaded in parts", ErrInvalid)
 	}
-	id, err := s.FirstChoice(ctx, name, "the id of an upload", idempotencyKey, fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random()))
+	id, err := s.FirstChoice(ctx, name, "the id of an upload", idempotencyKey, ownUploadID(ctx, fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random())))
 	if err != nil {
 		return "", err
 	}
@@ -89,7 +89,7 @@ func (s *Service) CompleteUpload(ctx context.Context, request Request, id string
 
 func (s *Service) changeUpload(ctx context.Context, request Request, id string) (info *catalog.Info, err error) {
 	if request.Name, err = s.uploadName(ctx, request.Name, id); err == nil {
-		info, err = s.change(ctx, &request)
+		info, err = s.changeAsAllowed(ctx, &request)
 	}
 	return info, aboutUpload(err)
 }
@@ -154,6 +154,8 @@ func (s *Service) uploadName(ctx context.Context, name, id string) (string, erro
 	err := s.checkName(ctx, name)
 	if err == nil && !isUploadID(id) {
 		err = ErrNoSuchUpload
+	} else if err == nil && id != ownUploadID(ctx, id) {
+		err = errOthersUpload
 	}
 	return entry.UploadName(name, id), err
 }

@@ -1,20 +1,22 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
 	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// checkName accepts "bucket/key" in a bucket that exists.
+// checkName accepts "bucket/key" in a bucket that exists, if the request's key reaches it.
 func (ro *router) checkName(ctx context.Context, name string) error {
 	bucket, key, _ := strings.Cut(name, "/")
-	if err := checkKey(key); err != nil {
+	if err := cmp.Or(keyring.From(ctx).Reach(name), checkKey(key)); err != nil {
 		return err
 	}
 	return ro.checkBucket(ctx, bucket)

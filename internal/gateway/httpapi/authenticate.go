@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
@@ -59,7 +58,7 @@ func (f fields) allowAppend(caller *keyring.Key, name string) error {
 	if expiry, _ := f.expiry(); expiry != nil || f.allowsCaching() {
 		needed = keyring.Write
 	}
-	return caller.Allow(needed, entry.BucketOf(name))
+	return caller.Allow(needed, name)
 }
 
 // allowsCaching reports whether Cache-Control says more than what clients add to any request.

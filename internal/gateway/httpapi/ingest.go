@@ -24,17 +24,17 @@ var (
 	}
 
 	probeRoutes = []route{
-		{"ingest_probe", "GET", "", elasticOptions, needs(keyring.Append), (*exchange).answerProbe},
-		{"ingest_probe", "HEAD", "", elasticOptions, needs(keyring.Append), (*exchange).answerProbe},
+		{"ingest_probe", "GET", "", elasticOptions, needsWithin(keyring.Append), (*exchange).answerProbe},
+		{"ingest_probe", "HEAD", "", elasticOptions, needsWithin(keyring.Append), (*exchange).answerProbe},
 	}
 	// ingestRoutes has those of each path below a bucket's.
 	ingestRoutes = map[string][]route{
-		"":       append([]route{{"ingest", "POST", "", ingestOptions, needs(keyring.Append), ingests(ingest.Lines)}}, probeRoutes...),
-		otlpPath: {{"ingest_otlp", "POST", "", ingestOptions, needs(keyring.Append), ingests(ingest.OTLP)}},
-		lokiPath: {{"ingest_loki", "POST", "", ingestOptions, needs(keyring.Append), ingests(ingest.Loki)}},
+		"":       append([]route{{"ingest", "POST", "", ingestOptions, needsWithin(keyring.Append), ingests(ingest.Lines)}}, probeRoutes...),
+		otlpPath: {{"ingest_otlp", "POST", "", ingestOptions, needsWithin(keyring.Append), ingests(ingest.OTLP)}},
+		lokiPath: {{"ingest_loki", "POST", "", ingestOptions, needsWithin(keyring.Append), ingests(ingest.Loki)}},
 		bulkPath: {
-			{"ingest_bulk", "POST", "", elasticOptions, needs(keyring.Append), (*exchange).ingestBulk},
-			{"ingest_bulk", "PUT", "", elasticOptions, needs(keyring.Append), (*exchange).ingestBulk},
+			{"ingest_bulk", "POST", "", elasticOptions, needsWithin(keyring.Append), (*exchange).ingestBulk},
+			{"ingest_bulk", "PUT", "", elasticOptions, needsWithin(keyring.Append), (*exchange).ingestBulk},
 		},
 	}
 )

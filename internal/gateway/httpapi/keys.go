@@ -15,6 +15,7 @@ type keyScope struct {
 	Name    string   `json:"name"`
 	Right   string   `json:"right"`
 	Buckets []string `json:"buckets"`
+	Prefix  string   `json:"prefix,omitempty"`
 }
 
 // listedKey has no field for a secret.
@@ -22,15 +23,19 @@ type listedKey struct {
 	ID string `json:"id"`
 	keyScope
 	Created time.Time `json:"created"`
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 func listKey(record *roster.Key) listedKey {
-	scope := keyScope{record.Name, keyring.Right(record.Right).String(), append([]string{}, record.Buckets...)}
-	return listedKey{record.Id, scope, time.Unix(record.CreatedAt, 0).UTC()}
+	scope := keyScope{record.Name, keyring.Right(record.Right).String(), append([]string{}, record.Buckets...), record.Prefix}
+	return listedKey{record.Id, scope, time.Unix(record.CreatedAt, 0).UTC(), keyring.ExpiryOf(record)}
 }
 
 func (x *exchange) createKey() error {
-	var scope keyScope
+	var scope struct {
+		keyScope
+		Expires *time.Time `json:"expires"`
+	}
 	if err := x.readJSON(&scope, maxKeyRequestBytes); err != nil {
 		return err
 	}
@@ -38,12 +43,18 @@ func (x *exchange) createKey() error {
 	if err != nil {
 		return err
 	}
+	limits := keyring.Scope{Right: right, Buckets: scope.Buckets, Prefix: scope.Prefix}
+	if scope.Expires != nil {
+		if limits.Expiry = *scope.Expires; limits.Expiry.IsZero() {
+			return invalid(`"expires" is what a program prints for no time: give a real one, or leave it out`)
+		}
+	}
 	idempotencyKey, _ := x.header(keyHeader)
-	record, key, err := x.Keys.Create(x.ctx, idempotencyKey, scope.Name, right, scope.Buckets)
+	record, key, err := x.Keys.Create(x.ctx, idempotencyKey, scope.Name, limits)
 	if err != nil {
 		return err
 	}
-	x.Logger.Info("a key was made", "id", record.Id, "name", record.Name, "right", right, "buckets", record.Buckets)
+	x.Logger.Info("a key was made", "id", record.Id, "name", record.Name, "right", right, "buckets", record.Buckets, "prefix", record.Prefix, "expires_at", record.ExpiresAt)
 	x.w.Header().Set("Cache-Control", "no-store")
 	return x.answerJSON(http.StatusOK, struct {
 		listedKey

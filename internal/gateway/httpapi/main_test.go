@@ -51,7 +51,16 @@ func (s site) holderOf(token string) holder {
 // newKey makes a key through one gateway, for use through the other.
 func (s site) newKey(right string, buckets ...string) holder {
 	s.t.Helper()
-	body, _ := json.Marshal(map[string]any{"name": s.t.Name()[:12], "right": right, "buckets": append([]string{}, buckets...)})
+	return s.newKeyFor(client.Scope{Right: client.Right(right), Buckets: buckets})
+}
+
+func (s site) newKeyFor(scope client.Scope) holder {
+	s.t.Helper()
+	scope.Buckets = append([]string{}, scope.Buckets...)
+	body, _ := json.Marshal(struct {
+		Name string
+		client.Scope
+	}{s.t.Name()[:12], scope})
 	var key client.NewKey
 	s.admin().must("POST /v1/keys", string(body)).Decode(s.t, &key)
 	h := s.holderOf(key.Token)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/gateway/httpapi"
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -44,7 +45,11 @@ var attempts = []attempt{
 	{"ingest_bulk", "POST /v1/ingest/{A}/{B}/_bulk?key=file", "{\"index\":{}}\n{}\n", "", "append", "{A}"},
 	{"ingest_probe", "GET /v1/ingest/{A}/_cat/health", "", "", "append", "{A}"},
 	{"put", "PUT /v1/files/{A}/file", "other", "", "write", "{A}"},
-	{"put", "PUT /v1/files/{A}/../{B}/file", "other", "", "write", "{A}"},
+	{"put", "PUT /v1/files/{A}/new", "other", "", "create", "{A}"},
+	{"put", "PUT /v1/files/{A}/new", "other", "Quarry-TTL: 1000", "write", "{A}"},
+	{"put", "PUT /v1/files/{A}/new", "other", "Quarry-TTL: none", "write", "{A}"},
+	{"put", "PUT /v1/files/{A}/file", "other", "If-Match: *", "write", "{A}"},
+	{"put", "PUT /v1/files/{A}/../{B}/file", "other", "Quarry-TTL: 1000", "write", "{A}"},
 	{"overwrite", "PATCH /v1/files/{A}/file?offset=0", "other", "", "write", "{A}"},
 	{"truncate", "POST /v1/files/{A}/file?truncate=0", "", "", "write", "{A}"},
 	{"delete", "DELETE /v1/files/{A}/file", "", "", "write", "{A}"},
@@ -117,14 +122,20 @@ type suspect struct {
 }
 
 func (s suspect) may(a attempt) bool {
+	if s.Prefix != "" && s.Prefix != "in/" && !slices.Contains(aboutNoFile, a.operation) {
+		return false
+	}
 	lacks := func(bucket string) bool { return len(s.buckets) > 0 && !slices.Contains(s.buckets, bucket) }
 	return (a.right == "any" || slices.Contains(s.rights, a.right)) && !slices.ContainsFunc(strings.Fields(a.buckets), lacks)
 }
 
+// rights has what each includes.
+var rights = map[string][]string{
+	"read": {"read"}, "append": {"append"}, "create": {"create"},
+	"write": {"read", "append", "create", "write"}, "admin": {"read", "append", "create", "write", "admin"},
+}
+
 func (s site) suspects() (all []suspect) {
-	rights := map[string][]string{
-		"read": {"read"}, "append": {"append"}, "write": {"read", "append", "write"}, "admin": {"read", "append", "write", "admin"},
-	}
 	everything := append([]string{"cluster"}, rights["admin"]...)
 	for right, included := range rights {
 		for _, buckets := range [][]string{{"{A}"}, {"{B}"}, {"{A}", "{B}"}, nil} {
@@ -197,7 +208,36 @@ func (s site) state() (state string) {
 
 func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 	s := newSite(t)
-	suspects, strangers := s.suspects(), s.strangers()
+	s.judge(s.suspects(), s.strangers())
+}
+
+// aboutNoFile are the only operations that a key may use however far from its prefix the attempt leads.
+var aboutNoFile = []string{"access", "cells", "head_bucket", "ingest_probe"}
+
+func TestAKeyWithAPrefixHasItsRightThereAndNowhereElse(t *testing.T) {
+	s := newSite(t)
+	moves := []string{"?list", "?list&prefix=in/", "?grep=x", "?grep=x&prefix=in/", "?key=", "?key=in/"}
+	for _, mark := range []string{"{A}", "{B}"} {
+		bucket := s.names.Replace(mark)
+		moves = append(moves, mark+"/fi", bucket+"/in/fi", mark+"/new", bucket+"/in/new", mark+"%2F", bucket+"%2Fin%2F", mark+"/..", bucket+"/in/..",
+			"trash/"+mark+"/", "trash/"+bucket+"/", "trash/"+mark, "trash/"+bucket+"?prefix=in/", mark, bucket)
+	}
+	s.names = strings.NewReplacer(moves...)
+	var suspects []suspect
+	for _, right := range []string{"read", "append", "create", "write"} {
+		for _, buckets := range [][]string{{"{A}"}, nil} {
+			for _, prefix := range []string{"in/", "in/other", "out/"} {
+				key := s.newKeyFor(client.Scope{Right: client.Right(right), Buckets: buckets, Prefix: prefix})
+				suspects = append(suspects, suspect{key, fmt.Sprint(right, buckets, prefix), rights[right], buckets})
+			}
+		}
+	}
+	s.judge(suspects, nil)
+}
+
+// judge makes every attempt with every key.
+func (s site) judge(suspects []suspect, strangers []holder) {
+	t := s.t
 	for _, a := range attempts {
 		s.restoreFiles()
 		before := s.state()
@@ -223,7 +263,7 @@ func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 			if status := key.try(a); status/100 != 2 && (!mayMiss || status != http.StatusNotFound) {
 				t.Errorf("%+v with %s: %d", a, key.label, status)
 			}
-			if a.operation == "delete" || a.operation == "link" || a.operation == "import_link" || a.operation == "rename" {
+			if a.right == "create" || a.operation == "delete" || a.operation == "link" || a.operation == "import_link" || a.operation == "rename" {
 				s.restoreFiles()
 			}
 		}

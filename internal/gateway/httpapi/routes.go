@@ -26,7 +26,7 @@ var routes = map[string][]route{
 	filesPath: {
 		{"append", "POST", "append", nil, needs(keyring.Append), (*exchange).append},
 		{"append_stream", "POST", "append", []string{"stream"}, needs(keyring.Append), (*exchange).appendStream},
-		{"put", "PUT", "", nil, needs(keyring.Write), (*exchange).put},
+		{"put", "PUT", "", nil, needs(keyring.Create), (*exchange).put},
 		{"overwrite", "PATCH", "offset", nil, needs(keyring.Write), (*exchange).overwrite},
 		{"truncate", "POST", "truncate", nil, needs(keyring.Write), (*exchange).truncate},
 		{"delete", "DELETE", "", nil, needs(keyring.Write), (*exchange).delete},
@@ -46,11 +46,11 @@ var routes = map[string][]route{
 		{"follow", "GET", "follow", []string{"since"}, readsTheFile, whileAwaited((*exchange).follow)},
 		{"follow", "GET", "follow", []string{"from"}, readsTheFile, whileAwaited((*exchange).follow)},
 		{"layout", "GET", "layout", nil, needs(keyring.Read), (*exchange).layout},
-		{"list", "GET", "list", []string{"prefix", "delimiter", "after", "limit"}, needs(keyring.Read), (*exchange).list},
-		{"search", "GET", "grep", []string{"prefix", "since", "until", "limit", "limit-per-file", "after", "checkpoints", "unbroken"}, needs(keyring.Read), whileAwaited((*exchange).search)},
+		{"list", "GET", "list", []string{"prefix", "delimiter", "after", "limit"}, needsWithin(keyring.Read), (*exchange).list},
+		{"search", "GET", "grep", []string{"prefix", "since", "until", "limit", "limit-per-file", "after", "checkpoints", "unbroken"}, needsWithin(keyring.Read), whileAwaited((*exchange).search)},
 	},
 	"/v1/trash/": {
-		{"list_trash", "GET", "", []string{"prefix", "after", "limit"}, needs(keyring.Read), (*exchange).listTrash},
+		{"list_trash", "GET", "", []string{"prefix", "after", "limit"}, needsWithin(keyring.Read), (*exchange).listTrash},
 		{"undelete", "POST", "restore", nil, needs(keyring.Admin), (*exchange).undelete},
 		{"purge", "DELETE", "", nil, needs(keyring.Admin), (*exchange).purge},
 	},
@@ -133,7 +133,12 @@ func once(serve func(*exchange) error) func(*exchange) error {
 }
 
 func needs(right keyring.Right) func(*keyring.Key, string) error {
-	return func(caller *keyring.Key, name string) error { return caller.Allow(right, entry.BucketOf(name)) }
+	return func(caller *keyring.Key, name string) error { return caller.Allow(right, name) }
+}
+
+// needsWithin is for a request that names its files or its prefix outside the path. The files service judges those.
+func needsWithin(right keyring.Right) func(*keyring.Key, string) error {
+	return func(caller *keyring.Key, name string) error { return caller.AllowWithin(right, entry.BucketOf(name)) }
 }
 
 func readsTheFile(caller *keyring.Key, name string) error {
@@ -145,10 +150,7 @@ func appendsSomewhere(caller *keyring.Key, _ string) error {
 }
 
 func usesTheBucket(caller *keyring.Key, name string) error {
-	if caller.Allow(keyring.Read, name) == nil {
-		return nil
-	}
-	return caller.Allow(keyring.Append, name)
+	return caller.AllowAnything(name)
 }
 
 func runsTheBucket(caller *keyring.Key, name string) error { return caller.Allow(keyring.Admin, name) }

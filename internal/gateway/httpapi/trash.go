@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"strings"
 
-	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
@@ -75,7 +74,7 @@ func (x *exchange) undelete() error {
 	destination := x.query.Get("restore")
 	if isSet(destination) {
 		destination = ""
-	} else if err := x.caller.Allow(keyring.Admin, entry.BucketOf(destination)); err != nil {
+	} else if err := x.caller.Allow(keyring.Admin, destination); err != nil {
 		return err
 	}
 	info, err := x.Files.Undelete(x.ctx, call, destination)

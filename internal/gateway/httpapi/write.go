@@ -126,7 +126,7 @@ func (x *exchange) rename() error {
 }
 
 func (x *exchange) giveName(verb catalog.Verb, destination string) error {
-	if err := x.caller.Allow(keyring.Write, entry.BucketOf(destination)); err != nil {
+	if err := x.caller.Allow(keyring.Write, destination); err != nil {
 		return err
 	}
 	return x.change(&files.Request{Verb: verb, Destination: destination})

@@ -22,6 +22,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 // Request is one attempt of a shipper to have some records stored.
@@ -87,6 +88,9 @@ type attempt struct {
 func (a *attempt) run(ctx context.Context) error {
 	ours := a.Arrival.UTC().Format(time.RFC3339Nano) + " " + cmp.Or(a.Template, a.by.Settings.GetIngestKey(), DefaultTemplate)
 	if err := a.sort(ctx, ours); err != nil {
+		return err
+	}
+	if err := a.checkReach(keyring.From(ctx)); err != nil {
 		return err
 	}
 	if bytes := a.batch.report.memoryBytes(); bytes > 0 {

@@ -44,7 +44,7 @@ func (x *exchange) attributesOfAppend(request *files.Request, offset int64) (*en
 	if err != nil || fields == nil && !x.has("X-Amz-Storage-Class") {
 		return nil, err
 	}
-	if err := x.caller.Allow(keyring.Write, x.bucket); err != nil {
+	if err := x.caller.Allow(keyring.Write, x.name()); err != nil {
 		return nil, err
 	}
 	if offset == 0 {

@@ -52,7 +52,7 @@ func (x *exchange) openSource(part files.Range) (*source, error) {
 	case x.r.ContentLength != 0:
 		return nil, invalidRequest("a copy has no body")
 	}
-	if err := x.caller.Allow(keyring.Read, bucket); err != nil {
+	if err := x.caller.Allow(keyring.Read, name); err != nil {
 		return nil, err
 	}
 	reader, err := x.Files.Open(x.ctx, name, part)

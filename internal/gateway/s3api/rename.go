@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 
-	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -22,7 +21,7 @@ func (x *exchange) rename() error {
 	if err != nil {
 		return err
 	}
-	if err := x.caller.Allow(keyring.Write, entry.BucketOf(source)); err != nil {
+	if err := x.caller.Allow(keyring.Write, source); err != nil {
 		return err
 	}
 	request.Name, request.Destination = source, x.name()

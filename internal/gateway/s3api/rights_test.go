@@ -45,7 +45,7 @@ var attempts = append(settingAttempts(), []attempt{
 	{"list", "GET /one/", "", "", "read:one"},
 	{"delete_many", "POST /one?delete", "", "<Delete><Object><Key>file</Key></Object><Object><Key>../two/file</Key></Object></Delete>", "write:one"},
 	{"get_attributes", "GET /one/file?attributes", "X-Amz-Object-Attributes: ETag", "", "read:one"},
-	{"begin_upload", "POST /one/file?uploads", "", "", "write:one"},
+	{"begin_upload", "POST /one/file?uploads", "", "", "create:one"},
 	{"put_part", "PUT /one/file?uploadId=ID&partNumber=1", "", "other", "write:one"},
 	{"copy_part", "PUT /one/file?uploadId=ID&partNumber=1", "X-Amz-Copy-Source: one/file", "", "write:one"},
 	{"copy_part", "PUT /one/file?uploadId=ID&partNumber=1", "X-Amz-Copy-Source: two/file", "", "write:one read:two"},
@@ -64,7 +64,8 @@ var attempts = append(settingAttempts(), []attempt{
 	{"append", "PUT /one/new?x-amz-storage-class=STANDARD_IA", "X-Amz-Write-Offset-Bytes: 0", "more", "write:one"},
 	{"append", "PUT /one/new?x-amz-meta-a=b", "X-Amz-Write-Offset-Bytes: 0", "more", "write:one"},
 	{"put", "PUT /one/file", "", "other", "write:one"},
-	{"put", "PUT /one/../two/file", "", "other", "write:one"},
+	{"put", "PUT /one/new", "", "other", "create:one"},
+	{"put", "PUT /one/../two/file", "", "other", "create:one"},
 	{"get", "GET /one/file", "", "", "read:one"},
 	{"head", "HEAD /one/file", "", "", "read:one"},
 	{"delete", "DELETE /one/file", "", "", "write:one"},
@@ -106,12 +107,16 @@ type suspect struct {
 	aws.Credentials
 	right   string
 	buckets []string
+	prefix  string
 }
 
 func (s suspect) may(a attempt) bool {
-	includes := map[string]string{"read": "any read", "append": "any append", "write": "any read append write", "admin": "any read append write admin"}
+	includes := map[string]string{"read": "any read", "append": "any append", "create": "any create", "write": "any read append create write", "admin": "any read append create write admin"}
 	return !slices.ContainsFunc(strings.Fields(a.needs), func(need string) bool {
 		right, bucket, _ := strings.Cut(need, ":")
+		if s.prefix != "" && s.prefix != inside && right != "any" {
+			return true
+		}
 		return !strings.Contains(includes[s.right], right) || s.buckets != nil && !slices.Contains(s.buckets, bucket)
 	})
 }
@@ -120,17 +125,26 @@ type site struct {
 	t       *testing.T
 	cluster *testcluster.Cluster
 	upload  string
+	// moves, if set, rewrites each request.
+	moves *strings.Replacer
 }
 
 func (s *site) newKey(right string, buckets ...string) suspect {
+	return s.newKeyUnder("", right, buckets...)
+}
+
+func (s *site) newKeyUnder(prefix, right string, buckets ...string) suspect {
 	var key client.NewKey
-	request := fmt.Sprintf(`{"name": "suspect", "right": %q, "buckets": %s}`, right, strings.ReplaceAll(fmt.Sprintf("%q", buckets), " ", ","))
+	request := fmt.Sprintf(`{"name": "suspect", "prefix": %q, "right": %q, "buckets": %s}`, prefix, right, strings.ReplaceAll(fmt.Sprintf("%q", buckets), " ", ","))
 	s.cluster.Admin(0).Do(s.t, "POST", "/v1/keys", []byte(request)).Want(s.t, http.StatusOK).Decode(s.t, &key)
-	return suspect{aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: key.Secret}, right, buckets}
+	return suspect{aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: key.Secret}, right, buckets, prefix}
 }
 
 func (s *site) try(key aws.Credentials, a attempt) (status int, body string) {
 	s.t.Helper()
+	if s.moves != nil {
+		a.request, a.header, a.body = strings.TrimSuffix(s.moves.Replace(a.request+"\n"), "\n"), s.moves.Replace(a.header), s.moves.Replace(a.body)
+	}
 	method, target, _ := strings.Cut(strings.Replace(a.request, "=ID", "="+s.upload, 1), " ")
 	r, err := http.NewRequest(method, s.cluster.S3.Endpoint+target, strings.NewReader(a.body))
 	s.check(err)
@@ -161,7 +175,7 @@ func (s *site) admin(request, body string) string {
 }
 
 func (s *site) restore() {
-	for _, request := range []string{"DELETE /new", "PUT /bare", "PUT /one", "PUT /two", "DELETE /one/new", "DELETE /two/new", "DELETE /one/file?uploadId=ID"} {
+	for _, request := range []string{"DELETE /new", "PUT /bare", "PUT /one", "PUT /two", "DELETE /one/new", "DELETE /one/../two/file", "DELETE /two/new", "DELETE /one/file?uploadId=ID"} {
 		s.admin(request, "")
 	}
 	s.admin("PUT /one/file", "one")
@@ -184,7 +198,7 @@ func (s *site) state() (state string) {
 func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 	s := &site{t: t, cluster: testcluster.Start(t, testcluster.Options{Shards: 4}), upload: "none"}
 	var suspects []suspect
-	for _, right := range []string{"read", "append", "write", "admin"} {
+	for _, right := range []string{"read", "append", "create", "write", "admin"} {
 		for _, buckets := range [][]string{{"one"}, {"two"}, {"one", "two"}, {"bare", "new"}, nil} {
 			suspects = append(suspects, s.newKey(right, buckets...))
 		}
@@ -196,6 +210,30 @@ func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 		{AccessKeyID: valid.AccessKeyID}, {AccessKeyID: valid.AccessKeyID, SecretAccessKey: revoked.SecretAccessKey},
 		{AccessKeyID: s.cluster.S3.AccessKey, SecretAccessKey: s.cluster.Token},
 	}
+	s.judge(suspects, strangers)
+
+	s.moves = strings.NewReplacer("file", inside+"file", "one/new", "one/"+inside+"new", "two/new", "two/"+inside+"new", "..", inside+"..",
+		"GET /one/\n", "GET /one?prefix="+inside, "?versions", "?versions&prefix="+inside, "one?uploads", "one?uploads&prefix="+inside, "?list-type=2", "?list-type=2&prefix="+inside)
+	suspects = nil
+	for _, right := range []string{"read", "append", "create", "write"} {
+		suspects = append(suspects, s.newKeyUnder(inside, right), s.newKeyUnder(inside+"other", right, "one", "two"))
+	}
+	s.judge(suspects, nil)
+	for _, a := range []attempt{
+		{request: "PUT /one/mine/new", header: "X-Amz-Copy-Source: one/file"}, {request: "PUT /one/mine/new?renameObject", header: "X-Amz-Rename-Source: file"},
+	} {
+		if status, body := s.try(s.newKeyUnder("mine/", "write").Credentials, a); status != http.StatusForbidden {
+			t.Errorf("%+v, whose source lies outside the prefix: %d %s", a, status, body)
+		}
+	}
+}
+
+// inside is the prefix under which all attempts are made a second time.
+const inside = "in/"
+
+// judge makes every attempt with every key.
+func (s *site) judge(suspects []suspect, strangers []aws.Credentials) {
+	t := s.t
 	for _, a := range attempts {
 		s.restore()
 		before, wrong := s.state(), slices.Clone(strangers)
@@ -208,7 +246,9 @@ func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 			}
 		}
 		for _, key := range wrong {
-			if status, body := s.try(key, a); status != http.StatusForbidden {
+			status, body := s.try(key, a)
+			refusesEach := a.route == "delete_many" && strings.Count(body, "AccessDenied") == strings.Count(a.body, "<Key>")
+			if status != http.StatusForbidden && !refusesEach {
 				t.Errorf("%+v with the wrong key %s: %d %s", a, key.AccessKeyID, status, body)
 			}
 		}

@@ -57,31 +57,43 @@ var routes = append(settingRoutes(), []route{
 	{"create_bucket", onBucket, "PUT", "", "", needs(keyring.Admin), (*exchange).createBucket, "", ""},
 	{"delete_bucket", onBucket, "DELETE", "", "", needs(keyring.Admin), (*exchange).deleteBucket, "", ""},
 	{"head_bucket", onBucket, "HEAD", "", "", anyRight, (*exchange).headBucket, "", ""},
-	{"list_uploads", onBucket, "GET", "uploads", "", needs(keyring.Read), (*exchange).listUploads, "max-uploads key-marker upload-id-marker" + listOptions, ""},
-	{"list", onBucket, "GET", "versions", "", needs(keyring.Read), (*exchange).listVersions, "max-keys key-marker version-id-marker" + listOptions, ""},
-	{"list", onBucket, "GET", "list-type", "", needs(keyring.Read), (*exchange).listByToken, "max-keys continuation-token start-after fetch-owner" + listOptions, ""},
-	{"list", onBucket, "GET", "", "", needs(keyring.Read), (*exchange).listByMarker, "max-keys marker fetch-owner" + listOptions, ""},
-	{"delete_many", onBucket, "POST", "delete", "", needs(keyring.Write), (*exchange).deleteMany, "", ""},
+	{"list_uploads", onBucket, "GET", "uploads", "", needsWithin(keyring.Read), (*exchange).listUploads, "max-uploads key-marker upload-id-marker" + listOptions, ""},
+	{"list", onBucket, "GET", "versions", "", needsWithin(keyring.Read), (*exchange).listVersions, "max-keys key-marker version-id-marker" + listOptions, ""},
+	{"list", onBucket, "GET", "list-type", "", needsWithin(keyring.Read), (*exchange).listByToken, "max-keys continuation-token start-after fetch-owner" + listOptions, ""},
+	{"list", onBucket, "GET", "", "", needsWithin(keyring.Read), (*exchange).listByMarker, "max-keys marker fetch-owner" + listOptions, ""},
+	{"delete_many", onBucket, "POST", "delete", "", needsWithin(keyring.Write), (*exchange).deleteMany, "", ""},
 
 	{"get_attributes", onObject, "GET", "attributes", "", needs(keyring.Read), (*exchange).getAttributes, "", objectAttributesHeaders},
 
-	{"begin_upload", onObject, "POST", "uploads", "", needs(keyring.Write), (*exchange).beginUpload, "", "x-amz-checksum-algorithm x-amz-checksum-type x-amz-metadata-directive" + attributeHeaders},
+	{"begin_upload", onObject, "POST", "uploads", "", needs(keyring.Create), (*exchange).beginUpload, "", "x-amz-checksum-algorithm x-amz-checksum-type x-amz-metadata-directive" + attributeHeaders},
 	{"copy_part", onObject, "PUT", "uploadId", "x-amz-copy-source", needs(keyring.Write), (*exchange).copyPart, "partNumber", "x-amz-copy-source-range x-amz-checksum-algorithm" + sourceHeaders},
-	{"put_part", onObject, "PUT", "uploadId", "", needs(keyring.Write), (*exchange).putPart, "partNumber", ""},
-	{"complete_upload", onObject, "POST", "uploadId", "", needs(keyring.Write), (*exchange).completeUpload, "", "x-amz-checksum-type x-amz-mp-object-size" + matchHeaders},
-	{"abort_upload", onObject, "DELETE", "uploadId", "", needs(keyring.Write), (*exchange).abortUpload, "", ""},
-	{"list_parts", onObject, "GET", "uploadId", "", needs(keyring.Read), (*exchange).listParts, "max-parts part-number-marker", ""},
+	{"put_part", onObject, "PUT", "uploadId", "", needs(keyring.Create), (*exchange).putPart, "partNumber", ""},
+	{"complete_upload", onObject, "POST", "uploadId", "", needs(keyring.Create), (*exchange).completeUpload, "", "x-amz-checksum-type x-amz-mp-object-size" + matchHeaders},
+	{"abort_upload", onObject, "DELETE", "uploadId", "", needs(keyring.Create), (*exchange).abortUpload, "", ""},
+	{"list_parts", onObject, "GET", "uploadId", "", seesTheUpload, (*exchange).listParts, "max-parts part-number-marker", ""},
 	{"rename", onObject, "PUT", "renameObject", "x-amz-rename-source", needs(keyring.Write), (*exchange).rename, "", matchHeaders + renameHeaders},
 	{"copy", onObject, "PUT", "", "x-amz-copy-source", needs(keyring.Write), (*exchange).copy, "", copyHeaders + attributeHeaders + matchHeaders + sourceHeaders},
 	{"append", onObject, "PUT", "", "x-amz-write-offset-bytes", needs(keyring.Append), (*exchange).append, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
-	{"put", onObject, "PUT", "", "", needs(keyring.Write), (*exchange).put, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
+	{"put", onObject, "PUT", "", "", needs(keyring.Create), (*exchange).put, "", "x-amz-checksum-type" + attributeHeaders + matchHeaders},
 	{"get", onObject, "GET", "", "", readsTheObject, (*exchange).get, readOptions, readHeaders},
 	{"head", onObject, "HEAD", "", "", readsTheObject, (*exchange).get, readOptions, readHeaders},
 	{"delete", onObject, "DELETE", "", "", needs(keyring.Write), (*exchange).delete, "", "if-match x-amz-if-match-size"},
 }...)
 
 func needs(right keyring.Right) func(*keyring.Key, string, string) error {
-	return func(caller *keyring.Key, bucket, _ string) error { return caller.Allow(right, bucket) }
+	return func(caller *keyring.Key, bucket, key string) error { return caller.Allow(right, bucket+"/"+key) }
+}
+
+// needsWithin is for a request that names its objects or its prefix outside the path. The files service judges those.
+func needsWithin(right keyring.Right) func(*keyring.Key, string, string) error {
+	return func(caller *keyring.Key, bucket, _ string) error { return caller.AllowWithin(right, bucket) }
+}
+
+func seesTheUpload(caller *keyring.Key, bucket, key string) error {
+	if caller.OnlyCreates() { // It finds only its own.
+		return caller.Allow(keyring.Create, bucket+"/"+key)
+	}
+	return caller.Allow(keyring.Read, bucket+"/"+key)
 }
 
 func readsTheObject(caller *keyring.Key, bucket, key string) error {
@@ -90,10 +102,7 @@ func readsTheObject(caller *keyring.Key, bucket, key string) error {
 
 // anyRight guards what clients ask before they do anything else in a bucket.
 func anyRight(caller *keyring.Key, bucket, _ string) error {
-	if caller.Covers(bucket) {
-		return nil
-	}
-	return caller.Allow(keyring.Read, bucket)
+	return caller.AllowAnything(bucket)
 }
 
 func anyKey(*keyring.Key, string, string) error { return nil }

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -33,8 +34,10 @@ type Key struct {
 	right Right
 	// buckets is sorted, and empty for all.
 	buckets []string
-	// prefix, if set, is the "bucket/prefix" that its names begin with.
+	// prefix, if set, is what the keys of its files begin with, in each of its buckets.
 	prefix string
+	// expiry is zero if it has none.
+	expiry time.Time
 	// loan is set for the key of a public prefix or a shared URL.
 	loan *loan
 	// cluster is the right to the cluster itself: its status, its nodes and its keys.
@@ -66,13 +69,28 @@ func (k *Key) Covers(bucket string) bool {
 	return len(k.buckets) == 0 || slices.Contains(k.buckets, bucket)
 }
 
-// Allow returns ErrForbidden unless the key has a right in a bucket. It does not
-// look whether the bucket exists, so a refusal tells nothing about that.
-func (k *Key) Allow(needed Right, bucket string) error {
-	if !k.Covers(bucket) {
-		return fmt.Errorf("%w: the key is not for the bucket %.80q", ErrForbidden, bucket)
+// Allow returns ErrForbidden unless the key has a right to a "bucket/key", to all under a "bucket/prefix", or to
+// a whole "bucket". It does not look whether that exists, so a refusal tells nothing about it.
+func (k *Key) Allow(needed Right, name string) error {
+	if err := k.Reach(name); err != nil {
+		return err
 	}
 	return k.AllowSomewhere(needed)
+}
+
+// AllowWithin is Allow for a request whose names in a bucket are not known yet. Reach must judge each of those.
+func (k *Key) AllowWithin(needed Right, bucket string) error {
+	if !k.Covers(bucket) {
+		return notFor(bucket)
+	}
+	return k.AllowSomewhere(needed)
+}
+
+// AllowAnything is AllowWithin for what clients ask about a bucket before they use it, whatever their right.
+func (k *Key) AllowAnything(bucket string) error { return k.AllowWithin(k.right, bucket) }
+
+func notFor(bucket string) error {
+	return fmt.Errorf("%w: the key is not for the bucket %.80q", ErrForbidden, bucket)
 }
 
 // AllowSomewhere is Allow for a request whose buckets are not known yet.
@@ -104,8 +122,11 @@ func (k *Key) AllowAuthority() error {
 
 // The methods below take a nil Key as the cluster acting for itself.
 
-// Scoped reports whether the key is for some buckets only.
-func (k *Key) Scoped() bool { return k != nil && len(k.buckets) > 0 }
+// Scoped reports whether the key is for some buckets or a prefix only.
+func (k *Key) Scoped() bool { return k != nil && (len(k.buckets) > 0 || k.prefix != "") }
+
+// OnlyCreates reports whether the key's writes must find their names free.
+func (k *Key) OnlyCreates() bool { return k != nil && k.right == Create }
 
 // isListed reports whether Create made the key.
 func (k *Key) isListed() bool { return k != nil && k.ring != nil && k.name == "" }
@@ -131,7 +152,7 @@ func (k *Key) FlowKey() flow.Key {
 	return flow.Key(cmp.Or(k.name, k.id))
 }
 
-// Revocation returns ErrUnknown if the gateway has heard that the key is revoked. Unlike
+// Revocation returns ErrUnknown if the key has expired, or the gateway has heard that it is revoked. Unlike
 // Check it never blocks, and so it knows nothing while the gateway is cut off.
 func (k *Key) Revocation() error {
 	if k.IsLent() {
@@ -140,10 +161,10 @@ func (k *Key) Revocation() error {
 	if k != nil && k.ring != nil && (k.ring.current().byID[k.id] == nil || k.ring.hasEnded(k)) {
 		return ErrUnknown
 	}
-	return nil
+	return k.expiration()
 }
 
-// Check returns ErrUnknown once the key is revoked or rotated. It is cheap, and for work
+// Check returns ErrUnknown once the key has expired, or is revoked or rotated. It is cheap, and for work
 // that may last much longer than a revocation may take.
 func (k *Key) Check(ctx context.Context) error {
 	if k.IsLent() {
@@ -182,6 +203,6 @@ func (r *Ring) keyOf(record *roster.Key) *Key {
 	right := Right(record.Right)
 	return &Key{
 		id: record.Id, secret: new(deriveSecret(r.secrets.KeySeed, record.Id+record.Salt)), right: right, buckets: record.Buckets,
-		cluster: right == Admin && len(record.Buckets) == 0, ring: r,
+		prefix: record.Prefix, expiry: ExpiryOf(record), cluster: right == Admin && len(record.Buckets) == 0, ring: r,
 	}
 }

@@ -6,16 +6,20 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 const (
-	maxNameBytes = 64
-	maxBuckets   = 16
+	maxNameBytes   = 64
+	maxBuckets     = 16
+	maxPrefixBytes = 256
 	// addAttempts bounds how often other changes of the keys may get in the way of one.
 	addAttempts = 32
 )
@@ -26,10 +30,24 @@ var (
 	ErrNoSuchKey = errors.New("no such key")
 )
 
-// Create makes a key, which every gateway lets in at once. No buckets means all;
-// they need not exist yet. The name is only for people.
-func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, right Right, buckets []string) (*roster.Key, *Key, error) {
-	record := &roster.Key{Name: name, Right: roster.Right(right), Buckets: slices.Compact(slices.Sorted(slices.Values(buckets)))}
+var errNeedsUpgrade = fmt.Errorf(`%w: a key with a prefix, an expiry or the right to create needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`,
+	roster.ErrRefused, protocol.LimitedKeys)
+
+// Scope is what a key may do, where, and until when. All but the right may be left out, and then limit nothing.
+type Scope struct {
+	Right Right
+	// Buckets need not exist yet.
+	Buckets []string
+	Prefix  string
+	Expiry  time.Time
+}
+
+// Create makes a key, which every gateway lets in at once. It expires with its maker at the latest. The name is only for people.
+func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, scope Scope) (*roster.Key, *Key, error) {
+	record := &roster.Key{Name: name, Right: roster.Right(scope.Right), Buckets: slices.Compact(slices.Sorted(slices.Values(scope.Buckets))), Prefix: scope.Prefix}
+	if expiry := From(ctx).bound(scope.Expiry); !expiry.IsZero() {
+		record.ExpiresAt = max(expiry.Unix(), 1) // The start of 1970 must not turn into never.
+	}
 	if err := validate(record); err != nil {
 		return nil, nil, err
 	}
@@ -48,7 +66,11 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, right Ri
 			return nil, nil, fmt.Errorf("%w: only the admin_token and the authority_token make an admin key for all buckets", ErrForbidden)
 		}
 		add := &roster.Command_AddKey{AddKey: &roster.AddKey{Key: record, Revocations: current.Revocations, RotationsBelow: current.Rotations + 1}}
-		then, first, err := r.root.ChangeRosterOnce(ctx, &roster.Command{Kind: add, Receipt: receipt})
+		command, refusal := &roster.Command{Kind: add, Receipt: receipt}, r.admit(record, current)
+		if refusal != nil { // The command then only asks for a receipt, as this may be a repeat.
+			command.Kind, receipt.Note = nil, nil
+		}
+		then, first, err := r.root.ChangeRosterOnce(ctx, command)
 		switch {
 		case err != nil:
 			return nil, nil, err
@@ -56,19 +78,39 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, right Ri
 			made := &roster.Key{}
 			err := made.UnmarshalVT(first.Note)
 			return made, r.keyOf(made), err
+		case refusal != nil:
+			return nil, nil, refusal
 		case len(then.Keys) >= roster.MaxKeys:
-			return nil, nil, fmt.Errorf("%w: a cluster has at most %d keys; revoke some", ErrInvalid, roster.MaxKeys)
+			if err := r.makeRoom(ctx, then); err != nil {
+				return nil, nil, err
+			}
 		}
 	}
 	return nil, nil, errors.New("keys are being revoked or rotated too fast for one to be made")
 }
 
+// admit says why a valid key cannot be made just now.
+func (r *Ring) admit(record *roster.Key, current *roster.Roster) error {
+	limited := record.Prefix != "" || record.ExpiresAt != 0 || Right(record.Right) == Create
+	switch expiry := ExpiryOf(record); {
+	case limited && !current.Allows(protocol.LimitedKeys):
+		return errNeedsUpgrade
+	case r.hasPassed(expiry) || expiry.After(r.rt.Now().Add(entry.MaxTTL)):
+		return fmt.Errorf("%w: its expiry must lie in the future, by at most a hundred years", ErrInvalid)
+	}
+	return nil
+}
+
 func validate(record *roster.Key) error {
 	switch name := record.Name; {
-	case name == "" || len(name) > maxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
+	case name == "" || !isText(name, maxNameBytes):
 		return fmt.Errorf("%w: its name is 1 to %d bytes of text", ErrInvalid, maxNameBytes)
 	case len(record.Buckets) > maxBuckets:
 		return fmt.Errorf("%w: it is for at most %d buckets, or for all", ErrInvalid, maxBuckets)
+	case !isText(record.Prefix, maxPrefixBytes):
+		return fmt.Errorf("%w: its prefix is at most %d bytes of text", ErrInvalid, maxPrefixBytes)
+	case record.Prefix != "" && Right(record.Right) == Admin:
+		return fmt.Errorf("%w: one with a prefix cannot be an admin, as a bucket's settings concern all its files", ErrInvalid)
 	}
 	for _, bucket := range record.Buckets {
 		if err := roster.CheckBucketName(bucket); err != nil {
@@ -76,6 +118,10 @@ func validate(record *roster.Key) error {
 		}
 	}
 	return nil
+}
+
+func isText(text string, mostBytes int) bool {
+	return len(text) <= mostBytes && utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
 }
 
 // List returns the keys that Create made and Revoke has not ended, sorted by id.

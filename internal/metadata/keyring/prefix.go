@@ -11,13 +11,13 @@ import (
 // All access by prefix is decided here. A name is compared byte for byte, after its one decoding, just
 // as it is then looked up. So "public/../secret" is a file under "public/", and no other file.
 
-// endedLoanError is an ErrUnknown in other words.
-type endedLoanError struct{ message string }
+// endedError is an ErrUnknown in other words.
+type endedError struct{ message string }
 
-func (e *endedLoanError) Error() string { return e.message }
-func (*endedLoanError) Unwrap() error   { return ErrUnknown }
+func (e *endedError) Error() string { return e.message }
+func (*endedError) Unwrap() error   { return ErrUnknown }
 
-var errNotPublic = &endedLoanError{"the prefix is no longer public"}
+var errNotPublic = &endedError{"the prefix is no longer public"}
 
 var errOnlyByName = fmt.Errorf("%w: a public prefix or a shared URL allows only reading a file by its name", ErrForbidden)
 
@@ -33,28 +33,46 @@ type loan struct {
 }
 
 func lend(id, prefix string, l *loan) *Key {
-	return &Key{id: id, right: Read, buckets: []string{entry.BucketOf(prefix)}, prefix: prefix, loan: l}
+	bucket, prefix, _ := strings.Cut(prefix, "/")
+	return &Key{id: id, right: Read, buckets: []string{bucket}, prefix: prefix, loan: l}
 }
 
-// AllowFile returns ErrForbidden unless the key has a right to the name "bucket/key".
-func (k *Key) AllowFile(needed Right, name string) error {
-	switch {
-	case !strings.HasPrefix(name, k.prefix):
-		return fmt.Errorf("%w: %.80q does not begin with %.80q", ErrForbidden, name, k.prefix)
-	case k.loan != nil && needed == Read:
+// Reach returns ErrForbidden unless a "bucket/key", or all under a "bucket/prefix", lies within the key's buckets and prefix.
+// The files service asks this of each name and listing, whichever request has led to it. It may be called on nil.
+func (k *Key) Reach(name string) error {
+	if !k.Scoped() {
 		return nil
 	}
-	return k.Allow(needed, entry.BucketOf(name))
+	switch bucket, key, _ := strings.Cut(name, "/"); {
+	case !k.Covers(bucket):
+		return notFor(bucket)
+	case !strings.HasPrefix(key, k.prefix):
+		return fmt.Errorf("%w: access is limited to the prefix %q, and %.80q does not begin with that", ErrForbidden, bucket+"/"+k.prefix, name)
+	}
+	return nil
+}
+
+// Prefix is what the keys of all files begin with that this key reaches.
+func (k *Key) Prefix() string { return k.prefix }
+
+// AllowFile is Allow for the requests that a public prefix or a shared URL may make too.
+func (k *Key) AllowFile(needed Right, name string) error {
+	if k.loan != nil && needed == Read {
+		return k.Reach(name)
+	}
+	return k.Allow(needed, name)
 }
 
 // Confinement says which files the key may reach through a name: those that belong to a "bucket", or those that also
 // are still named with a "bucket/prefix". It is empty for any file, and may be called on nil.
 func (k *Key) Confinement(name string) string {
 	switch {
-	case !k.Scoped():
+	case k.IsLent():
+		return k.buckets[0] + "/" + k.prefix
+	case !k.Scoped() || name == "":
 		return ""
 	case k.prefix != "":
-		return k.prefix
+		return entry.BucketOf(name) + "/" + k.prefix
 	}
 	return entry.BucketOf(name)
 }

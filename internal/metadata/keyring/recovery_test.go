@@ -16,7 +16,7 @@ func TestAGatewayForgetsAKeyThatARecoveryLost(t *testing.T) {
 		way.roster = (&roster.Roster{}).Recover(timeline.Floor(1))
 		_, _ = maker.List(t.Context())
 		_, _ = maker.ByToken(t.Context(), secrets.AdminToken)
-		_, made, err := maker.Create(t.Context(), "", "name", Append, []string{"logs"})
+		_, made, err := maker.Create(t.Context(), "", "name", Scope{Right: Append, Buckets: []string{"logs"}})
 		if err != nil {
 			t.Error(err)
 			return

@@ -2,7 +2,6 @@ package keyring
 
 import (
 	"fmt"
-	"slices"
 
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -16,23 +15,27 @@ const (
 	// Append is to add bytes to a file, which may create it. It is not to read,
 	// nor to decide anything else about the file, such as when it expires.
 	Append = Right(roster.Right_RIGHT_APPEND)
+	// Create is to store a whole file under a name that is free. It is not to read, change, replace or delete one.
+	Create = Right(roster.Right_RIGHT_CREATE)
 	// Write is everything that can be done with a file.
 	Write = Right(roster.Right_RIGHT_WRITE)
 	// Admin is to write, and to create and configure the bucket itself.
 	Admin = Right(roster.Right_RIGHT_ADMIN)
 )
 
-var rightNames = []string{Read: "read", Append: "append", Write: "write", Admin: "admin"}
+var rightNames = map[Right]string{Read: "read", Append: "append", Create: "create", Write: "write", Admin: "admin"}
 
 // ParseRight is the reverse of String.
 func ParseRight(name string) (Right, error) {
-	if right := slices.Index(rightNames, name); right > 0 {
-		return Right(right), nil
+	for right, known := range rightNames {
+		if name == known {
+			return right, nil
+		}
 	}
-	return 0, fmt.Errorf("%w: a right is read, append, write or admin, not %.80q", ErrInvalid, name)
+	return 0, fmt.Errorf("%w: a right is read, append, create, write or admin, not %.80q", ErrInvalid, name)
 }
 
-func (r Right) known() bool { return r >= Read && r <= Admin }
+func (r Right) known() bool { return r >= Read && r <= Admin || r == Create }
 
 func (r Right) String() string {
 	if !r.known() {

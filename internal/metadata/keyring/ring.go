@@ -126,7 +126,7 @@ func (r *Ring) byID(ctx context.Context, id string) (*Key, error) {
 func (r *Ring) find(ctx context.Context, id string) (*Key, error) {
 	if r.trust.holds() {
 		if key := r.current().byID[id]; key != nil {
-			return key, nil
+			return key, key.expiration()
 		}
 	}
 	// The key may have been made a moment ago, through another gateway.
@@ -134,7 +134,7 @@ func (r *Ring) find(ctx context.Context, id string) (*Key, error) {
 		return nil, err
 	}
 	if key := r.current().byID[id]; key != nil {
-		return key, nil
+		return key, key.expiration()
 	}
 	return nil, ErrUnknown
 }

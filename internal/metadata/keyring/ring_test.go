@@ -60,7 +60,7 @@ func play(t *testing.T, story func(p *sim.Process, maker, other *Ring, way *link
 		root := &group{&roster.Roster{}}
 		maker, _ := root.gateway(p)
 		other, way := root.gateway(p)
-		_, key, err := maker.Create(t.Context(), "", "name", Append, []string{"logs"})
+		_, key, err := maker.Create(t.Context(), "", "name", Scope{Right: Append, Buckets: []string{"logs"}})
 		if err == nil {
 			_, err = other.ByToken(t.Context(), key.Token())
 		}
@@ -143,7 +143,7 @@ func TestALateCommandDoesNotBringARevokedKeyBack(t *testing.T) {
 			t.Errorf("the key is back, or %v", err)
 		}
 		// This gateway has not heard of the revocation, and must try again.
-		if _, _, err := other.Create(t.Context(), "", "next", Read, nil); err != nil {
+		if _, _, err := other.Create(t.Context(), "", "next", Scope{Right: Read}); err != nil {
 			t.Error(err)
 		}
 	})
@@ -159,7 +159,7 @@ func TestPrintingAKeyShowsNoSecret(t *testing.T) {
 
 func BenchmarkJudgeAnAppend(b *testing.B) {
 	ring, _ := (&group{&roster.Roster{}}).gateway(task.System())
-	_, made, err := ring.Create(b.Context(), "", "name", Append, []string{"logs"})
+	_, made, err := ring.Create(b.Context(), "", "name", Scope{Right: Append, Buckets: []string{"logs"}})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -144,7 +144,7 @@ func TestAGatewayThatHasNotJoinedLetsNoFoundingTokenIn(t *testing.T) {
 // Such a version would be in no list, and would outlive the key's revocation.
 func TestAListedKeyGetsNoVersionOfAKeyOfClusterJSON(t *testing.T) {
 	play(t, func(_ *sim.Process, maker, _ *Ring, way *link, _ *Key) {
-		_, thief, _ := maker.Create(t.Context(), "", "monitoring", Admin, nil)
+		_, thief, _ := maker.Create(t.Context(), "", "monitoring", Scope{Right: Admin})
 		for _, name := range config.ClusterKeys {
 			if _, err := maker.BeginRotation(With(t.Context(), thief), name); !errors.Is(err, ErrForbidden) || len(way.roster.ClusterKeys) > 0 {
 				t.Errorf("beginning to rotate %s: %v", name, err)
@@ -156,16 +156,16 @@ func TestAListedKeyGetsNoVersionOfAKeyOfClusterJSON(t *testing.T) {
 // The request was let in before its key ended, and its body came afterwards, to a gateway that has heard nothing yet.
 func TestAnEndedKeyMakesNoOther(t *testing.T) {
 	play(t, func(_ *sim.Process, maker, other *Ring, _ *link, _ *Key) {
-		_, listed, _ := other.Create(t.Context(), "", "monitoring", Admin, nil)
+		_, listed, _ := other.Create(t.Context(), "", "monitoring", Scope{Right: Admin})
 		admin, _ := other.ByToken(t.Context(), secrets.AdminToken)
 		if err := maker.Revoke(t.Context(), "", listed.ID()); err != nil {
 			t.Error(err)
 		}
-		if _, _, err := other.Create(With(t.Context(), listed), "", "heir", Admin, nil); !errors.Is(err, ErrUnknown) {
+		if _, _, err := other.Create(With(t.Context(), listed), "", "heir", Scope{Right: Admin}); !errors.Is(err, ErrUnknown) {
 			t.Errorf("a revoked key: %v", err)
 		}
 		rotate(t, maker, config.AdminKey)
-		if _, _, err := other.Create(With(t.Context(), admin), "", "heir", Admin, nil); !errors.Is(err, ErrUnknown) {
+		if _, _, err := other.Create(With(t.Context(), admin), "", "heir", Scope{Right: Admin}); !errors.Is(err, ErrUnknown) {
 			t.Errorf("an ended admin token: %v", err)
 		}
 	})
@@ -212,16 +212,16 @@ func TestAnOldAdminTokenCannotHoldUpTheAuthoritysRotation(t *testing.T) {
 func TestAListedKeyMakesNoKeyThatMakesOthers(t *testing.T) {
 	play(t, func(_ *sim.Process, maker, _ *Ring, _ *link, _ *Key) {
 		admin, _ := maker.ByToken(t.Context(), secrets.AdminToken)
-		_, listed, err := maker.Create(With(t.Context(), admin), "", "monitoring", Admin, nil)
+		_, listed, err := maker.Create(With(t.Context(), admin), "", "monitoring", Scope{Right: Admin})
 		if err != nil {
 			t.Error(err)
 		}
 		ctx := With(t.Context(), listed)
-		if _, _, err := maker.Create(ctx, "", "heir", Admin, nil); !errors.Is(err, ErrForbidden) {
+		if _, _, err := maker.Create(ctx, "", "heir", Scope{Right: Admin}); !errors.Is(err, ErrForbidden) {
 			t.Errorf("an admin key for all buckets: %v", err)
 		}
 		for right, buckets := range map[Right][]string{Admin: {"logs"}, Write: nil} {
-			if _, key, err := maker.Create(ctx, "", "lesser", right, buckets); err != nil || key.AllowCluster() == nil {
+			if _, key, err := maker.Create(ctx, "", "lesser", Scope{Right: right, Buckets: buckets}); err != nil || key.AllowCluster() == nil {
 				t.Errorf("a key to %s in %q: %v", right, buckets, err)
 			}
 		}
@@ -245,7 +245,7 @@ func TestAKeyThatIsDelayedPastARotationNeedsAValidMaker(t *testing.T) {
 			slow := New(p, delayed{way, sync.OnceFunc(func() { rotate(t, maker, name) })}, secrets)
 			admin, _ := slow.ByToken(t.Context(), secrets.AdminToken)
 			before := len(way.roster.Keys)
-			_, _, err := slow.Create(With(t.Context(), admin), "", "heir", Admin, nil)
+			_, _, err := slow.Create(With(t.Context(), admin), "", "heir", Scope{Right: Admin})
 			if made := len(way.roster.Keys) > before; !errors.Is(err, want) || made != (want == nil) {
 				t.Errorf("past a rotation of %s: made is %v, with %v", name, made, err)
 			}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base32"
+	"encoding/hex"
 	"strings"
 )
 
@@ -35,6 +36,13 @@ func proofOfEnd(seed string, version *Key) []byte {
 	mac := hmac.New(sha256.New, []byte(seed))
 	mac.Write([]byte("quarry ended " + version.Secret()))
 	return mac.Sum(nil)
+}
+
+// Mark returns hexadecimal digits that tie a text to a listed key. Only gateways can work them out.
+func (k *Key) Mark(text string) string {
+	mac := hmac.New(sha256.New, []byte(k.ring.secrets.KeySeed))
+	mac.Write([]byte("quarry mark " + k.id + text))
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 func newSalt() string { return rand.Text() }

@@ -21,8 +21,8 @@ const LongestShare = 366 * 24 * time.Hour
 const signatureBytes = 18
 
 var (
-	errBadTicket     = &endedLoanError{"the shared URL is not valid for this name, or the key that signed it has been revoked"}
-	errExpiredTicket = &endedLoanError{"the shared URL has expired"}
+	errBadTicket     = &endedError{"the shared URL is not valid for this name, or the key that signed it has ended"}
+	errExpiredTicket = &endedError{"the shared URL has expired"}
 )
 
 // Share returns a ticket that reads the files under "bucket/prefix" for some time, and its expiry.
@@ -38,7 +38,7 @@ func (r *Ring) Share(lender *Key, prefix string, life time.Duration) (ticket str
 	if err := lender.AllowFile(Read, prefix); err != nil {
 		return "", time.Time{}, err
 	}
-	expiry = time.Unix(r.rt.Now().Add(life+time.Second-1).Unix(), 0)
+	expiry = lender.bound(time.Unix(r.rt.Now().Add(life+time.Second-1).Unix(), 0))
 	return r.sign(lender, prefix, expiry.Unix()), expiry, nil
 }
 

@@ -91,16 +91,18 @@ const (
 	Right_RIGHT_APPEND Right = 2
 	Right_RIGHT_WRITE  Right = 3
 	Right_RIGHT_ADMIN  Right = 4
+	Right_RIGHT_CREATE Right = 920
 )
 
 // Enum value maps for Right.
 var (
 	Right_name = map[int32]string{
-		0: "RIGHT_NONE",
-		1: "RIGHT_READ",
-		2: "RIGHT_APPEND",
-		3: "RIGHT_WRITE",
-		4: "RIGHT_ADMIN",
+		0:   "RIGHT_NONE",
+		1:   "RIGHT_READ",
+		2:   "RIGHT_APPEND",
+		3:   "RIGHT_WRITE",
+		4:   "RIGHT_ADMIN",
+		920: "RIGHT_CREATE",
 	}
 	Right_value = map[string]int32{
 		"RIGHT_NONE":   0,
@@ -108,6 +110,7 @@ var (
 		"RIGHT_APPEND": 2,
 		"RIGHT_WRITE":  3,
 		"RIGHT_ADMIN":  4,
+		"RIGHT_CREATE": 920,
 	}
 )
 
@@ -928,7 +931,11 @@ type Key struct {
 	// Seconds since 1970.
 	CreatedAt int64 `protobuf:"varint,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// Random. Unlike the id it never leaves the meta nodes and gateways that are members.
-	Salt          string `protobuf:"bytes,80,opt,name=salt,proto3" json:"salt,omitempty"`
+	Salt string `protobuf:"bytes,80,opt,name=salt,proto3" json:"salt,omitempty"`
+	// In each of its buckets, it reaches only the keys that begin so.
+	Prefix string `protobuf:"bytes,920,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Seconds since 1970, or zero for never.
+	ExpiresAt     int64 `protobuf:"varint,921,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,6 +1010,20 @@ func (x *Key) GetSalt() string {
 		return x.Salt
 	}
 	return ""
+}
+
+func (x *Key) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Key) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
 }
 
 // AddKey counts only while the roster has this many revocations, so that a late
@@ -2510,7 +2531,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x0eemptied_folder\x18\xab\x01 \x01(\x04R\remptiedFolder\x12(\n" +
 	"\x10slab_limit_bytes\x182 \x01(\x03R\x0eslabLimitBytes\x12&\n" +
 	"\x0enewest_version\x18\xc8\x01 \x01(\rR\rnewestVersion\x12\x1c\n" +
-	"\thard_disk\x18\xd2\x01 \x01(\bR\bhardDisk\"\xa2\x01\n" +
+	"\thard_disk\x18\xd2\x01 \x01(\bR\bhardDisk\"\xdb\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
@@ -2518,7 +2539,10 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\abuckets\x18\x04 \x03(\tR\abuckets\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x05 \x01(\x03R\tcreatedAt\x12\x12\n" +
-	"\x04salt\x18P \x01(\tR\x04salt\"y\n" +
+	"\x04salt\x18P \x01(\tR\x04salt\x12\x17\n" +
+	"\x06prefix\x18\x98\a \x01(\tR\x06prefix\x12\x1e\n" +
+	"\n" +
+	"expires_at\x18\x99\a \x01(\x03R\texpiresAt\"y\n" +
 	"\x06AddKey\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.quarry.roster.KeyR\x03key\x12 \n" +
 	"\vrevocations\x18\x02 \x01(\x04R\vrevocations\x12'\n" +
@@ -2638,7 +2662,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\vDISK_FAILED\x10\x02\x12\x10\n" +
 	"\fDISK_FOREIGN\x10\x03\x12\x11\n" +
 	"\rDISK_UNUSABLE\x10\x04\x12\x10\n" +
-	"\fDISK_STALLED\x10\x05*[\n" +
+	"\fDISK_STALLED\x10\x05*n\n" +
 	"\x05Right\x12\x0e\n" +
 	"\n" +
 	"RIGHT_NONE\x10\x00\x12\x0e\n" +
@@ -2646,7 +2670,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"RIGHT_READ\x10\x01\x12\x10\n" +
 	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
 	"\vRIGHT_WRITE\x10\x03\x12\x0f\n" +
-	"\vRIGHT_ADMIN\x10\x04*J\n" +
+	"\vRIGHT_ADMIN\x10\x04\x12\x11\n" +
+	"\fRIGHT_CREATE\x10\x98\a*J\n" +
 	"\bExpected\x12\x13\n" +
 	"\x0fEXPECTED_EITHER\x10\x00\x12\x13\n" +
 	"\x0fEXPECTED_ABSENT\x10\x01\x12\x14\n" +
