@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,6 +62,10 @@ go back to. One that is killed loses nothing, and the next goes on where it was.
 func (b *backupRun) run(cmd *cobra.Command, c *client.Client, args []string) error {
 	if cmd.Flags().Changed("interval") && (!b.follow || b.interval == 0) {
 		return usagef("--interval goes with --follow, and is above zero")
+	}
+	// A guessed verb, as in "quarry backup list", must not copy the whole cluster into a new folder of that name.
+	if _, err := os.Stat(args[0]); err != nil && args[0] != "" && !strings.Contains(args[0], "/") {
+		return usagef("%.80q is neither a verb of backup nor a folder. To begin a backup in a new folder, give its path, such as %.80q", args[0], "./"+args[0])
 	}
 	if b.overdue == 0 && b.follow {
 		b.overdue = overdueFollowing + b.interval

@@ -37,6 +37,9 @@ func (p *backupPlace) store(place string) (store.Store, error) {
 	case strings.TrimSpace(place) == "":
 		return nil, usagef("the backup's place is empty")
 	case !isURL || strings.Contains(scheme, "/"):
+		if p.endpoint != "" {
+			return nil, usagef("%.80q is a local folder, and --s3-endpoint goes with s3://BUCKET/PREFIX", place)
+		}
 		path, err := filepath.Abs(place)
 		return store.Folder(path), err
 	case !strings.EqualFold(scheme, "s3") || !strings.HasPrefix(location, "/"):

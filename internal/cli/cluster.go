@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -69,6 +70,25 @@ type pointer struct {
 func pointerPath() (string, error) {
 	dir, err := os.UserConfigDir()
 	return filepath.Join(dir, "quarry", "last-up.json"), err
+}
+
+// makeDefault has other verbs find that cluster.json, or says why they will not.
+func (a *app) makeDefault(clusterPath string) error {
+	if err := rememberCluster(clusterPath); err != nil {
+		return err
+	}
+	wanted, err := os.Stat(clusterPath)
+	if err != nil {
+		return err
+	}
+	first, err := a.clusterFile()
+	if err != nil {
+		return err
+	}
+	if found, err := os.Stat(first); err != nil || !os.SameFile(found, wanted) {
+		return fmt.Errorf("here they take %s", first)
+	}
+	return nil
 }
 
 func rememberCluster(clusterPath string) error {

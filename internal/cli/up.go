@@ -45,7 +45,7 @@ On a folder that was used before, the same cluster comes back.`,
 			if given := changedFlags(shape); !cluster.Founded && len(given) > 0 {
 				cmd.PrintErrf("%s holds a cluster, which keeps its own %s\n", options.Dir, strings.Join(given, ", "))
 			}
-			if err := rememberCluster(cluster.Path); err != nil {
+			if err := a.makeDefault(cluster.Path); err != nil {
 				cmd.PrintErrf("other verbs will need --cluster %s: %v\n", cluster.Path, err)
 			}
 			if err := awaitDecision(ctx, cmd, cluster); ctx.Err() != nil {
