@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +21,8 @@ type file struct {
 	fs.Inode
 	m  *Mount
 	id string
+	// seen is what the cluster has last said of it.
+	seen atomic.Pointer[client.Info]
 }
 
 var _ interface {
@@ -29,13 +32,20 @@ var _ interface {
 } = (*file)(nil)
 
 // newFile answers a lookup. The library takes the inode that it has for the same id instead, if there is one.
-func (d *folder) newFile(info client.Info, out *fuse.EntryOut) *fs.Inode {
+func (d *folder) newFile(name string, info client.Info, out *fuse.EntryOut) *fs.Inode {
 	describe(info, &out.Attr)
-	out.SetEntryTimeout(cacheTime)
+	if !d.m.retries.haveFound(info.FileID) {
+		out.SetEntryTimeout(cacheTime)
+	}
 	if d.m.open.find(info.FileID) == nil {
 		out.SetAttrTimeout(cacheTime)
 	}
-	return d.NewInode(d.m.ctx, &file{m: d.m, id: info.FileID}, identityOf(info.FileID))
+	f := &file{m: d.m, id: info.FileID}
+	f.seen.Store(&info)
+	if known := d.childFile(name); known != nil && known.id == f.id {
+		known.seen.Store(&info)
+	}
+	return d.NewInode(d.m.ctx, f, identityOf(info.FileID))
 }
 
 func identityOf(id string) fs.StableAttr {
@@ -67,27 +77,42 @@ func (f *file) request(do func(client.File) error) error {
 }
 
 // Open asks the cluster, as the name and the size that the kernel has may be out of date.
-func (f *file) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	key := f.m.keyOf(&f.Inode)
-	info, err := f.m.statOf(f.m.file(key), f.id)
-	if isElsewhere(err) {
-		err = errGone
-	}
-	if err != nil {
+func (f *file) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	try, _ := f.m.retries.take(threadOf(ctx))
+	found, err := f.m.look(f.m.keyOf(&f.Inode), f.seen.Load().Size, flags)
+	switch {
+	case err != nil && !isElsewhere(err):
 		return nil, 0, f.m.errno(err)
+	case found.info.FileID == f.id:
+	case try.found.info.FileID == f.id:
+		found = try.found
+	default:
+		f.m.retries.expect(threadOf(ctx), secondTry{flags: flags})
+		return nil, 0, syscall.ESTALE
 	}
+	f.seen.Store(new(found.info))
 	if errno := f.NotifyContent(-1, 0); errno != 0 {
 		return nil, 0, errno
 	}
-	return f.m.newHandle(key, info, flags), fuse.FOPEN_DIRECT_IO, 0
+	opened := f.m.newHandle(found, flags)
+	return opened, opened.kernelFlags(), 0
 }
 
+// Getattr describes a file that has gone as it was last seen. The kernel asks between a lookup and its use, and would repeat those only once.
 func (f *file) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
-	return f.m.errno(f.request(func(name client.File) error {
+	err := f.request(func(name client.File) error {
 		info, err := f.m.statOf(name, f.id)
-		describe(info, &out.Attr)
+		if err == nil {
+			f.seen.Store(&info)
+			describe(info, &out.Attr)
+		}
 		return err
-	}))
+	})
+	if errors.Is(err, errGone) {
+		describe(*f.seen.Load(), &out.Attr)
+		return 0
+	}
+	return f.m.errno(err)
 }
 
 // Setattr passes over modes and owners, which are not kept: "cp -p", rsync, tar and logrotate would fail otherwise.

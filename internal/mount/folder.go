@@ -74,7 +74,11 @@ func (d *folder) keyFor(name string) (string, syscall.Errno) {
 	return key, 0
 }
 
-func (d *folder) Lookup(_ context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+func (d *folder) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	try, retrying := d.m.retries.take(threadOf(ctx))
+	if retrying {
+		d.m.retries.expect(threadOf(ctx), secondTry{flags: try.flags})
+	}
 	key, errno := d.keyFor(name)
 	if errno != 0 {
 		return nil, errno
@@ -84,8 +88,14 @@ func (d *folder) Lookup(_ context.Context, name string, out *fuse.EntryOut) (*fs
 	if err == nil && info.FileID != settled && d.m.open.settle(info.FileID) {
 		info, err = d.m.file(key).Stat(d.m.ctx)
 	}
+	if err == nil && retrying {
+		if try.found, err = d.m.look(key, info.Size, try.flags); err == nil {
+			info = try.found.info
+			d.m.retries.expect(threadOf(ctx), try)
+		}
+	}
 	if err == nil {
-		return d.newFile(info, out), 0
+		return d.newFile(name, info, out), 0
 	}
 	if !errors.Is(err, client.ErrNotFound) || len(key) == maxKeyBytes {
 		return nil, d.m.errno(err)
@@ -102,15 +112,22 @@ func (d *folder) Lookup(_ context.Context, name string, out *fuse.EntryOut) (*fs
 	return &inner.Inode, 0
 }
 
-// settleChild waits for the writes to the file that a name is known to have, and returns its id.
-func (d *folder) settleChild(name string) (id string) {
+// childFile returns the file that a name is known to have, or nil.
+func (d *folder) childFile(name string) (f *file) {
 	if child := d.GetChild(name); child != nil {
-		if f, isFile := child.Operations().(*file); isFile {
-			d.m.open.settle(f.id)
-			return f.id
-		}
+		f, _ = child.Operations().(*file)
 	}
-	return ""
+	return f
+}
+
+// settleChild waits for the writes to that file, and returns its id.
+func (d *folder) settleChild(name string) (id string) {
+	f := d.childFile(name)
+	if f == nil {
+		return ""
+	}
+	d.m.open.settle(f.id)
+	return f.id
 }
 
 func (m *Mount) firstKeys(prefix string, count int) ([]client.Entry, error) {

@@ -7,8 +7,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"fernhill.example/quarry/client"
 )
 
 // handle is one opening of a file.
@@ -29,45 +27,79 @@ var _ interface {
 	fs.FileReleaser
 } = (*handle)(nil)
 
-func (m *Mount) newHandle(key string, info client.Info, flags uint32) *handle {
-	file := m.open.acquire(m, key, info)
-	h := &handle{file: file, flags: flags, cursor: cursor{file: file}, earlier: file.writes.failure.Load()}
+func (m *Mount) newHandle(found opening, flags uint32) *handle {
+	file := m.open.acquire(m, found.key, found.info)
+	h := &handle{file: file, flags: flags, cursor: cursor{file: file, version: found.info, kept: found.content}, earlier: file.writes.failure.Load()}
 	h.reported.Store(h.earlier)
 	return h
 }
 
+// syncedByKernel reports whether the handle only appends, and durably. Its writes pass through the page cache, because only then does the
+// kernel end each call with an fsync. Otherwise each piece would have to be sent by itself, in case it was the last.
+func (h *handle) syncedByKernel() bool {
+	const wanted = syscall.O_WRONLY | syscall.O_APPEND | syscall.O_DSYNC
+	return h.flags&(wanted|syscall.O_ACCMODE) == wanted
+}
+
+func (h *handle) kernelFlags() uint32 {
+	if h.syncedByKernel() {
+		return 0
+	}
+	return fuse.FOPEN_DIRECT_IO
+}
+
+// callOf spares a short append the look at its thread.
+func (h *handle) callOf(ctx context.Context, piece []byte, offset int64) call {
+	switch {
+	case h.syncedByKernel():
+		return call{endsInFsync: true}
+	case offset == atEnd && (len(piece) >= piecePages || h.file.writes.inCall()):
+		return presentCall(threadOf(ctx))
+	}
+	return call{}
+}
+
 func (h *handle) Read(_ context.Context, into []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	n, err := h.cursor.read(into, offset)
-	return fuse.ReadResultData(into[:n]), h.file.m.errno(err)
+	if err != nil {
+		return nil, h.file.m.errno(err) // Beside a result the library drops the errno, and the file would seem to end here.
+	}
+	return fuse.ReadResultData(into[:n]), 0
 }
 
 func (h *handle) Write(ctx context.Context, data []byte, offset int64) (uint32, syscall.Errno) {
 	if failure := h.file.writes.failure.Load(); failure != nil && h.reported.Swap(failure) != failure {
 		return 0, h.file.m.errno(*failure)
 	}
-	if err := h.file.writes.add(offset, data); err != nil {
+	if err := h.file.writes.add(offset, data, h.callOf(ctx, data, offset)); err != nil {
 		return 0, h.file.m.errno(err)
 	}
-	if h.flags&syscall.O_DSYNC != 0 {
+	if h.flags&syscall.O_DSYNC != 0 && !h.syncedByKernel() {
 		return uint32(len(data)), h.Fsync(ctx, 0)
 	}
 	return uint32(len(data)), 0
 }
 
-// Fsync goes on failing once a write has. A failure that was reported only once could go to the close of a forked child.
+// Fsync never comes amid a call that writes, as the kernel locks the file for both.
 func (h *handle) Fsync(context.Context, uint32) syscall.Errno {
 	h.file.writes.flush()
+	return h.failure()
+}
+
+// failure goes on once a write has failed. One that was reported only once could go to the close of a forked child.
+func (h *handle) failure() syscall.Errno {
 	if failure := h.file.writes.failure.Load(); failure != h.earlier {
 		return h.file.m.errno(*failure)
 	}
 	return 0
 }
 
-func (h *handle) Flush(ctx context.Context) syscall.Errno {
+func (h *handle) Flush(context.Context) syscall.Errno {
 	if h.flags&syscall.O_ACCMODE == syscall.O_RDONLY {
 		return 0
 	}
-	return h.Fsync(ctx, 0)
+	h.file.writes.settle()
+	return h.failure()
 }
 
 func (h *handle) Release(ctx context.Context) syscall.Errno {

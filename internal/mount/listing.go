@@ -87,7 +87,7 @@ func (l *listing) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (
 	case entry.FileID == "" || m.open.find(entry.FileID) != nil:
 		return l.folder.Lookup(ctx, name, out)
 	}
-	return l.folder.newFile(client.Info{FileID: entry.FileID, Size: entry.Size, Modified: entry.Modified, Mtime: entry.Mtime, OtherNames: entry.OtherNames}, out), 0
+	return l.folder.newFile(name, client.Info{FileID: entry.FileID, Size: entry.Size, Modified: entry.Modified, Mtime: entry.Mtime, OtherNames: entry.OtherNames}, out), 0
 }
 
 func (l *listing) Seekdir(_ context.Context, position uint64) syscall.Errno {

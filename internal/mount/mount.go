@@ -1,7 +1,7 @@
 // Package mount shows a bucket as a folder, through FUSE and the public client.
 // docs/mount.md says what it promises.
 //
-// No content passes through the kernel's page cache, which would split appends at
+// No read, and hardly a write, passes through the kernel's page cache, which would split appends at
 // its pages' ends, and mix versions in a read.
 package mount
 
@@ -56,6 +56,7 @@ type Mount struct {
 	unsent  *semaphore.Weighted
 	open    openFiles
 	changed recentChanges
+	retries secondTries
 	// renames is shared by those in progress, so that an open file can wait for them.
 	renames sync.RWMutex
 }

@@ -19,7 +19,8 @@ const (
 )
 
 // Create opens the other host's file if two create a name at once.
-func (d *folder) Create(_ context.Context, name string, flags, _ uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
+func (d *folder) Create(ctx context.Context, name string, flags, _ uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
+	d.m.retries.take(threadOf(ctx))
 	key, errno := d.keyFor(name)
 	for errno == 0 {
 		info, err := d.m.create(key)
@@ -34,8 +35,8 @@ func (d *folder) Create(_ context.Context, name string, flags, _ uint32, out *fu
 			}
 		}
 		if errno = d.m.errno(err); errno == 0 {
-			opened := d.m.newHandle(key, info, flags)
-			return d.newFile(info, out), opened, fuse.FOPEN_DIRECT_IO, 0
+			opened := d.m.newHandle(opening{key: key, info: info}, flags)
+			return d.newFile(name, info, out), opened, opened.kernelFlags(), 0
 		}
 	}
 	return nil, nil, 0, errno

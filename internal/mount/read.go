@@ -19,6 +19,8 @@ type cursor struct {
 	// next is where the last read ended, and end where its stream does.
 	next, end int64
 	version   client.Info
+	// kept is all of that version, if the handle has had it since it was opened. It is read once the file is gone.
+	kept []byte
 	// midCall says that a read at next may be the rest of the last one's call.
 	midCall bool
 	// localChanges tells whether this mount has changed the file since the last read.
@@ -36,6 +38,9 @@ func (c *cursor) read(into []byte, offset int64) (int, error) {
 		n, err := c.readOnce(into, offset)
 		if err != nil || offset+int64(n) >= c.end {
 			c.closeStream()
+		}
+		if errors.Is(err, errGone) && c.kept != nil {
+			return copy(into, c.kept[min(offset, int64(len(c.kept))):]), nil
 		}
 		if errors.Is(err, client.ErrChanged) && !c.midCall {
 			continue
@@ -73,6 +78,9 @@ func (c *cursor) openStream(offset, length int64) error {
 		}
 		if stream.Info().FileID != c.file.id {
 			return errors.Join(client.ErrPreconditionFailed, stream.Close())
+		}
+		if stream.Info().Version != c.version.Version {
+			c.kept = nil
 		}
 		c.stream, c.version, c.end = stream, stream.Info(), min(offset+length, stream.Info().Size)
 		return nil

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -21,12 +22,12 @@ const (
 
 	// A writer waits once a file has this much that is not yet on its way.
 	queuedBytes, queuedRuns = 32 << 20, 128
-	// pieceWait is how long a run waits for the rest of a call that the kernel may have cut.
-	pieceWait = 200 * time.Millisecond
-	// awaitedWait takes its place once somebody waits for the run.
-	awaitedWait = 10 * time.Millisecond
-	// The kernel also cuts a writev after this many pages, and each buffer counts as at least one. So a piece of as many bytes may be part of a call.
-	piecePages = 256
+	// gatherWait is how long a run waits for more after a long piece.
+	gatherWait = 200 * time.Millisecond
+	// A call that appends more than wholeBytes is sent in parts, which end with lines.
+	wholeBytes = 16 << 20
+	// watchInterval is the time between two looks at a call that may go on.
+	watchInterval = time.Millisecond
 )
 
 // appendMarker goes by each write's flags, as fcntl can set O_APPEND at any time.
@@ -73,12 +74,15 @@ type writeQueue struct {
 	runs    []run
 	spare   []byte
 	sending bool
-	// These count bytes from the start: all that were taken, have left the queue, are done with, and that someone waits for.
-	taken, sent, done, awaited int64
-	// holdUntil keeps the last run back while its call may go on.
-	holdUntil time.Time
-	// midLine says that the last append may have been cut, and within a line.
-	midLine bool
+	// These count bytes from the start: all that were taken, may be sent, have left the queue, are done with, and that someone waits for.
+	taken, ready, sent, done, awaited int64
+	// call has appended the bytes that are not ready. They end the last run, and the sender has waited so long for their rest.
+	call   call
+	waited time.Duration
+	// overdraft is what the queue has beyond its share of Mount.unsent.
+	overdraft int64
+	// gatherUntil keeps the last run back, so that a long write takes few requests.
+	gatherUntil time.Time
 }
 
 func newWriteQueue(file *openFile, size int64) *writeQueue {
@@ -88,18 +92,21 @@ func newWriteQueue(file *openFile, size int64) *writeQueue {
 	return q
 }
 
-func (q *writeQueue) add(offset int64, data []byte) error {
-	m := q.file.m
-	if err := m.unsent.Acquire(m.ctx, int64(len(data))); err != nil {
-		return err
-	}
+// add takes a piece of a call. Only an append's call matters.
+func (q *writeQueue) add(offset int64, data []byte, from call) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if offset != atEnd || from != q.call {
+		q.endCall()
+	}
+	if err := q.reserve(int64(len(data))); err != nil {
+		return err
+	}
 	for q.full() {
 		q.changed.Wait()
 	}
-	if m.open.finishing.Load() {
-		m.unsent.Release(int64(len(data)))
+	if q.file.m.open.finishing.Load() {
+		q.release(int64(len(data)))
 		return errors.New("a write came while the folder was being unmounted")
 	}
 	if len(q.runs) == 0 || !q.runs[len(q.runs)-1].continuesAt(offset) {
@@ -111,16 +118,61 @@ func (q *writeQueue) add(offset int64, data []byte) error {
 	}
 	last.data = append(last.data, data...)
 	q.taken += int64(len(data))
-	if q.holdUntil = (time.Time{}); len(data) >= longPieceBytes {
-		q.holdUntil = time.Now().Add(pieceWait)
+	if q.gatherUntil = (time.Time{}); len(data) >= longPieceBytes {
+		q.gatherUntil = time.Now().Add(gatherWait)
 	}
-	q.midLine = offset == atEnd && len(data) >= piecePages && data[len(data)-1] != '\n'
+	if q.call = from; offset == atEnd && from.mayGoOnAfter(data) {
+		q.boundCall(last.data[len(last.data)-int(q.taken-q.ready):])
+	} else {
+		q.endCall()
+	}
 	if !q.sending {
 		q.sending = true
 		go q.sendAll()
 	}
 	q.changed.Broadcast()
 	return nil
+}
+
+// reserve never makes the rest of a call wait, as the beginnings of calls could hold all the room.
+func (q *writeQueue) reserve(length int64) error {
+	switch m := q.file.m; {
+	case m.unsent.TryAcquire(length):
+	case q.ready < q.taken:
+		q.overdraft += length
+	default:
+		q.mu.Unlock()
+		defer q.mu.Lock()
+		return m.unsent.Acquire(m.ctx, length)
+	}
+	return nil
+}
+
+func (q *writeQueue) release(length int64) {
+	repaid := min(length, q.overdraft)
+	q.overdraft -= repaid
+	q.file.m.unsent.Release(length - repaid)
+}
+
+func (q *writeQueue) endCall() { q.ready, q.waited = q.taken, 0 }
+
+// boundCall takes the bytes that are not ready. If their call is not known, they may be of many, and none of those may be cut.
+func (q *writeQueue) boundCall(held []byte) {
+	if len(held) <= wholeBytes {
+		return
+	}
+	if lines := bytes.LastIndexByte(held, '\n') + 1; lines > 0 && q.call != (call{}) {
+		q.ready, q.waited = q.ready+int64(lines), 0
+	} else {
+		q.endCall()
+	}
+}
+
+// inCall reports whether the next piece may belong to the last one's call.
+func (q *writeQueue) inCall() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.ready < q.taken
 }
 
 func (q *writeQueue) full() bool { return q.taken-q.sent >= queuedBytes || len(q.runs) >= queuedRuns }
@@ -138,35 +190,62 @@ func (q *writeQueue) settle() int64 {
 	return taken
 }
 
-// flush is settle for a writer, whose last call is over.
+// flush is settle for one who knows that no call is under way.
 func (q *writeQueue) flush() {
 	q.mu.Lock()
-	q.midLine = false
+	q.endCall()
 	q.mu.Unlock()
 	q.settle()
 }
 
-func (q *writeQueue) awaitWholeCall() {
-	lineDue := time.Now().Add(pieceWait) // It does not move, as a file may have no lines.
-	for len(q.runs) == 1 && !q.full() {
-		wait := time.Until(q.holdUntil)
-		if now := time.Now(); q.awaited > q.sent {
-			wait, lineDue = 0, now.Add(min(lineDue.Sub(now), awaitedWait))
-		}
-		if q.midLine {
-			wait = max(wait, time.Until(lineDue))
-		}
-		if wait <= 0 {
-			return
-		}
-		timer := time.AfterFunc(wait, func() {
-			q.mu.Lock()
-			defer q.mu.Unlock()
-			q.changed.Broadcast()
-		})
-		q.changed.Wait()
-		timer.Stop()
+// patience is how long the rest of the call is waited for.
+func (q *writeQueue) patience() time.Duration {
+	switch {
+	case q.call != call{}:
+		return stallWait
+	case q.awaited > q.sent:
+		return awaitedWait
 	}
+	return lineWait
+}
+
+// awaitChange returns how long it has waited. A pause of the mount does not count, as no writer could go on meanwhile.
+func (q *writeQueue) awaitChange(limit time.Duration) time.Duration {
+	began := time.Now()
+	defer time.AfterFunc(limit, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.changed.Broadcast()
+	}).Stop()
+	q.changed.Wait()
+	return min(time.Since(began), limit)
+}
+
+// nextRun takes from the queue what is ready of its first run, as soon as there is any.
+func (q *writeQueue) nextRun() run {
+	for len(q.runs) == 1 && !q.full() && q.awaited <= q.sent && time.Now().Before(q.gatherUntil) {
+		q.awaitChange(time.Until(q.gatherUntil))
+	}
+	for {
+		if q.ready < q.taken && (q.waited >= q.patience() || q.call.hasReturned()) {
+			q.endCall()
+		}
+		if q.ready > q.sent {
+			break
+		}
+		waited := q.awaitChange(watchInterval)
+		q.waited += waited
+	}
+	next := q.runs[0]
+	if length := q.ready - q.sent; length < int64(len(next.data)) {
+		q.runs[0].data, q.spare = append(q.spare[:0], next.data[length:]...), nil
+		next.data = next.data[:length]
+	} else {
+		q.runs = slices.Delete(q.runs, 0, 1)
+	}
+	q.sent += int64(len(next.data))
+	q.changed.Broadcast()
+	return next
 }
 
 func (q *writeQueue) sendAll() {
@@ -174,12 +253,7 @@ func (q *writeQueue) sendAll() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for len(q.runs) > 0 {
-		q.awaitWholeCall()
-		next := q.runs[0]
-		q.runs = slices.Delete(q.runs, 0, 1)
-		q.sent += int64(len(next.data))
-		q.changed.Broadcast()
-
+		next := q.nextRun()
 		q.mu.Unlock()
 		name := "a deleted file"
 		err := q.file.request(func(file client.File) error {
@@ -194,8 +268,9 @@ func (q *writeQueue) sendAll() {
 			m.options.Warn(err)
 			q.failure.Store(&err)
 			q.runs, q.sent = nil, q.taken
+			q.endCall()
 		}
-		m.unsent.Release(q.sent - q.done)
+		q.release(q.sent - q.done)
 		q.done, q.spare = q.sent, next.data
 		q.changed.Broadcast()
 	}

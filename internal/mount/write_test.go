@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// firstRun appends the pieces a millisecond apart, and returns what the first request would have.
+// firstRun appends the pieces a millisecond apart, from a thread that cannot be watched, and returns what the first request would have.
 func firstRun(t *testing.T, pieces ...string) (sent string) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
@@ -17,15 +17,14 @@ func firstRun(t *testing.T, pieces ...string) (sent string) {
 		q.sending = true
 		first := make(chan string, 1)
 		for i, piece := range pieces {
-			if err := q.add(atEnd, []byte(piece)); err != nil {
+			if err := q.add(atEnd, []byte(piece), call{}); err != nil {
 				t.Fatal(err)
 			}
 			if i == 0 {
 				go func() {
 					q.mu.Lock()
 					defer q.mu.Unlock()
-					q.awaitWholeCall()
-					first <- string(q.runs[0].data)
+					first <- string(q.nextRun().data)
 				}()
 			}
 			time.Sleep(time.Millisecond)
@@ -44,7 +43,7 @@ func TestALineThatTheKernelHasCutIsSentWhole(t *testing.T) {
 
 func TestAppendsWithoutLinesDoNotHoldEachOtherBack(t *testing.T) {
 	pieces := strings.Fields(strings.Repeat(strings.Repeat("x", piecePages)+" ", 1000))
-	if waited := time.Duration(len(firstRun(t, pieces...))/piecePages-1) * time.Millisecond; waited > pieceWait {
+	if waited := time.Duration(len(firstRun(t, pieces...))/piecePages-1) * time.Millisecond; waited > lineWait {
 		t.Errorf("the first has waited for %v", waited)
 	}
 }

@@ -31,15 +31,27 @@ func TestAWriteThatFailsLaterIsReported(t *testing.T) {
 	cluster.Node("gateway-1").Kill(t)
 	write(t, closed, "lost")
 	write(t, left, "lost")
+	_, read := left.ReadAt(make([]byte, 1), 0)
 	synced := closed.Sync()
 	_, written := closed.WriteString("more")
-	for call, err := range map[string]error{"fsync": synced, "the next write": written, "close": closed.Close()} {
+	for call, err := range map[string]error{"a read": read, "fsync": synced, "the next write": written, "close": closed.Close()} {
 		if !errors.Is(err, syscall.EIO) {
 			t.Errorf("%s returns %v", call, err)
 		}
 	}
 	if h.stop() == nil {
 		t.Error("the mount ends with success, though nobody was told of a failed write")
+	}
+}
+
+func TestALargeFileThatIsDeletedDoesNotSeemToEnd(t *testing.T) {
+	t.Parallel()
+	h := mount(t, shared.Get(t))
+	h.shell("seq 100000 >f")
+	file := h.open("f", os.O_RDONLY)
+	h.shell("rm f")
+	if _, err := file.Read(make([]byte, 1)); !errors.Is(err, syscall.ESTALE) {
+		t.Error("a read returns", err)
 	}
 }
 

@@ -33,7 +33,8 @@ type host struct {
 	t   testing.TB
 	dir string
 	// stop sends SIGTERM, and returns how the process has ended.
-	stop func() error
+	stop    func() error
+	process *os.Process
 }
 
 func mount(t testing.TB, cluster *testcluster.Cluster, flags ...string) host {
@@ -43,6 +44,7 @@ func mount(t testing.TB, cluster *testcluster.Cluster, flags ...string) host {
 	pipe, err := command.StderrPipe()
 	check(t, err)
 	check(t, command.Start())
+	h.process = command.Process
 	messages := bufio.NewReader(pipe)
 	if first, _ := messages.ReadString('\n'); !strings.HasPrefix(first, "mounted") {
 		rest, _ := io.ReadAll(messages)
@@ -69,6 +71,12 @@ func mount(t testing.TB, cluster *testcluster.Cluster, flags ...string) host {
 func quarry(t testing.TB, cluster *testcluster.Cluster) string {
 	t.Helper()
 	return testcluster.Binary(t) + " --cluster " + cluster.Dir
+}
+
+// pause stops the mount. That also stops any child of the tests as it closes the files that it has inherited, so it is for tests that run alone.
+func (h host) pause() (resume func()) {
+	check(h.t, h.process.Signal(syscall.SIGSTOP))
+	return func() { check(h.t, h.process.Signal(syscall.SIGCONT)) }
 }
 
 func (h host) path(name string) string { return filepath.Join(h.dir, name) }
