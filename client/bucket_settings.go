@@ -25,6 +25,10 @@ type BucketSettings struct {
 	// It lets a mistake be undone. It is off by default because such files keep their space that long, and deleting takes
 	// about a fifth longer. Set it where files cannot be made again. See journal/trash.md.
 	TrashSeconds *int64 `json:"trash_seconds,omitempty"`
+	// QuotaBytes is the [Usage.Charged] at which the bucket stops growing. Zero means no limit. Only an admin of all buckets may change it.
+	// It keeps one team from filling the cluster, and costs a write nothing. It is off by default, as it refuses
+	// data: set it where a cluster is shared. See journal/quotas.md.
+	QuotaBytes *int64 `json:"quota_bytes,omitempty"`
 }
 
 // BucketSettings returns a bucket's settings.

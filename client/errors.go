@@ -37,6 +37,8 @@ const (
 	ErrNotImplemented      Code = "not_implemented"
 	ErrUnavailable         Code = "unavailable"
 	ErrNoSpace             Code = "no_space"
+	// ErrQuotaExceeded means that the write would add to a bucket that has reached its [BucketSettings.QuotaBytes].
+	ErrQuotaExceeded Code = "quota_exceeded"
 	// ErrDataLost means that some of the bytes asked for are on no store. The file's other ranges can still be read.
 	ErrDataLost Code = "data_lost"
 )

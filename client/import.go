@@ -127,9 +127,13 @@ func (c *Client) ImportLink(ctx context.Context, name, newName string, options .
 }
 
 // BucketDocument returns a bucket's rules and all its settings, also those that this package does not know, as JSON.
-func (c *Client) BucketDocument(ctx context.Context, bucket string) (document json.RawMessage, err error) {
-	_, err = c.getBucket(ctx, bucket, &document)
-	return document, err
+func (c *Client) BucketDocument(ctx context.Context, bucket string) (json.RawMessage, error) {
+	var fields map[string]json.RawMessage
+	if _, err := c.getBucket(ctx, bucket, &fields); err != nil {
+		return nil, err
+	}
+	delete(fields, "usage")
+	return json.Marshal(fields)
 }
 
 // PutBucketDocument makes a bucket if it is missing, and gives it the rules and settings of a [Client.BucketDocument].

@@ -106,6 +106,13 @@ groups:
         annotations:
           summary: At this rate the stores are full within a day. Add stores, or delete files.
 
+      - alert: QuarryBucketNearQuota
+        expr: max by (bucket) (quarry_bucket_charged_bytes) / max by (bucket) (quarry_bucket_quota_bytes) > 0.9
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Bucket {{ $labels.bucket }} has over 90 % of its quota, at which it takes no more bytes. Delete files, or raise the quota.
+
       - alert: QuarryDiskSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(quarry_disk_sync_duration_seconds_bucket[5m]))) > 0.5
         for: 10m

@@ -321,3 +321,17 @@ tests:
           - exp_labels: {severity: warning, backup: a}
             exp_annotations:
               summary: Backup a lags by more than its limit. "quarry status" says where it goes.
+
+  - interval: 1m
+    input_series:
+      - {series: 'quarry_bucket_charged_bytes{bucket="a"}', values: 80x9 95x10}
+      - {series: 'quarry_bucket_charged_bytes{bucket="unlimited"}', values: 500x20}
+      - {series: 'quarry_bucket_quota_bytes{bucket="a"}', values: 100x20}
+    alert_rule_test:
+      - {alertname: QuarryBucketNearQuota, eval_time: 11m}
+      - alertname: QuarryBucketNearQuota
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: warning, bucket: a}
+            exp_annotations:
+              summary: Bucket a has over 90 % of its quota, at which it takes no more bytes. Delete files, or raise the quota.

@@ -25,7 +25,7 @@ func (a *app) bucketCommand() *cobra.Command {
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			return c.CreateBucket(cmd.Context(), args[0])
 		}),
-	}, a.bucketListCommand(), a.bucketRuleCommand(), a.bucketRulesCommand(), a.bucketSettingsCommand())
+	}, a.bucketListCommand(), a.bucketRuleCommand(), a.bucketRulesCommand(), a.bucketSettingsCommand(), a.bucketUsageCommand())
 	return cmd
 }
 

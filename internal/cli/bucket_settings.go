@@ -16,13 +16,13 @@ import (
 )
 
 func (a *app) bucketSettingsCommand() *cobra.Command {
-	var ingestKey, trash string
+	var ingestKey, trash, quota string
 	var prefixes, origins []string
 	cmd := &cobra.Command{
 		Use:   "settings BUCKET",
 		Short: "Show a bucket's settings, or change those that are given",
 		Example: `  quarry bucket settings logs --ingest-key '{namespace}/{service}/{date}.log'
-  quarry bucket settings logs --trash 7d
+  quarry bucket settings logs --trash 7d --quota 500GB
   quarry bucket settings media --public-prefix trailers/ --public-prefix posters/
   quarry bucket settings media --cors-origin https://example.com --public-prefix none`,
 		Args:              cobra.ExactArgs(1),
@@ -34,17 +34,18 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 			} else if template != "" {
 				changes.IngestKey = &template
 			}
-			var prefixErr, originErr, trashErr error
+			var prefixErr, originErr, trashErr, quotaErr error
 			changes.PublicPrefixes, prefixErr = listSetting("public-prefix", prefixes)
 			changes.CORSOrigins, originErr = listSetting("cors-origin", origins)
 			changes.TrashSeconds, trashErr = trashSetting(trash)
-			if err := cmp.Or(prefixErr, originErr, trashErr); err != nil {
+			changes.QuotaBytes, quotaErr = quotaSetting(quota)
+			if err := cmp.Or(prefixErr, originErr, trashErr, quotaErr); err != nil {
 				return err
 			}
 			if all := slices.Index(changes.PublicPrefixes, wholeBucket); all >= 0 {
 				changes.PublicPrefixes[all] = ""
 			}
-			if changes.IngestKey != nil || prefixes != nil || origins != nil || trash != "" {
+			if changes.IngestKey != nil || prefixes != nil || origins != nil || trash != "" || quota != "" {
 				if err := c.ChangeBucketSettings(cmd.Context(), args[0], changes); err != nil {
 					return fmt.Errorf("%s: %w", args[0], err)
 				}
@@ -60,15 +61,17 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 				showList(w, "public prefix", settings.PublicPrefixes)
 				showList(w, "CORS origin", settings.CORSOrigins)
 				fmt.Fprintf(w, "trash\t%s\n", formatTrash(*settings.TrashSeconds))
+				fmt.Fprintf(w, "quota\t%s\n", formatQuota(*cmp.Or(settings.QuotaBytes, new(int64))))
 			})
 		}),
 	}
 	cmd.Flags().StringVar(&ingestKey, "ingest-key", "", "the `template` that names the file of each ingested log record, or default for "+ingest.DefaultTemplate)
-	// These three are off by default: client.BucketSettings says what each gains, and when to set it (journal/media.md,
-	// journal/trash.md).
+	// These four are off by default: client.BucketSettings says what each gains, and when to set it (journal/media.md,
+	// journal/trash.md, journal/quotas.md).
 	cmd.Flags().StringArrayVar(&prefixes, "public-prefix", nil, "let anyone read the keys that begin with this `prefix`, or with '*' all. Repeat it to give the whole list, or say none")
 	cmd.Flags().StringArrayVar(&origins, "cors-origin", nil, "let the pages of this web `origin` use the bucket, or with '*' of any. Repeat it to give the whole list, or say none")
 	cmd.Flags().StringVar(&trash, "trash", "", "keep what is deleted or replaced from now on for this `duration`, or say none")
+	cmd.Flags().StringVar(&quota, "quota", "", "refuse writes that add to the bucket once it has this `size`, or say none")
 	return cmd
 }
 

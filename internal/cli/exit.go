@@ -70,6 +70,8 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return exitDenied, `"quarry key list", with the admin token, says what each key may do.`
 	case is(client.ErrNoSpace):
 		return exitUnavailable, "Delete files or add stores."
+	case is(client.ErrQuotaExceeded):
+		return exitUnavailable, `"quarry bucket usage" says what the bucket has.`
 	case is(syscall.ECONNREFUSED):
 		return exitUnavailable, `No gateway is listening. On this machine, "quarry up" starts the cluster.`
 	case is(client.ErrUnavailable, client.ErrOverloaded):

@@ -102,15 +102,19 @@ func (r *restoreRun) restore(ctx context.Context, cmd *cobra.Command, selection 
 		options.RetryFor = restoreRetryFor
 	}
 	return r.withClientOf(options, func(c *client.Client) error {
-		if err := r.restoreBuckets(ctx, cmd, c, selection); err != nil {
+		buckets := restore.NewBuckets(c)
+		if err := r.restoreBuckets(ctx, cmd, c, buckets, selection); err != nil {
 			return err
 		}
-		return r.restoreFiles(ctx, cmd, selection, restore.IntoCluster(c, existing))
+		if err := r.restoreFiles(ctx, cmd, selection, restore.IntoCluster(c, existing)); err != nil {
+			return err
+		}
+		return buckets.SetQuotas(ctx)
 	})
 }
 
 // restoreBuckets brings back no rule or public prefix that someone may have removed, unless it is told to, and says what it sets.
-func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *client.Client, selection *backup.Selection) error {
+func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *client.Client, buckets *restore.Buckets, selection *backup.Selection) error {
 	cluster, err := c.ClusterID(ctx)
 	if err != nil {
 		return err
@@ -123,7 +127,7 @@ func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *
 		case cluster != selection.Cluster && (whole || bucket == client.DefaultBucket):
 			existing = restore.Keep
 		}
-		switch result, err := restore.Bucket(ctx, c, bucket, document, existing); {
+		switch result, err := buckets.Make(ctx, bucket, document, existing); {
 		case err != nil:
 			return fmt.Errorf("bucket %s: %w", bucket, err)
 		case result == restore.Taken:

@@ -83,8 +83,9 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 		return err
 	}
 	// They all come first, as a file may have names in several.
+	buckets := restore.NewBuckets(to)
 	for _, bucket := range from.buckets {
-		result, err := restore.Bucket(ctx, to, bucket, from.documents[bucket], existingIf(c.Overwrite))
+		result, err := buckets.Make(ctx, bucket, from.documents[bucket], existingIf(c.Overwrite))
 		if err != nil {
 			return fmt.Errorf("make the bucket %s: %w", bucket, err)
 		} else if result == restore.Taken {
@@ -109,7 +110,7 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 			return err
 		}
 	}
-	return nil
+	return buckets.SetQuotas(ctx)
 }
 
 func existingIf(overwrite bool) restore.Existing {

@@ -151,7 +151,7 @@ func (r *run) do(ctx context.Context, s step) error {
 	switch {
 	case err == nil:
 	case ctx.Err() != nil,
-		isAny(err, client.ErrUnavailable, client.ErrOverloaded, client.ErrUnknownOutcome, client.ErrNoSpace, client.ErrNoSuchBucket, client.ErrUnauthorized, client.ErrExpiryInPast),
+		isAny(err, client.ErrUnavailable, client.ErrOverloaded, client.ErrUnknownOutcome, client.ErrNoSpace, client.ErrQuotaExceeded, client.ErrNoSuchBucket, client.ErrUnauthorized, client.ErrExpiryInPast),
 		isAny(err, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS),
 		errors.Is(err, client.ErrForbidden) && (s.there == nil || s.there.FileID != ""): // Otherwise it is a link from another bucket.
 		return err

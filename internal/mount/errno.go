@@ -21,6 +21,7 @@ var errnos = []struct {
 	{client.ErrPreconditionFailed, syscall.EEXIST}, // The only condition whose failure gets this far is that a name be free.
 	{fs.ErrPermission, syscall.EACCES},
 	{client.ErrNoSpace, syscall.ENOSPC},
+	{client.ErrQuotaExceeded, syscall.EDQUOT},
 	{client.ErrTooLarge, syscall.EFBIG},
 }
 

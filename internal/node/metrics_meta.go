@@ -25,7 +25,7 @@ type metaMetrics struct {
 }
 
 func (m metaMetrics) all() []prometheus.Collector {
-	return []prometheus.Collector{m.replicas(), m.shards(), m.refusals(), m.repairs(), m.nodes(), m.backups()}
+	return []prometheus.Collector{m.replicas(), m.shards(), m.refusals(), m.repairs(), m.nodes(), m.backups(), m.buckets(), m.quotas()}
 }
 
 func (m metaMetrics) replicas() prometheus.Collector {

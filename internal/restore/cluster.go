@@ -20,7 +20,7 @@ type Existing int
 const (
 	Keep Existing = iota
 	Overwrite
-	// KeepEvenIfBare is for a [Bucket] whose rules and settings someone may have removed, and whose files may all have expired.
+	// KeepEvenIfBare is for a bucket whose rules and settings someone may have removed, and whose files may all have expired.
 	KeepEvenIfBare
 )
 
@@ -31,7 +31,7 @@ type cluster struct {
 	namesAreFree atomic.Bool
 }
 
-// IntoCluster needs the admin token. The buckets must be there: see [Bucket].
+// IntoCluster needs the admin token. The buckets must be there: see [Buckets].
 func IntoCluster(c *client.Client, existing Existing) Target {
 	return &cluster{client: c, existing: existing}
 }

@@ -108,7 +108,7 @@ func TestASettingThatIsLeftOutStays(t *testing.T) {
 	} {
 		in.configure(step[0]).Want(t, 200)
 		in.configure(`{"ingest_key": "{a", "rules": []}`).WantError(t, 400, "bad_request")
-		in.Admin(1).Do(t, "GET", "/v1/buckets/"+in.bucket, nil).WantBody(t, []byte(step[1]+"\n"))
+		in.Admin(1).Do(t, "GET", "/v1/buckets/"+in.bucket, nil).WithoutUsage().WantBody(t, []byte(step[1]+"\n"))
 	}
 }
 

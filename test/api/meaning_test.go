@@ -54,7 +54,7 @@ func TestANullIsRefusedOnlyWhereItCouldMeanNone(t *testing.T) {
 	} {
 		admin.Do(t, "PUT", path, []byte(body)).WantError(t, 400, "bad_request")
 	}
-	admin.Do(t, "GET", path, nil).WantBody(t, []byte(`{"rules":[{"prefix":"a","cold_after_seconds":5}]}`+"\n"))
+	admin.Do(t, "GET", path, nil).WithoutUsage().WantBody(t, []byte(`{"rules":[{"prefix":"a","cold_after_seconds":5}]}`+"\n"))
 }
 
 func TestJSONThatCouldMeanLessMakesNoKey(t *testing.T) {

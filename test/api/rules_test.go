@@ -108,6 +108,6 @@ func TestBadRulesChangeNothing(t *testing.T) {
 	} {
 		b.set(bad).WantError(t, 400, "bad_request")
 	}
-	b.admin.Do(t, "GET", "/v1/buckets/"+b.name, nil).WantBody(t, []byte(good))
+	b.admin.Do(t, "GET", "/v1/buckets/"+b.name, nil).WithoutUsage().WantBody(t, []byte(good))
 	b.admin.Do(t, "GET", "/v1/buckets/x"+b.name, nil).WantError(t, 404, "no_such_bucket")
 }

@@ -57,7 +57,7 @@ func TestLifecycleBecomesTheBucketsRules(t *testing.T) {
 	must(b.setRules(rule))(t)
 	get := &s3.GetBucketLifecycleConfigurationInput{Bucket: b.name}
 	equal(t, "whether it comes back", reflect.DeepEqual(must(b.via(1).GetBucketLifecycleConfiguration(t.Context(), get))(t).Rules, []types.LifecycleRule{rule}), true)
-	b.cluster.Admin(0).Do(t, "GET", "/v1/buckets/"+*b.name, nil).Want(t, http.StatusOK).WantBody(t, []byte(
+	b.cluster.Admin(0).Do(t, "GET", "/v1/buckets/"+*b.name, nil).Want(t, http.StatusOK).WithoutUsage().WantBody(t, []byte(
 		`{"rules":[{"name":"rule for logs/","prefix":"logs/","ttl_seconds":2592000,"ttl_anchor":"modified","cold_after_seconds":604800,"abort_after_seconds":86400}]}`+"\n"))
 
 	b.put("logs/put", nil)

@@ -55,7 +55,7 @@ func TestNoLifecycleEndsANeverThatItCannotSee(t *testing.T) {
 	admin, path := b.cluster.Admin(0), "/v1/buckets/"+*b.name
 	admin.Do(t, "PUT", path, []byte(rules)).Want(t, http.StatusOK)
 	must(b.setRules(b.lifecycle().Rules...))(t)
-	admin.Do(t, "GET", path, nil).WantBody(t, []byte(rules))
+	admin.Do(t, "GET", path, nil).WithoutUsage().WantBody(t, []byte(rules))
 
 	b.deleteLifecycle()
 	must(b.setRules(expireAfter("", 2), expireAfter("old/", 1)))(t)

@@ -59,12 +59,12 @@ func TestGettingAndPuttingALifecycleChangesNoRule(t *testing.T) {
 	admin.Do(t, "PUT", path, []byte(rules)).Want(t, http.StatusOK)
 	got := must(b.GetBucketLifecycleConfiguration(t.Context(), &s3.GetBucketLifecycleConfigurationInput{Bucket: b.name}))(t).Rules
 	must(b.setRules(got...))(t)
-	admin.Do(t, "GET", path, nil).WantBody(t, []byte(rules))
+	admin.Do(t, "GET", path, nil).WithoutUsage().WantBody(t, []byte(rules))
 
 	// Days that were edited mean what they say, and change nothing else.
 	got[0].Expiration.Days = new(int32(2))
 	must(b.setRules(got...))(t)
-	admin.Do(t, "GET", path, nil).WantBody(t, []byte(strings.Replace(rules, "3600", "172800", 1)))
+	admin.Do(t, "GET", path, nil).WithoutUsage().WantBody(t, []byte(strings.Replace(rules, "3600", "172800", 1)))
 }
 
 func TestInvocationIDWithOtherHeadersIsRefused(t *testing.T) {

@@ -52,7 +52,7 @@ func TestCORSRulesAreTheBucketsOrigins(t *testing.T) {
 		rules.CORSRules = must(b.GetBucketCors(t.Context(), &s3.GetBucketCorsInput{Bucket: b.name}))(t).CORSRules
 		equal(t, "the origins", strings.Join(rules.CORSRules[0].AllowedOrigins, " "), "https://a.example https://b.example")
 	}
-	b.cluster.Admin(0).Do(t, "GET", "/v1/buckets/"+*b.name, nil).WantBody(t, []byte(`{"rules":[],"cors_origins":["https://a.example","https://b.example"]}`+"\n"))
+	b.cluster.Admin(0).Do(t, "GET", "/v1/buckets/"+*b.name, nil).WithoutUsage().WantBody(t, []byte(`{"rules":[],"cors_origins":["https://a.example","https://b.example"]}`+"\n"))
 	equal(t, "the allowed origin", preflight().Want(t, 200).Header.Get("Access-Control-Allow-Origin"), "https://b.example")
 	refusal := b.stranger().Do(t, "GET", "/a", nil, "Origin: https://a.example").Want(t, 403)
 	equal(t, "the origin that may see a refusal", refusal.Header.Get("Access-Control-Allow-Origin"), "https://a.example")

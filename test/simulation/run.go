@@ -128,7 +128,7 @@ func (c *cluster) settle(load *load, first []func() error) error {
 	c.note("healed")
 
 	deadline := c.world.Elapsed() + reclaimedWithin
-	for _, amiss := range append(first, load.finished, c.resumeIfStranded, c.whole, c.inventoriesAgree, load.cooled, c.repacked, load.tiered, c.repacked, load.timesKept, c.inventoriesAgree) {
+	for _, amiss := range append(first, load.finished, c.resumeIfStranded, c.whole, c.inventoriesAgree, load.cooled, c.repacked, load.tiered, c.repacked, load.timesKept, c.inventoriesAgree, c.usageAgrees) {
 		if err := c.await(deadline, amiss); err != nil {
 			return err
 		}

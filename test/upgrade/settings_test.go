@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -37,6 +38,19 @@ func (a *archive) checkRules() {
 			a.t.Fatalf("%s expires in %v, and its rule says a day", key, life)
 		}
 	}
+}
+
+// checkUsage follows checkFiles, once no upload is unfinished.
+func (a *archive) checkUsage() {
+	var want client.Usage
+	counted := map[string]bool{}
+	for _, file := range a.files {
+		if file != nil && !counted[file.headers.Get("Quarry-File-Id")] {
+			counted[file.headers.Get("Quarry-File-Id")] = true
+			want.Files, want.Bytes = want.Files+1, want.Bytes+int64(len(file.content))
+		}
+	}
+	a.WaitUsage(a.t, bucket, want)
 }
 
 // An accessKey may read the bucket, unless it has been revoked.

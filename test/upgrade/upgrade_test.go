@@ -124,6 +124,7 @@ func (s story) from(t *testing.T, old string) {
 	a.change("in the log/")
 	a.awaitExpiry(mortal, expiry)
 	a.checkFiles()
+	a.checkUsage()
 
 	a.KillAll(t)
 	a.wantRefusedBy(old)

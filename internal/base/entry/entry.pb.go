@@ -1755,7 +1755,9 @@ type BucketSettings struct {
 	// The web origins whose pages may use the bucket.
 	CorsOrigins *Texts `protobuf:"bytes,4,opt,name=cors_origins,json=corsOrigins,proto3" json:"cors_origins,omitempty"`
 	// How long deleted and replaced files are kept. It needs protocol.Trash.
-	TrashSeconds  *uint32 `protobuf:"varint,900,opt,name=trash_seconds,json=trashSeconds,proto3,oneof" json:"trash_seconds,omitempty"`
+	TrashSeconds *uint32 `protobuf:"varint,900,opt,name=trash_seconds,json=trashSeconds,proto3,oneof" json:"trash_seconds,omitempty"`
+	// A bucket that has so many bytes does not grow. Zero means no limit. It needs protocol.Quotas.
+	QuotaBytes    *int64 `protobuf:"varint,940,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1821,6 +1823,13 @@ func (x *BucketSettings) GetCorsOrigins() *Texts {
 func (x *BucketSettings) GetTrashSeconds() uint32 {
 	if x != nil && x.TrashSeconds != nil {
 		return *x.TrashSeconds
+	}
+	return 0
+}
+
+func (x *BucketSettings) GetQuotaBytes() int64 {
+	if x != nil && x.QuotaBytes != nil {
+		return *x.QuotaBytes
 	}
 	return 0
 }
@@ -2457,16 +2466,19 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\x12\x1a\n" +
-	"\bdisabled\x18\a \x01(\bR\bdisabled\"\x8e\x02\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xc5\x02\n" +
 	"\x0eBucketSettings\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
 	"\n" +
 	"ingest_key\x18\x02 \x01(\tH\x00R\tingestKey\x88\x01\x01\x12<\n" +
 	"\x0fpublic_prefixes\x18\x03 \x01(\v2\x13.quarry.entry.TextsR\x0epublicPrefixes\x126\n" +
 	"\fcors_origins\x18\x04 \x01(\v2\x13.quarry.entry.TextsR\vcorsOrigins\x12)\n" +
-	"\rtrash_seconds\x18\x84\a \x01(\rH\x01R\ftrashSeconds\x88\x01\x01B\r\n" +
+	"\rtrash_seconds\x18\x84\a \x01(\rH\x01R\ftrashSeconds\x88\x01\x01\x12%\n" +
+	"\vquota_bytes\x18\xac\a \x01(\x03H\x02R\n" +
+	"quotaBytes\x88\x01\x01B\r\n" +
 	"\v_ingest_keyB\x10\n" +
-	"\x0e_trash_seconds\"\x1d\n" +
+	"\x0e_trash_secondsB\x0e\n" +
+	"\f_quota_bytes\"\x1d\n" +
 	"\x05Texts\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\tR\x05items\"\xe1\x01\n" +
 	"\aRuleSet\x12\x1a\n" +

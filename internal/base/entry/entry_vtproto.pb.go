@@ -436,6 +436,10 @@ func (m *BucketSettings) CloneVT() *BucketSettings {
 		tmpVal := *rhs
 		r.TrashSeconds = &tmpVal
 	}
+	if rhs := m.QuotaBytes; rhs != nil {
+		tmpVal := *rhs
+		r.QuotaBytes = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1276,6 +1280,9 @@ func (this *BucketSettings) EqualVT(that *BucketSettings) bool {
 		return false
 	}
 	if p, q := this.TrashSeconds, that.TrashSeconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.QuotaBytes, that.QuotaBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2901,6 +2908,13 @@ func (m *BucketSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuotaBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QuotaBytes))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.TrashSeconds != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TrashSeconds))
 		i--
@@ -3950,6 +3964,9 @@ func (m *BucketSettings) SizeVT() (n int) {
 	}
 	if m.TrashSeconds != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TrashSeconds))
+	}
+	if m.QuotaBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QuotaBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7781,6 +7798,26 @@ func (m *BucketSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TrashSeconds = &v
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QuotaBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12599,6 +12636,26 @@ func (m *BucketSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TrashSeconds = &v
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QuotaBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -110,7 +110,7 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	}
 	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected, Match: call.Match, Existing: call.Existing, KeepsNever: call.KeepsNever}
 	var err error
-	if put.Settings, err = s.gateTrash(ctx, call.Settings); err != nil {
+	if put.Settings, err = s.checkSettings(ctx, call.Settings); err != nil {
 		return err
 	}
 	if rules != nil {

@@ -82,7 +82,7 @@ func (s *Service) discardLeftovers(ctx context.Context, deletion *roster.DeleteI
 
 // prepareDelete is the first phase. It returns the intent.
 func (s *Service) prepareDelete(ctx context.Context, bucket string) (*roster.DeleteIntent, error) {
-	if err := cmp.Or(s.Find(ctx, bucket), s.checkEmpty(ctx, bucket)); err != nil {
+	if err := cmp.Or(s.checkMayDelete(ctx, bucket), s.checkEmpty(ctx, bucket)); err != nil {
 		return nil, err
 	}
 	current, err := s.meta.ChangeRoster(ctx, &roster.Command{Kind: &roster.Command_BeginDeleteBucket{BeginDeleteBucket: bucket}})
@@ -108,6 +108,15 @@ func (s *Service) prepareDelete(ctx context.Context, bucket string) (*roster.Del
 	return &roster.DeleteIntent{Bucket: bucket, Version: intent.Version, HasUploads: len(uploads) > 0}, err
 }
 
+// checkMayDelete keeps a bucket's own admin from getting rid of its quota by making it anew.
+func (s *Service) checkMayDelete(ctx context.Context, bucket string) error {
+	_, settings, err := s.Describe(ctx, bucket)
+	if err == nil && settings.GetQuotaBytes() > 0 && keyring.From(ctx).Scoped() {
+		return fmt.Errorf("%w: only an admin of all buckets may delete a bucket that has a quota", keyring.ErrForbidden)
+	}
+	return err
+}
+
 func (s *Service) checkEmpty(ctx context.Context, bucket string) error {
 	listed, _, err := s.files.Browse(ctx, files.Listing{Bucket: bucket, Limit: 1})
 	if len(listed) > 0 {
@@ -117,4 +126,13 @@ func (s *Service) checkEmpty(ctx context.Context, bucket string) error {
 		return err
 	}
 	return s.checkTrashEmpty(ctx, bucket) // In this order, a file that is deleted meanwhile is seen.
+}
+
+// checkTrashEmpty keeps a bucket from taking its trash along, or leaving it to the next of its name.
+func (s *Service) checkTrashEmpty(ctx context.Context, bucket string) error {
+	trashed, _, err := s.files.BrowseTrash(ctx, files.Listing{Bucket: bucket, Limit: 1})
+	if len(trashed) > 0 {
+		return fmt.Errorf(`%w: it has files in its trash, which "quarry trash purge -r %s/" deletes`, ErrNotEmpty, bucket)
+	}
+	return err
 }

@@ -26,6 +26,7 @@ var (
 	ErrTooLarge            = errors.New("too large")
 	ErrUnsupportedEncoding = errors.New("unsupported Content-Encoding")
 	ErrEncodedFile         = errors.New("the file is stored with a Content-Encoding, so decoded bytes cannot be appended; to append encoded ones, leave the header out")
+	ErrQuotaExceeded       = errors.New("the bucket has reached its quota: delete files, purge its trash, or have the quota raised")
 	ErrOverloaded          = flow.ErrOverloaded
 )
 
@@ -60,6 +61,8 @@ func refusal(result *catalog.Result) error {
 		return ErrNoSuchPart
 	case catalog.Outcome_OUTCOME_ENCODED_FILE:
 		return ErrEncodedFile
+	case catalog.Outcome_OUTCOME_QUOTA_EXCEEDED:
+		return ErrQuotaExceeded
 	case catalog.Outcome_OUTCOME_STALE_SETTINGS:
 		return ErrStaleSettings
 	case catalog.Outcome_OUTCOME_EXISTS:

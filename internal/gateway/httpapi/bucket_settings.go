@@ -19,11 +19,12 @@ type settingsJSON struct {
 	PublicPrefixes []string `json:"public_prefixes,omitempty"`
 	CORSOrigins    []string `json:"cors_origins,omitempty"`
 	TrashSeconds   *uint32  `json:"trash_seconds,omitempty"`
+	QuotaBytes     *int64   `json:"quota_bytes,omitempty"`
 }
 
 // changes checks the settings of a request, and returns nil if it has none.
 func (s settingsJSON) changes() (*entry.BucketSettings, error) {
-	changes := &entry.BucketSettings{IngestKey: s.IngestKey, TrashSeconds: s.TrashSeconds}
+	changes := &entry.BucketSettings{IngestKey: s.IngestKey, TrashSeconds: s.TrashSeconds, QuotaBytes: s.QuotaBytes}
 	if template := changes.GetIngestKey(); template != "" {
 		if err := ingest.CheckTemplate(template); err != nil {
 			return nil, err
@@ -71,6 +72,9 @@ func describeSettings(settings *entry.BucketSettings) settingsJSON {
 	}
 	if settings.GetTrashSeconds() != 0 {
 		s.TrashSeconds = settings.TrashSeconds
+	}
+	if settings.GetQuotaBytes() != 0 {
+		s.QuotaBytes = settings.QuotaBytes
 	}
 	return s
 }

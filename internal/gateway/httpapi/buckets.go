@@ -26,6 +26,8 @@ type bucketJSON struct {
 	// Rules are left as they are if a request has none, and removed by an empty list.
 	Rules ruleList `json:"rules"`
 	settingsJSON
+	// Usage is ignored in a request, so that an answer can be sent back.
+	Usage *usageJSON `json:"usage,omitempty"`
 }
 
 type ruleList []ruleJSON
@@ -151,7 +153,10 @@ func (x *exchange) putBucket() error {
 	}
 	key, _ := x.header(keyHeader)
 	call := buckets.Call{Bucket: x.name, IdempotencyKey: key, Match: httpheader.ParseTags(x.fields["If-Match"])}
-	var err error
+	err := x.checkQuotaRight(&settings.settingsJSON)
+	if err != nil {
+		return err
+	}
 	if call.Settings, err = settings.changes(); err != nil {
 		return err
 	}
@@ -184,6 +189,9 @@ func (x *exchange) getBucket() error {
 	settings := bucketJSON{Rules: make([]ruleJSON, len(rules)), settingsJSON: describeSettings(others)}
 	for i, r := range rules {
 		settings.Rules[i] = describeRule(r)
+	}
+	if settings.Usage, err = x.describeUsage(); err != nil {
+		return err
 	}
 	x.w.Header().Set("Etag", entry.ETagOfRules(rules))
 	return x.answerJSON(http.StatusOK, settings)

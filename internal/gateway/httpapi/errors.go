@@ -42,6 +42,7 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "precondition_failed"),
 	problem.Is(files.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"),
 	problem.Is(files.ErrUnsupportedEncoding, http.StatusUnsupportedMediaType, "unsupported_encoding"),
+	problem.Is(files.ErrQuotaExceeded, http.StatusInsufficientStorage, "quota_exceeded"),
 	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "no_space"),
 }
 

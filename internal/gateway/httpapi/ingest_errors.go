@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/ingest"
 	"fernhill.example/quarry/internal/gateway/problem"
-	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 // rsyslogPause delays a failure, because rsyslog repeats its request without a pause of its own.
@@ -22,7 +21,7 @@ const rsyslogPause = time.Second
 // shipperProblemOf makes a 503 of each failure that may pass, since shippers drop their records after most other
 // statuses. Only a 429 stays, for the protocols all of whose clients repeat it.
 func (x *exchange) shipperProblemOf(err error) *problem.Problem {
-	if incomplete, ok := errors.AsType[*ingest.IncompleteError](err); ok && errors.Is(incomplete.Cause, chunks.ErrNoSpace) {
+	if incomplete, ok := errors.AsType[*ingest.IncompleteError](err); ok && problemOf(incomplete.Cause).Status == http.StatusInsufficientStorage {
 		err = incomplete.Cause
 	}
 	p := *problemOf(err)

@@ -135,7 +135,7 @@ func TestTrashSecondsIsAWholeNumberOfAtMostACentury(t *testing.T) {
 	for _, value := range []string{"-1", "1.5", `"7d"`, "4000000000", "5000000000"} {
 		h.do("PUT /v1/buckets/{A}", `{"trash_seconds": `+value+`}`).WantError(t, 400, "bad_request")
 	}
-	h.must("GET /v1/buckets/{A}", "").WantBody(t, []byte(`{"rules":[],"trash_seconds":3600}`+"\n"))
+	h.must("GET /v1/buckets/{A}", "").WithoutUsage().WantBody(t, []byte(`{"rules":[],"trash_seconds":3600}`+"\n"))
 	h.must("PUT /v1/buckets/{A}", `{"trash_seconds": 0}`)
 	h.must("PUT /v1/files/{A}/f", "")
 	h.must("PUT /v1/files/{A}/f", "")

@@ -54,6 +54,7 @@ var knownErrors = []problem.Known{
 	problem.Is(chunks.ErrLost, http.StatusGone, "DataLost"),
 	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"),
 	problem.Is(files.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"),
+	problem.Is(files.ErrQuotaExceeded, http.StatusInsufficientStorage, "QuotaExceeded"),
 	problem.Is(chunks.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"),
 }
 

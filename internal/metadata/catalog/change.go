@@ -240,6 +240,8 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		return Outcome_OUTCOME_EXPIRY_IN_PAST
 	case start > entry.MaxSize-totalLength(c.Chunks):
 		return Outcome_OUTCOME_TOO_LARGE
+	case s.changeExceedsQuota(c, e, link):
+		return Outcome_OUTCOME_QUOTA_EXCEEDED
 	case !s.leases.admits(c.Writer, c.Chunks):
 		return Outcome_OUTCOME_FENCED
 	case s.leases.suspends(c.Writer, c.Chunks):

@@ -116,6 +116,8 @@ const (
 	Outcome_OUTCOME_NO_SUCH_PART Outcome = 9
 	// Decoded bytes cannot be added to a file that is stored encoded.
 	Outcome_OUTCOME_ENCODED_FILE Outcome = 40
+	// The change would add bytes to a bucket that has reached its quota.
+	Outcome_OUTCOME_QUOTA_EXCEEDED Outcome = 940
 	// The file lives in another shard: ask there, with the pointer.
 	Outcome_OUTCOME_ELSEWHERE Outcome = 10
 	// The pointer leads nowhere any more: tell the name's shard.
@@ -174,6 +176,7 @@ var (
 		8:   "OUTCOME_MALFORMED",
 		9:   "OUTCOME_NO_SUCH_PART",
 		40:  "OUTCOME_ENCODED_FILE",
+		940: "OUTCOME_QUOTA_EXCEEDED",
 		10:  "OUTCOME_ELSEWHERE",
 		11:  "OUTCOME_RETIRED",
 		12:  "OUTCOME_CHECK_PREVIOUS_SHARDS",
@@ -211,6 +214,7 @@ var (
 		"OUTCOME_MALFORMED":             8,
 		"OUTCOME_NO_SUCH_PART":          9,
 		"OUTCOME_ENCODED_FILE":          40,
+		"OUTCOME_QUOTA_EXCEEDED":        940,
 		"OUTCOME_ELSEWHERE":             10,
 		"OUTCOME_RETIRED":               11,
 		"OUTCOME_CHECK_PREVIOUS_SHARDS": 12,
@@ -368,6 +372,8 @@ type Command struct {
 	//	*Command_NoteBackup
 	//	*Command_NewCursor
 	//	*Command_AdoptVersion
+	//	*Command_CountUsage
+	//	*Command_SetFullBuckets
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -878,6 +884,24 @@ func (x *Command) GetAdoptVersion() uint32 {
 	return 0
 }
 
+func (x *Command) GetCountUsage() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CountUsage); ok {
+			return x.CountUsage
+		}
+	}
+	return false
+}
+
+func (x *Command) GetSetFullBuckets() *FullBuckets {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetFullBuckets); ok {
+			return x.SetFullBuckets
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1106,6 +1130,16 @@ type Command_AdoptVersion struct {
 	AdoptVersion uint32 `protobuf:"varint,200,opt,name=adopt_version,json=adoptVersion,proto3,oneof"`
 }
 
+type Command_CountUsage struct {
+	// Adds some more of the files to the buckets' usage, and answers with sweep_again until all are (usage.go).
+	CountUsage bool `protobuf:"varint,940,opt,name=count_usage,json=countUsage,proto3,oneof"`
+}
+
+type Command_SetFullBuckets struct {
+	// Replaces the list (quota.go).
+	SetFullBuckets *FullBuckets `protobuf:"bytes,941,opt,name=set_full_buckets,json=setFullBuckets,proto3,oneof"`
+}
+
 func (*Command_Change) isCommand_Kind() {}
 
 func (*Command_Appends) isCommand_Kind() {}
@@ -1209,6 +1243,10 @@ func (*Command_NoteBackup) isCommand_Kind() {}
 func (*Command_NewCursor) isCommand_Kind() {}
 
 func (*Command_AdoptVersion) isCommand_Kind() {}
+
+func (*Command_CountUsage) isCommand_Kind() {}
+
+func (*Command_SetFullBuckets) isCommand_Kind() {}
 
 // NoteBackup records a backup's lag for the status. Without overdue_after it forgets the backup.
 type NoteBackup struct {
@@ -4785,7 +4823,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xba\x15\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xa8\x16\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x123\n" +
 	"\aappends\x18= \x01(\v2\x17.quarry.catalog.AppendsH\x00R\aappends\x120\n" +
@@ -4852,7 +4890,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"noteBackup\x12 \n" +
 	"\n" +
 	"new_cursor\x18\xdc\x01 \x01(\bH\x00R\tnewCursor\x12&\n" +
-	"\radopt_version\x18\xc8\x01 \x01(\rH\x00R\fadoptVersionB\x06\n" +
+	"\radopt_version\x18\xc8\x01 \x01(\rH\x00R\fadoptVersion\x12\"\n" +
+	"\vcount_usage\x18\xac\a \x01(\bH\x00R\n" +
+	"countUsage\x12H\n" +
+	"\x10set_full_buckets\x18\xad\a \x01(\v2\x1b.quarry.catalog.FullBucketsH\x00R\x0esetFullBucketsB\x06\n" +
 	"\x04kind\"k\n" +
 	"\n" +
 	"NoteBackup\x12\x0e\n" +
@@ -5195,7 +5236,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
-	"*\xe2\x06\n" +
+	"*\xff\x06\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -5207,7 +5248,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x16OUTCOME_TOO_MANY_LINKS\x10\a\x12\x15\n" +
 	"\x11OUTCOME_MALFORMED\x10\b\x12\x18\n" +
 	"\x14OUTCOME_NO_SUCH_PART\x10\t\x12\x18\n" +
-	"\x14OUTCOME_ENCODED_FILE\x10(\x12\x15\n" +
+	"\x14OUTCOME_ENCODED_FILE\x10(\x12\x1b\n" +
+	"\x16OUTCOME_QUOTA_EXCEEDED\x10\xac\a\x12\x15\n" +
 	"\x11OUTCOME_ELSEWHERE\x10\n" +
 	"\x12\x13\n" +
 	"\x0fOUTCOME_RETIRED\x10\v\x12!\n" +
@@ -5298,23 +5340,24 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Slab)(nil),             // 46: quarry.catalog.Slab
 	(*CordonedStores)(nil),   // 47: quarry.catalog.CordonedStores
 	(*entry.RuleSet)(nil),    // 48: quarry.entry.RuleSet
-	(*Pointer)(nil),          // 49: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),   // 50: quarry.entry.Arrivals
-	(*Conditions)(nil),       // 51: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 52: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 53: quarry.entry.Expiry
-	(entry.Tier)(0),          // 54: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 55: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 56: quarry.entry.Field
-	(*entry.Past)(nil),       // 57: quarry.entry.Past
-	(*Info)(nil),             // 58: quarry.catalog.Info
-	(entry.ExpirySource)(0),  // 59: quarry.entry.ExpirySource
-	(*Relabel)(nil),          // 60: quarry.catalog.Relabel
-	(*Lease)(nil),            // 61: quarry.catalog.Lease
-	(*Binding)(nil),          // 62: quarry.catalog.Binding
-	(*Transaction)(nil),      // 63: quarry.catalog.Transaction
-	(*Hold)(nil),             // 64: quarry.catalog.Hold
-	(*Receipt)(nil),          // 65: quarry.catalog.Receipt
+	(*FullBuckets)(nil),      // 49: quarry.catalog.FullBuckets
+	(*Pointer)(nil),          // 50: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),   // 51: quarry.entry.Arrivals
+	(*Conditions)(nil),       // 52: quarry.catalog.Conditions
+	(*NewChunk)(nil),         // 53: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),     // 54: quarry.entry.Expiry
+	(entry.Tier)(0),          // 55: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 56: quarry.entry.Attributes
+	(*entry.Field)(nil),      // 57: quarry.entry.Field
+	(*entry.Past)(nil),       // 58: quarry.entry.Past
+	(*Info)(nil),             // 59: quarry.catalog.Info
+	(entry.ExpirySource)(0),  // 60: quarry.entry.ExpirySource
+	(*Relabel)(nil),          // 61: quarry.catalog.Relabel
+	(*Lease)(nil),            // 62: quarry.catalog.Lease
+	(*Binding)(nil),          // 63: quarry.catalog.Binding
+	(*Transaction)(nil),      // 64: quarry.catalog.Transaction
+	(*Hold)(nil),             // 65: quarry.catalog.Hold
+	(*Receipt)(nil),          // 66: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -5356,62 +5399,63 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	48, // 36: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
 	39, // 37: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
 	4,  // 38: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
-	49, // 39: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	50, // 40: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	0,  // 41: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	5,  // 42: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	51, // 43: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	52, // 44: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	53, // 45: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	54, // 46: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	55, // 47: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	56, // 48: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	8,  // 49: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	57, // 50: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	44, // 51: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
-	6,  // 52: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
-	8,  // 53: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	8,  // 54: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	8,  // 55: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	49, // 56: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	51, // 57: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	8,  // 58: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	49, // 59: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	17, // 60: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	8,  // 61: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	19, // 62: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	55, // 63: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	18, // 64: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	58, // 65: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	44, // 66: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	53, // 67: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	59, // 68: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	49, // 69: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	60, // 70: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	50, // 71: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	52, // 72: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	45, // 73: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	61, // 74: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	46, // 75: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 76: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	49, // 77: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 78: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	58, // 79: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	49, // 80: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	41, // 81: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	62, // 82: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	63, // 83: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	46, // 84: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	64, // 85: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	18, // 86: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	65, // 87: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	50, // 88: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	43, // 89: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	49, // 39: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
+	50, // 40: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	51, // 41: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	0,  // 42: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	5,  // 43: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	52, // 44: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	53, // 45: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	54, // 46: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	55, // 47: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	56, // 48: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	57, // 49: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	8,  // 50: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	58, // 51: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	44, // 52: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
+	6,  // 53: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
+	8,  // 54: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	8,  // 55: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	8,  // 56: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	50, // 57: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	52, // 58: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	8,  // 59: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	50, // 60: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	17, // 61: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	8,  // 62: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	19, // 63: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	56, // 64: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	18, // 65: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	59, // 66: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	44, // 67: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	54, // 68: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	60, // 69: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	50, // 70: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	61, // 71: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	51, // 72: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	53, // 73: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	45, // 74: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	62, // 75: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	46, // 76: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	3,  // 77: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	50, // 78: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 79: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	59, // 80: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	50, // 81: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	41, // 82: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	63, // 83: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	64, // 84: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	46, // 85: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	65, // 86: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	18, // 87: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	66, // 88: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	51, // 89: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	43, // 90: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -5473,6 +5517,8 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_NoteBackup)(nil),
 		(*Command_NewCursor)(nil),
 		(*Command_AdoptVersion)(nil),
+		(*Command_CountUsage)(nil),
+		(*Command_SetFullBuckets)(nil),
 	}
 	file_internal_metadata_catalog_commands_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_metadata_catalog_commands_proto_msgTypes[29].OneofWrappers = []any{}

@@ -539,6 +539,24 @@ func (m *Command_AdoptVersion) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_CountUsage) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_CountUsage)(nil)
+	}
+	r := new(Command_CountUsage)
+	r.CountUsage = m.CountUsage
+	return r
+}
+
+func (m *Command_SetFullBuckets) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_SetFullBuckets)(nil)
+	}
+	r := new(Command_SetFullBuckets)
+	r.SetFullBuckets = m.SetFullBuckets.CloneVT()
+	return r
+}
+
 func (m *NoteBackup) CloneVT() *NoteBackup {
 	if m == nil {
 		return (*NoteBackup)(nil)
@@ -2811,6 +2829,48 @@ func (this *Command_NewCursor) EqualVT(thatIface isCommand_Kind) bool {
 	}
 	if this.NewCursor != that.NewCursor {
 		return false
+	}
+	return true
+}
+
+func (this *Command_CountUsage) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_CountUsage)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.CountUsage != that.CountUsage {
+		return false
+	}
+	return true
+}
+
+func (this *Command_SetFullBuckets) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_SetFullBuckets)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetFullBuckets, that.SetFullBuckets; p != q {
+		if p == nil {
+			p = &FullBuckets{}
+		}
+		if q == nil {
+			q = &FullBuckets{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
 	}
 	return true
 }
@@ -5578,6 +5638,52 @@ func (m *Command_NewCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xd
 	i--
 	dAtA[i] = 0xe0
+	return len(dAtA) - i, nil
+}
+func (m *Command_CountUsage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_CountUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.CountUsage {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x3a
+	i--
+	dAtA[i] = 0xe0
+	return len(dAtA) - i, nil
+}
+func (m *Command_SetFullBuckets) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SetFullBuckets) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetFullBuckets != nil {
+		size, err := m.SetFullBuckets.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xea
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xea
+	}
 	return len(dAtA) - i, nil
 }
 func (m *NoteBackup) MarshalVT() (dAtA []byte, err error) {
@@ -9645,6 +9751,29 @@ func (m *Command_NewCursor) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *Command_CountUsage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
+func (m *Command_SetFullBuckets) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetFullBuckets != nil {
+		l = m.SetFullBuckets.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *NoteBackup) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -12877,6 +13006,68 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Command_NewCursor{NewCursor: b}
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountUsage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Command_CountUsage{CountUsage: b}
+		case 941:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetFullBuckets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_SetFullBuckets); ok {
+				if err := oneof.SetFullBuckets.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FullBuckets{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_SetFullBuckets{SetFullBuckets: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22860,6 +23051,68 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Command_NewCursor{NewCursor: b}
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountUsage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Command_CountUsage{CountUsage: b}
+		case 941:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetFullBuckets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_SetFullBuckets); ok {
+				if err := oneof.SetFullBuckets.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &FullBuckets{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_SetFullBuckets{SetFullBuckets: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

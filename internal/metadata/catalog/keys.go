@@ -19,6 +19,9 @@ const (
 	entrySpace     space = 'e' // file                   → Entry
 	expiryQueue    space = 'E' // time, file
 	manyNamesSpace space = 'L' // file                     files whose names count against the budget
+	// usageTable.
+	usageSpace       space = 'u' // bucket                 → Usage
+	fullBucketsSpace space = 'q' //                        → FullBuckets
 	// changeFeed.
 	changedFileSpace space = 'f' // place                  → file
 	takeoverSpace    space = 'o' // place                  → name

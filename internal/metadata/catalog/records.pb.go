@@ -198,8 +198,10 @@ type Summary struct {
 	// The written_at of an earlier extent may be later than its bytes' first writing. While this is zero, that holds for all.
 	TimesKeptFrom int64 `protobuf:"varint,230,opt,name=times_kept_from,json=timesKeptFrom,proto3" json:"times_kept_from,omitempty"`
 	Feed          *Feed `protobuf:"bytes,220,opt,name=feed,proto3" json:"feed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The buckets' usage includes the files with ids up to this one (usage.go). It needs protocol.Quotas.
+	UsageCountedTo uint64 `protobuf:"varint,940,opt,name=usage_counted_to,json=usageCountedTo,proto3" json:"usage_counted_to,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -498,6 +500,243 @@ func (x *Summary) GetFeed() *Feed {
 	return nil
 }
 
+func (x *Summary) GetUsageCountedTo() uint64 {
+	if x != nil {
+		return x.UsageCountedTo
+	}
+	return 0
+}
+
+// Usage is what a bucket has, in one shard or in all.
+type Usage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Those in the trash and unfinished uploads are not among these.
+	Files         int64 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	Bytes         *Sum  `protobuf:"bytes,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	TrashBytes    *Sum  `protobuf:"bytes,4,opt,name=trash_bytes,json=trashBytes,proto3" json:"trash_bytes,omitempty"`
+	UploadBytes   *Sum  `protobuf:"bytes,5,opt,name=upload_bytes,json=uploadBytes,proto3" json:"upload_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Usage) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Usage) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Usage) GetBytes() *Sum {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
+func (x *Usage) GetTrashBytes() *Sum {
+	if x != nil {
+		return x.TrashBytes
+	}
+	return nil
+}
+
+func (x *Usage) GetUploadBytes() *Sum {
+	if x != nil {
+		return x.UploadBytes
+	}
+	return nil
+}
+
+// Sum is a number of 128 bits. The sizes of sparse files can add up to more than 64.
+type Sum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Low           uint64                 `protobuf:"varint,1,opt,name=low,proto3" json:"low,omitempty"`
+	High          uint64                 `protobuf:"varint,2,opt,name=high,proto3" json:"high,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sum) Reset() {
+	*x = Sum{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sum) ProtoMessage() {}
+
+func (x *Sum) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sum.ProtoReflect.Descriptor instead.
+func (*Sum) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sum) GetLow() uint64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *Sum) GetHigh() uint64 {
+	if x != nil {
+		return x.High
+	}
+	return 0
+}
+
+// FullBuckets are those that have been found to have reached their quotas.
+type FullBuckets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by bucket.
+	Buckets       []*FullBucket `protobuf:"bytes,1,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FullBuckets) Reset() {
+	*x = FullBuckets{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FullBuckets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FullBuckets) ProtoMessage() {}
+
+func (x *FullBuckets) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FullBuckets.ProtoReflect.Descriptor instead.
+func (*FullBuckets) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FullBuckets) GetBuckets() []*FullBucket {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+type FullBucket struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The quota that it has reached. Under a higher one it is not full.
+	QuotaBytes    int64 `protobuf:"varint,2,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FullBucket) Reset() {
+	*x = FullBucket{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FullBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FullBucket) ProtoMessage() {}
+
+func (x *FullBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FullBucket.ProtoReflect.Descriptor instead.
+func (*FullBucket) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FullBucket) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *FullBucket) GetQuotaBytes() int64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
+}
+
 // Feed says where the shard's feed of changes stands (feed.go).
 type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -512,7 +751,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +763,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +776,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Feed) GetFirst() uint64 {
@@ -575,7 +814,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +826,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +839,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Backup) GetId() string {
@@ -651,7 +890,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +902,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +915,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Barrier) GetName() string {
@@ -744,7 +983,7 @@ type RuleWalk struct {
 
 func (x *RuleWalk) Reset() {
 	*x = RuleWalk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +995,7 @@ func (x *RuleWalk) String() string {
 func (*RuleWalk) ProtoMessage() {}
 
 func (x *RuleWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +1008,7 @@ func (x *RuleWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleWalk.ProtoReflect.Descriptor instead.
 func (*RuleWalk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RuleWalk) GetPass() uint64 {
@@ -811,7 +1050,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1062,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1075,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pointer) GetFile() uint64 {
@@ -865,7 +1104,7 @@ type PreviousShard struct {
 
 func (x *PreviousShard) Reset() {
 	*x = PreviousShard{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1116,7 @@ func (x *PreviousShard) String() string {
 func (*PreviousShard) ProtoMessage() {}
 
 func (x *PreviousShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1129,7 @@ func (x *PreviousShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousShard.ProtoReflect.Descriptor instead.
 func (*PreviousShard) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PreviousShard) GetShard() uint32 {
@@ -921,7 +1160,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1172,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1185,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Binding) GetPointer() *Pointer {
@@ -1017,7 +1256,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1268,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1281,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Info) GetFile() uint64 {
@@ -1199,7 +1438,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1450,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1463,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ending) GetSize() int64 {
@@ -1271,7 +1510,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1522,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1535,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -1351,7 +1590,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1602,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1615,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -1400,7 +1639,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1651,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1664,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -1468,7 +1707,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1719,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1732,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -1532,7 +1771,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1783,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1796,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -1604,7 +1843,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1855,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1868,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -1694,7 +1933,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1945,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1958,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -1835,7 +2074,7 @@ type Relabel struct {
 
 func (x *Relabel) Reset() {
 	*x = Relabel{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +2086,7 @@ func (x *Relabel) String() string {
 func (*Relabel) ProtoMessage() {}
 
 func (x *Relabel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2099,7 @@ func (x *Relabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
 func (*Relabel) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Relabel) GetVersion() uint64 {
@@ -1917,7 +2156,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2168,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2181,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -2048,7 +2287,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2299,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2312,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -2192,7 +2431,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2443,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2456,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -2248,7 +2487,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2499,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2512,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -2314,7 +2553,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2565,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2578,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Copy) GetStore() string {
@@ -2367,7 +2606,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2618,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2631,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -2447,7 +2686,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2698,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2711,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -2620,7 +2859,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2871,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2884,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -2678,7 +2917,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2929,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2942,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -2747,7 +2986,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2998,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +3011,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -2803,7 +3042,7 @@ type SetBack struct {
 
 func (x *SetBack) Reset() {
 	*x = SetBack{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +3054,7 @@ func (x *SetBack) String() string {
 func (*SetBack) ProtoMessage() {}
 
 func (x *SetBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +3067,7 @@ func (x *SetBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
 func (*SetBack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetBack) GetFrom() int64 {
@@ -2856,7 +3095,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\x98\v\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xc3\v\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -2900,7 +3139,25 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\abackups\x18\xd2\x01 \x03(\v2\x16.quarry.catalog.BackupR\abackups\x12(\n" +
 	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0ftimes_kept_from\x18\xe6\x01 \x01(\x03R\rtimesKeptFrom\x12)\n" +
-	"\x04feed\x18\xdc\x01 \x01(\v2\x14.quarry.catalog.FeedR\x04feed\"H\n" +
+	"\x04feed\x18\xdc\x01 \x01(\v2\x14.quarry.catalog.FeedR\x04feed\x12)\n" +
+	"\x10usage_counted_to\x18\xac\a \x01(\x04R\x0eusageCountedTo\"\xce\x01\n" +
+	"\x05Usage\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x03R\x05files\x12)\n" +
+	"\x05bytes\x18\x03 \x01(\v2\x13.quarry.catalog.SumR\x05bytes\x124\n" +
+	"\vtrash_bytes\x18\x04 \x01(\v2\x13.quarry.catalog.SumR\n" +
+	"trashBytes\x126\n" +
+	"\fupload_bytes\x18\x05 \x01(\v2\x13.quarry.catalog.SumR\vuploadBytes\"+\n" +
+	"\x03Sum\x12\x10\n" +
+	"\x03low\x18\x01 \x01(\x04R\x03low\x12\x12\n" +
+	"\x04high\x18\x02 \x01(\x04R\x04high\"C\n" +
+	"\vFullBuckets\x124\n" +
+	"\abuckets\x18\x01 \x03(\v2\x1a.quarry.catalog.FullBucketR\abuckets\"E\n" +
+	"\n" +
+	"FullBucket\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
+	"\vquota_bytes\x18\x02 \x01(\x03R\n" +
+	"quotaBytes\"H\n" +
 	"\x04Feed\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
@@ -3148,86 +3405,94 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
 	(*Summary)(nil),          // 2: quarry.catalog.Summary
-	(*Feed)(nil),             // 3: quarry.catalog.Feed
-	(*Backup)(nil),           // 4: quarry.catalog.Backup
-	(*Barrier)(nil),          // 5: quarry.catalog.Barrier
-	(*RuleWalk)(nil),         // 6: quarry.catalog.RuleWalk
-	(*Pointer)(nil),          // 7: quarry.catalog.Pointer
-	(*PreviousShard)(nil),    // 8: quarry.catalog.PreviousShard
-	(*Binding)(nil),          // 9: quarry.catalog.Binding
-	(*Info)(nil),             // 10: quarry.catalog.Info
-	(*Ending)(nil),           // 11: quarry.catalog.Ending
-	(*Part)(nil),             // 12: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 13: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 14: quarry.catalog.Edit
-	(*Move)(nil),             // 15: quarry.catalog.Move
-	(*Receipt)(nil),          // 16: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 17: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 18: quarry.catalog.Transaction
-	(*Relabel)(nil),          // 19: quarry.catalog.Relabel
-	(*Lease)(nil),            // 20: quarry.catalog.Lease
-	(*Hold)(nil),             // 21: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 22: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 23: quarry.catalog.BackRef
-	(*Copy)(nil),             // 24: quarry.catalog.Copy
-	(*Gap)(nil),              // 25: quarry.catalog.Gap
-	(*Slab)(nil),             // 26: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 27: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 28: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 29: quarry.catalog.CordonedStores
-	(*SetBack)(nil),          // 30: quarry.catalog.SetBack
-	(*entry.Arrivals)(nil),   // 31: quarry.entry.Arrivals
-	(entry.Tier)(0),          // 32: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 33: quarry.entry.Attributes
-	(*entry.Content)(nil),    // 34: quarry.entry.Content
-	(*entry.Extent)(nil),     // 35: quarry.entry.Extent
-	(entry.Code)(0),          // 36: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 37: quarry.entry.Chunk
+	(*Usage)(nil),            // 3: quarry.catalog.Usage
+	(*Sum)(nil),              // 4: quarry.catalog.Sum
+	(*FullBuckets)(nil),      // 5: quarry.catalog.FullBuckets
+	(*FullBucket)(nil),       // 6: quarry.catalog.FullBucket
+	(*Feed)(nil),             // 7: quarry.catalog.Feed
+	(*Backup)(nil),           // 8: quarry.catalog.Backup
+	(*Barrier)(nil),          // 9: quarry.catalog.Barrier
+	(*RuleWalk)(nil),         // 10: quarry.catalog.RuleWalk
+	(*Pointer)(nil),          // 11: quarry.catalog.Pointer
+	(*PreviousShard)(nil),    // 12: quarry.catalog.PreviousShard
+	(*Binding)(nil),          // 13: quarry.catalog.Binding
+	(*Info)(nil),             // 14: quarry.catalog.Info
+	(*Ending)(nil),           // 15: quarry.catalog.Ending
+	(*Part)(nil),             // 16: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 17: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 18: quarry.catalog.Edit
+	(*Move)(nil),             // 19: quarry.catalog.Move
+	(*Receipt)(nil),          // 20: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 21: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 22: quarry.catalog.Transaction
+	(*Relabel)(nil),          // 23: quarry.catalog.Relabel
+	(*Lease)(nil),            // 24: quarry.catalog.Lease
+	(*Hold)(nil),             // 25: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 26: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 27: quarry.catalog.BackRef
+	(*Copy)(nil),             // 28: quarry.catalog.Copy
+	(*Gap)(nil),              // 29: quarry.catalog.Gap
+	(*Slab)(nil),             // 30: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 31: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 32: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 33: quarry.catalog.CordonedStores
+	(*SetBack)(nil),          // 34: quarry.catalog.SetBack
+	(*entry.Arrivals)(nil),   // 35: quarry.entry.Arrivals
+	(entry.Tier)(0),          // 36: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 37: quarry.entry.Attributes
+	(*entry.Content)(nil),    // 38: quarry.entry.Content
+	(*entry.Extent)(nil),     // 39: quarry.entry.Extent
+	(entry.Code)(0),          // 40: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 41: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
-	6,  // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
-	31, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
-	30, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
-	5,  // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
-	4,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
-	3,  // 5: quarry.catalog.Summary.feed:type_name -> quarry.catalog.Feed
-	7,  // 6: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
-	8,  // 7: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	32, // 8: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	33, // 9: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	34, // 10: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
-	33, // 11: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	31, // 12: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
-	35, // 13: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	15, // 14: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	10, // 15: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	7,  // 16: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	17, // 17: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	7,  // 18: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	19, // 19: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	33, // 20: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	32, // 21: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	31, // 22: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	36, // 23: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	22, // 24: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 25: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 26: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	24, // 27: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	24, // 28: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	25, // 29: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	36, // 30: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	24, // 31: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	37, // 32: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	10, // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
+	35, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
+	34, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	9,  // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
+	8,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
+	7,  // 5: quarry.catalog.Summary.feed:type_name -> quarry.catalog.Feed
+	4,  // 6: quarry.catalog.Usage.bytes:type_name -> quarry.catalog.Sum
+	4,  // 7: quarry.catalog.Usage.trash_bytes:type_name -> quarry.catalog.Sum
+	4,  // 8: quarry.catalog.Usage.upload_bytes:type_name -> quarry.catalog.Sum
+	6,  // 9: quarry.catalog.FullBuckets.buckets:type_name -> quarry.catalog.FullBucket
+	11, // 10: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
+	12, // 11: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
+	36, // 12: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	37, // 13: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	38, // 14: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
+	37, // 15: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	35, // 16: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	39, // 17: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	19, // 18: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	14, // 19: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	11, // 20: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	21, // 21: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	11, // 22: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	23, // 23: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	37, // 24: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	36, // 25: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	35, // 26: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	40, // 27: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	26, // 28: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 29: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 30: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	28, // 31: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	28, // 32: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	29, // 33: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	40, // 34: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	28, // 35: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	41, // 36: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -3235,15 +3500,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

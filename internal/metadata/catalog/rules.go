@@ -83,8 +83,8 @@ func (t *ruleTable) adopt(rules *entry.RuleSet) {
 // shardSettings is all that a shard keeps of the buckets' settings.
 func shardSettings(all []*entry.BucketSettings) (kept []*entry.BucketSettings) {
 	for _, s := range all {
-		if len(s.GetPublicPrefixes().GetItems()) > 0 || s.GetTrashSeconds() > 0 {
-			kept = append(kept, &entry.BucketSettings{Bucket: s.Bucket, PublicPrefixes: s.PublicPrefixes, TrashSeconds: s.TrashSeconds})
+		if len(s.GetPublicPrefixes().GetItems()) > 0 || s.GetTrashSeconds() > 0 || s.GetQuotaBytes() > 0 {
+			kept = append(kept, &entry.BucketSettings{Bucket: s.Bucket, PublicPrefixes: s.PublicPrefixes, TrashSeconds: s.TrashSeconds, QuotaBytes: s.QuotaBytes})
 		}
 	}
 	return kept

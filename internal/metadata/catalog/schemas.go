@@ -14,6 +14,8 @@ var recordSchemas = sync.OnceValue(func() map[space]*protocol.Schema {
 		summarySpace:         protocol.SchemaOf(&Summary{}),
 		bindingSpace:         protocol.SchemaOf(&Binding{}),
 		entrySpace:           protocol.SchemaOf(&entry.Entry{}),
+		usageSpace:           protocol.SchemaOf(&Usage{}),
+		fullBucketsSpace:     protocol.SchemaOf(&FullBuckets{}),
 		pageSpace:            protocol.SchemaOf(&ExtentPage{}),
 		transactionSpace:     protocol.SchemaOf(&Transaction{}),
 		leaseSpace:           protocol.SchemaOf(&Lease{}),

@@ -23,6 +23,7 @@ type state struct {
 	rules        ruleTable        // The buckets' rules.
 	repacks      repackScheduler  // Which file is repacked when.
 	feed         changeFeed       // Which files have changed lately.
+	usage        usageTable       // What each bucket has, and which buckets are full.
 
 	// What keeps a slab from being deleted, whichever shard is its home.
 	leases   leaseTable   // Who may still commit to it, or read it.
@@ -56,6 +57,7 @@ func (s *state) open(settings Settings, r kv.Reader) {
 	}
 	s.names.core, s.names.records.appendKey = c, appendBindingKey
 	s.entries.core, s.entries.rules, s.entries.records.appendKey = c, &s.rules, entrySpace.appendKey
+	s.usage.core, s.usage.records.appendKey = c, appendUsageKey
 	s.leases.core, s.leases.records.appendKey = c, leaseSpace.appendKey
 	s.pages.core, s.parts.core, s.transactions.core, s.rules.core = c, c, c, c
 	s.repacks.core, s.backRefs.core, s.inventories.core, s.feed.core = c, c, c, c

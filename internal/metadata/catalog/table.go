@@ -26,6 +26,9 @@ type encodable interface {
 // hundreds of appends. Scans do not see changes before that.
 type table[K cmp.Ordered, V any, P message[V]] struct {
 	appendKey func([]byte, K) []byte
+	// These two are set if the records count towards the usage of buckets.
+	shareOf func(P) share
+	recount func(id K, from, to share)
 	// cached is nil if the table reads straight from the store.
 	cached  *cacheUser
 	decoded map[K]decoded[P]
@@ -40,12 +43,16 @@ type table[K cmp.Ordered, V any, P message[V]] struct {
 type decoded[P any] struct {
 	record  P // Nil if it is known to be absent.
 	changed bool
+	// counted is the share of the record as it was loaded, or last settled (usage.go).
+	counted share
 }
 
 func (t *table[K, V, P]) get(r kv.Reader, id K) P {
 	d, ok := t.lookUp(id)
 	if !ok {
-		d.record = t.load(r, id)
+		if d.record = t.load(r, id); t.shareOf != nil {
+			d.counted = t.shareOf(d.record)
+		}
 		t.remember(id, d)
 	}
 	return d.record
@@ -84,16 +91,28 @@ func (t *table[K, V, P]) put(id K, record P) {
 		t.changed = append(t.changed, id)
 	}
 	if !d.changed || d.record != record {
-		t.remember(id, decoded[P]{record, true})
+		t.remember(id, decoded[P]{record, true, d.counted})
 	}
+}
+
+// settled brings the usage up to date with a changed record. The caller must remember the result.
+func (t *table[K, V, P]) settled(id K) decoded[P] {
+	d := t.decoded[id]
+	if t.shareOf != nil {
+		before := d.counted
+		d.counted = t.shareOf(d.record)
+		t.recount(id, before, d.counted)
+	}
+	return d
 }
 
 // flush also forgets all decoded records, if there are more than most.
 func (t *table[K, V, P]) flush(w kv.Writer, most int) {
 	slices.Sort(t.changed) // The store finds a key's place faster from the one before.
 	for _, id := range t.changed {
-		record := t.decoded[id].record
-		t.decoded[id] = decoded[P]{record: record}
+		d := t.settled(id)
+		record := d.record
+		t.decoded[id] = decoded[P]{record: record, counted: d.counted}
 		if t.key, t.encoded = t.appendKey(t.key[:0], id), t.encoded[:0]; record != nil {
 			t.encoded = appendEncoded(t.encoded, record)
 			w.Set(t.key, t.encoded)

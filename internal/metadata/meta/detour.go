@@ -121,6 +121,8 @@ func forwardingOf(request rpc.Message) *uint64 {
 		return &r.ForwardTo
 	case *RosterRequest:
 		return &r.ForwardTo
+	case *UsageRequest:
+		return &r.ForwardTo
 	case *RefreshCordonsRequest:
 		return &r.ForwardTo
 	default:

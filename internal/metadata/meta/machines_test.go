@@ -151,7 +151,7 @@ func recordLoad(b *testing.B) (logs [loadShards][][]byte) {
 		var batches [loadShards]catalog.Batch
 		for i, r := range replicas {
 			if round == 0 {
-				batches[i].Commands = []*catalog.Command{openLease()}
+				batches[i].Commands = []*catalog.Command{openLease(), {Kind: &catalog.Command_CountUsage{CountUsage: true}}}
 			} else if (round+i)%repackRounds == 0 {
 				batches[i].Commands = r.repacks(round)
 			}

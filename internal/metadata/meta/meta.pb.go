@@ -118,6 +118,7 @@ type Response struct {
 	Committed *timeline.Point `protobuf:"bytes,90,opt,name=committed,proto3" json:"committed,omitempty"`
 	// As in a shard's result.
 	Rival         *catalog.Rival `protobuf:"bytes,129,opt,name=rival,proto3" json:"rival,omitempty"`
+	Usage         *UsageTotals   `protobuf:"bytes,940,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *Response) GetCommitted() *timeline.Point {
 func (x *Response) GetRival() *catalog.Rival {
 	if x != nil {
 		return x.Rival
+	}
+	return nil
+}
+
+func (x *Response) GetUsage() *UsageTotals {
+	if x != nil {
+		return x.Usage
 	}
 	return nil
 }
@@ -1680,11 +1688,217 @@ func (x *Comparison) GetUnheardOf() []uint32 {
 	return nil
 }
 
+// UsageRequest goes to the root group's leader, which adds up the buckets' usage in its memory. It needs protocol.Quotas.
+type UsageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a meta node: the shards that it leads.
+	Shards []*ShardUsage `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// From a gateway: the bucket that it asks about.
+	Bucket string `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// See ForwardedRequest.
+	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRequest) Reset() {
+	*x = UsageRequest{}
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRequest) ProtoMessage() {}
+
+func (x *UsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
+func (*UsageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *UsageRequest) GetShards() []*ShardUsage {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *UsageRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *UsageRequest) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return 0
+}
+
+// ShardUsage is what the buckets had in one shard at a log index.
+type ShardUsage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Buckets []*catalog.Usage       `protobuf:"bytes,3,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// The shard has counted all its files.
+	Whole         bool `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardUsage) Reset() {
+	*x = ShardUsage{}
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardUsage) ProtoMessage() {}
+
+func (x *ShardUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
+func (*ShardUsage) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ShardUsage) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardUsage) GetBuckets() []*catalog.Usage {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *ShardUsage) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+type UsageTotals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every shard has lately reported all its files. Otherwise the totals may be too low.
+	Whole bool `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
+	// They are not whole, but the leader is so new that this is to be expected.
+	Gathering bool `protobuf:"varint,2,opt,name=gathering,proto3" json:"gathering,omitempty"`
+	// To a meta node.
+	Full *catalog.FullBuckets `protobuf:"bytes,3,opt,name=full,proto3" json:"full,omitempty"`
+	// To a gateway. It is absent for an empty bucket.
+	Bucket        *catalog.Usage `protobuf:"bytes,4,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageTotals) Reset() {
+	*x = UsageTotals{}
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageTotals) ProtoMessage() {}
+
+func (x *UsageTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageTotals.ProtoReflect.Descriptor instead.
+func (*UsageTotals) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *UsageTotals) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *UsageTotals) GetGathering() bool {
+	if x != nil {
+		return x.Gathering
+	}
+	return false
+}
+
+func (x *UsageTotals) GetFull() *catalog.FullBuckets {
+	if x != nil {
+		return x.Full
+	}
+	return nil
+}
+
+func (x *UsageTotals) GetBucket() *catalog.Usage {
+	if x != nil {
+		return x.Bucket
+	}
+	return nil
+}
+
 var File_internal_metadata_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xa6\x05\n" +
+	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a'internal/metadata/catalog/records.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xd7\x05\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12 \n" +
@@ -1702,7 +1916,8 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
 	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x124\n" +
 	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\x12,\n" +
-	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\"\xf3\x01\n" +
+	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\x12/\n" +
+	"\x05usage\x18\xac\a \x01(\v2\x18.quarry.meta.UsageTotalsR\x05usage\"\xf3\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -1815,7 +2030,23 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\boutdated\x18\x02 \x03(\rR\boutdated\x12,\n" +
 	"\x04ends\x18\x03 \x03(\v2\x18.quarry.raftgroup.LogEndR\x04ends\x12\x1d\n" +
 	"\n" +
-	"unheard_of\x18< \x03(\rR\tunheardOf*\x8d\x01\n" +
+	"unheard_of\x18< \x03(\rR\tunheardOf\"v\n" +
+	"\fUsageRequest\x12/\n" +
+	"\x06shards\x18\x01 \x03(\v2\x17.quarry.meta.ShardUsageR\x06shards\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\x7f\n" +
+	"\n" +
+	"ShardUsage\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12/\n" +
+	"\abuckets\x18\x03 \x03(\v2\x15.quarry.catalog.UsageR\abuckets\x12\x14\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\"\xa1\x01\n" +
+	"\vUsageTotals\x12\x14\n" +
+	"\x05whole\x18\x01 \x01(\bR\x05whole\x12\x1c\n" +
+	"\tgathering\x18\x02 \x01(\bR\tgathering\x12/\n" +
+	"\x04full\x18\x03 \x01(\v2\x1b.quarry.catalog.FullBucketsR\x04full\x12-\n" +
+	"\x06bucket\x18\x04 \x01(\v2\x15.quarry.catalog.UsageR\x06bucket*\x8d\x01\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_ANSWERED\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +
@@ -1837,7 +2068,7 @@ func file_internal_metadata_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(Status)(0),                   // 0: quarry.meta.Status
 	(*Response)(nil),              // 1: quarry.meta.Response
@@ -1863,42 +2094,52 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(*AcceptLossRequest)(nil),     // 21: quarry.meta.AcceptLossRequest
 	(*CompareRequest)(nil),        // 22: quarry.meta.CompareRequest
 	(*Comparison)(nil),            // 23: quarry.meta.Comparison
-	(*catalog.Result)(nil),        // 24: quarry.catalog.Result
-	(*catalog.Answer)(nil),        // 25: quarry.catalog.Answer
-	(*roster.Roster)(nil),         // 26: quarry.roster.Roster
-	(*roster.Receipt)(nil),        // 27: quarry.roster.Receipt
-	(catalog.Outcome)(0),          // 28: quarry.catalog.Outcome
-	(*timeline.Point)(nil),        // 29: quarry.timeline.Point
-	(*catalog.Rival)(nil),         // 30: quarry.catalog.Rival
-	(*catalog.Query)(nil),         // 31: quarry.catalog.Query
-	(*roster.Node)(nil),           // 32: quarry.roster.Node
-	(*catalog.FileQuery)(nil),     // 33: quarry.catalog.FileQuery
-	(*raftgroup.LogEnd)(nil),      // 34: quarry.raftgroup.LogEnd
+	(*UsageRequest)(nil),          // 24: quarry.meta.UsageRequest
+	(*ShardUsage)(nil),            // 25: quarry.meta.ShardUsage
+	(*UsageTotals)(nil),           // 26: quarry.meta.UsageTotals
+	(*catalog.Result)(nil),        // 27: quarry.catalog.Result
+	(*catalog.Answer)(nil),        // 28: quarry.catalog.Answer
+	(*roster.Roster)(nil),         // 29: quarry.roster.Roster
+	(*roster.Receipt)(nil),        // 30: quarry.roster.Receipt
+	(catalog.Outcome)(0),          // 31: quarry.catalog.Outcome
+	(*timeline.Point)(nil),        // 32: quarry.timeline.Point
+	(*catalog.Rival)(nil),         // 33: quarry.catalog.Rival
+	(*catalog.Query)(nil),         // 34: quarry.catalog.Query
+	(*roster.Node)(nil),           // 35: quarry.roster.Node
+	(*catalog.FileQuery)(nil),     // 36: quarry.catalog.FileQuery
+	(*raftgroup.LogEnd)(nil),      // 37: quarry.raftgroup.LogEnd
+	(*catalog.Usage)(nil),         // 38: quarry.catalog.Usage
+	(*catalog.FullBuckets)(nil),   // 39: quarry.catalog.FullBuckets
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	24, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	25, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	26, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	27, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	27, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	28, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	29, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	30, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
-	28, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
-	29, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
-	30, // 8: quarry.meta.Response.rival:type_name -> quarry.catalog.Rival
-	2,  // 9: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	31, // 10: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	32, // 11: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
-	33, // 12: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	33, // 13: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
-	14, // 14: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	32, // 15: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	29, // 16: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	34, // 17: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	31, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
+	32, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
+	33, // 8: quarry.meta.Response.rival:type_name -> quarry.catalog.Rival
+	26, // 9: quarry.meta.Response.usage:type_name -> quarry.meta.UsageTotals
+	2,  // 10: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
+	34, // 11: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	35, // 12: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
+	36, // 13: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	36, // 14: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	14, // 15: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	35, // 16: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	32, // 17: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	37, // 18: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	25, // 19: quarry.meta.UsageRequest.shards:type_name -> quarry.meta.ShardUsage
+	38, // 20: quarry.meta.ShardUsage.buckets:type_name -> quarry.catalog.Usage
+	39, // 21: quarry.meta.UsageTotals.full:type_name -> quarry.catalog.FullBuckets
+	38, // 22: quarry.meta.UsageTotals.bucket:type_name -> quarry.catalog.Usage
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_meta_meta_proto_init() }
@@ -1912,7 +2153,7 @@ func file_internal_metadata_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_meta_meta_proto_rawDesc), len(file_internal_metadata_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

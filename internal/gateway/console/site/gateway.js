@@ -27,6 +27,8 @@ export const status = async () => (await request('GET', '/v1/status')).json();
 
 export const access = async () => (await request('GET', '/v1/access')).json();
 
+export const describeBucket = async (bucket, signal) => (await request('GET', `/v1/buckets/${encodeURIComponent(bucket)}`, signal)).json();
+
 // The gateway takes no "+" for a space.
 const query = (options) => String(new URLSearchParams(options)).replaceAll('+', '%20');
 

@@ -6,6 +6,7 @@ import * as gateway from './gateway.js';
 import { offerBuckets, watchListing } from './listing.js';
 import { watchLogs } from './logs.js';
 import { here, link } from './place.js';
+import { watchUsage } from './usage.js';
 
 const statusPause = 2000;
 const statusPatience = 5000;
@@ -23,6 +24,7 @@ function showPlace() {
   const shown = { cluster: page === 'cluster', files: page !== 'cluster', layout: page === 'files', logs: page === 'logs' };
   for (const id in shown) byId(id).hidden = !shown[id];
   watchListing(place.bucket, place.prefix, place.after);
+  watchUsage(place.bucket);
   watchFile(shown.layout && bucket, place.key);
   watchLogs(shown.logs ? place : {});
 }

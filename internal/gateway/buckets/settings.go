@@ -15,30 +15,31 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-var errTrashNeedsUpgrade = fmt.Errorf(`%w: a trash needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`,
-	roster.ErrRefused, protocol.Trash)
-
-// gateTrash is the gate of protocol.Trash, as all else that is new in that version follows from this setting.
-// It returns the change of settings that may be sent.
-func (s *Service) gateTrash(ctx context.Context, change *entry.BucketSettings) (*entry.BucketSettings, error) {
-	if change == nil || change.TrashSeconds == nil {
+// checkSettings is the gate of protocol.Trash, as all else about a trash follows from its setting, and likewise of
+// quotas. It returns the change of settings that may be sent.
+func (s *Service) checkSettings(ctx context.Context, change *entry.BucketSettings) (*entry.BucketSettings, error) {
+	switch {
+	case change == nil || change.TrashSeconds == nil && change.QuotaBytes == nil:
 		return change, nil
-	}
-	if time.Duration(*change.TrashSeconds)*time.Second > entry.MaxTTL {
+	case time.Duration(change.GetTrashSeconds())*time.Second > entry.MaxTTL:
 		return nil, fmt.Errorf("%w: a trash keeps files for at most a hundred years", files.ErrInvalid)
+	case change.GetQuotaBytes() < 0:
+		return nil, fmt.Errorf("%w: a quota is a number of bytes, or 0 for none", files.ErrInvalid)
 	}
 	current, err := s.meta.RefreshRosterFor(ctx, keyring.From(ctx).FlowKey())
 	if err != nil {
 		return nil, err
 	}
-	switch allowed, off := current.Allows(protocol.Trash), *change.TrashSeconds == 0; {
-	case !allowed && off: // So it is already.
+	const version = max(protocol.Trash, protocol.Quotas)
+	switch allowed, off := current.Allows(version), change.GetTrashSeconds() == 0 && change.GetQuotaBytes() == 0; {
+	case !allowed && off: // So they are already.
 		change = change.CloneVT()
-		change.TrashSeconds = nil
+		change.TrashSeconds, change.QuotaBytes = nil, nil
 	case !allowed:
-		return nil, errTrashNeedsUpgrade
+		return nil, fmt.Errorf(`%w: a trash or a quota needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`,
+			roster.ErrRefused, version)
 	case !off:
-		err = s.awaitShards(ctx, protocol.Trash)
+		err = s.awaitShards(ctx, version)
 	}
 	return change, err
 }
@@ -59,11 +60,7 @@ func (s *Service) awaitShards(ctx context.Context, version uint32) error {
 	})
 }
 
-// checkTrashEmpty keeps a bucket from taking its trash along, or leaving it to the next of its name.
-func (s *Service) checkTrashEmpty(ctx context.Context, bucket string) error {
-	trashed, _, err := s.files.BrowseTrash(ctx, files.Listing{Bucket: bucket, Limit: 1})
-	if len(trashed) > 0 {
-		return fmt.Errorf(`%w: it has files in its trash, which "quarry trash purge -r %s/" deletes`, ErrNotEmpty, bucket)
-	}
-	return err
+// Usage returns what a bucket had a few seconds ago at most, or nil if that is not known.
+func (s *Service) Usage(ctx context.Context, bucket string) (*catalog.Usage, error) {
+	return s.meta.Usage(ctx, bucket)
 }
