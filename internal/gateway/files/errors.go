@@ -32,6 +32,8 @@ var (
 
 var errOtherBucket = fmt.Errorf("%w: the name is a link to a file of another bucket, which only a key for all buckets may use", keyring.ErrForbidden)
 
+var errLeavesTrash = fmt.Errorf("%w: only an admin may rename or link a file into a bucket that has a shorter trash, or none: copy it instead", keyring.ErrForbidden)
+
 var errGuessedTag = fmt.Errorf("%w: a key that may not read can name only * or an ETag that an append has answered with", keyring.ErrForbidden)
 
 // ErrStalledBody is the ErrInvalid for a body whose sender stood still. The same request may succeed if it is sent again.
@@ -73,6 +75,8 @@ func refusal(result *catalog.Result) error {
 		return ErrExpiryInPast
 	case catalog.Outcome_OUTCOME_OTHER_BUCKET:
 		return errOtherBucket
+	case catalog.Outcome_OUTCOME_LEAVES_TRASH:
+		return errLeavesTrash
 	case catalog.Outcome_OUTCOME_TOO_LARGE:
 		return fmt.Errorf("%w: a file has at most %d bytes", ErrTooLarge, entry.MaxSize)
 	case catalog.Outcome_OUTCOME_TOO_MANY_LINKS:

@@ -141,3 +141,17 @@ func TestTrashSecondsIsAWholeNumberOfAtMostACentury(t *testing.T) {
 	h.must("PUT /v1/files/{A}/f", "")
 	h.wantTrash("GET /v1/trash/{A}?")
 }
+
+func TestOnlyAnAdminTakesAFileOutOfItsTrashsReach(t *testing.T) {
+	s := newSiteWithTrash(t)
+	writer, admin := s.newKey("write", "{A}", "{B}"), s.newKey("admin", "{A}", "{B}")
+	writer.must("PUT /v1/files/{A}/file", "content")
+	for _, way := range []string{"link", "rename"} {
+		request := "POST /v1/files/{A}/file?" + way + "={B}/" + way
+		writer.do(request, "").WantError(t, 403, "forbidden")
+		s.holderOf(s.cluster.Token).do(request, "").WantError(t, 403, "forbidden")
+		writer.do("GET /v1/files/{B}/"+way, "").Want(t, 404)
+		admin.must(request, "", "Idempotency-Key: k")
+		s.admin().wantContent("{B}/"+way, "content")
+	}
+}

@@ -233,6 +233,8 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
 	case c.Conditions != nil && !c.Conditions.Met(s.describeFor(c, e, link)):
 		return Outcome_OUTCOME_CONDITION_FAILED
+	case c.Destination != "" && !c.MayLeaveTrash && s.leavesTrash(e, link, c.Destination):
+		return Outcome_OUTCOME_LEAVES_TRASH
 	case c.Decoded && e.GetAttributes().IsEncoded():
 		return Outcome_OUTCOME_ENCODED_FILE
 	case startsAnew && c.Expiry.Deadline(now, now) <= now,

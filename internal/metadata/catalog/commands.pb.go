@@ -152,6 +152,8 @@ const (
 	Outcome_OUTCOME_TIME_UNKNOWN Outcome = 25
 	// The request is confined to a bucket, and the file belongs to another.
 	Outcome_OUTCOME_OTHER_BUCKET Outcome = 24
+	// The link or rename needs may_leave_trash.
+	Outcome_OUTCOME_LEAVES_TRASH Outcome = 920
 	// The command needs much work, and its log entry has done enough: send it again.
 	Outcome_OUTCOME_BUSY Outcome = 30
 	// The file's layout is being edited: continue that, and ask again.
@@ -197,6 +199,7 @@ var (
 		23:  "OUTCOME_TIME_UNCOMMITTED",
 		25:  "OUTCOME_TIME_UNKNOWN",
 		24:  "OUTCOME_OTHER_BUCKET",
+		920: "OUTCOME_LEAVES_TRASH",
 		30:  "OUTCOME_BUSY",
 		31:  "OUTCOME_EDIT_PENDING",
 		70:  "OUTCOME_TOO_LATE",
@@ -235,6 +238,7 @@ var (
 		"OUTCOME_TIME_UNCOMMITTED":      23,
 		"OUTCOME_TIME_UNKNOWN":          25,
 		"OUTCOME_OTHER_BUCKET":          24,
+		"OUTCOME_LEAVES_TRASH":          920,
 		"OUTCOME_BUSY":                  30,
 		"OUTCOME_EDIT_PENDING":          31,
 		"OUTCOME_TOO_LATE":              70,
@@ -1450,6 +1454,8 @@ type Change struct {
 	Attributes *entry.Attributes `protobuf:"bytes,13,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// The sender has a right to the name's bucket only, so none to a guest's file.
 	Confined bool `protobuf:"varint,14,opt,name=confined,proto3" json:"confined,omitempty"`
+	// The sender could purge the trash, so its link or rename may lead to a bucket with a shorter one, or none.
+	MayLeaveTrash bool `protobuf:"varint,920,opt,name=may_leave_trash,json=mayLeaveTrash,proto3" json:"may_leave_trash,omitempty"`
 	// Deleting a name that is free is a success too, with a receipt but no Info.
 	MayBeMissing bool `protobuf:"varint,15,opt,name=may_be_missing,json=mayBeMissing,proto3" json:"may_be_missing,omitempty"`
 	// For a put, or an append that creates the file, if the change has no attributes.
@@ -1612,6 +1618,13 @@ func (x *Change) GetAttributes() *entry.Attributes {
 func (x *Change) GetConfined() bool {
 	if x != nil {
 		return x.Confined
+	}
+	return false
+}
+
+func (x *Change) GetMayLeaveTrash() bool {
+	if x != nil {
+		return x.MayLeaveTrash
 	}
 	return false
 }
@@ -4909,7 +4922,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xa0\t\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xc9\t\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -4929,7 +4942,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\r \x01(\v2\x18.quarry.entry.AttributesR\n" +
 	"attributes\x12\x1a\n" +
-	"\bconfined\x18\x0e \x01(\bR\bconfined\x12$\n" +
+	"\bconfined\x18\x0e \x01(\bR\bconfined\x12'\n" +
+	"\x0fmay_leave_trash\x18\x98\a \x01(\bR\rmayLeaveTrash\x12$\n" +
 	"\x0emay_be_missing\x18\x0f \x01(\bR\fmayBeMissing\x12+\n" +
 	"\x06fields\x18\x10 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x18\n" +
 	"\adecoded\x18\x11 \x01(\bR\adecoded\x12\x1d\n" +
@@ -5236,7 +5250,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
-	"*\xff\x06\n" +
+	"*\x9a\a\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -5270,7 +5284,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x0eOUTCOME_PAUSED\x10\x16\x12\x1c\n" +
 	"\x18OUTCOME_TIME_UNCOMMITTED\x10\x17\x12\x18\n" +
 	"\x14OUTCOME_TIME_UNKNOWN\x10\x19\x12\x18\n" +
-	"\x14OUTCOME_OTHER_BUCKET\x10\x18\x12\x10\n" +
+	"\x14OUTCOME_OTHER_BUCKET\x10\x18\x12\x19\n" +
+	"\x14OUTCOME_LEAVES_TRASH\x10\x98\a\x12\x10\n" +
 	"\fOUTCOME_BUSY\x10\x1e\x12\x18\n" +
 	"\x14OUTCOME_EDIT_PENDING\x10\x1f\x12\x14\n" +
 	"\x10OUTCOME_TOO_LATE\x10F\x12\x16\n" +

@@ -622,6 +622,7 @@ func (m *Change) CloneVT() *Change {
 	r.Destination = m.Destination
 	r.Attempt = m.Attempt
 	r.Confined = m.Confined
+	r.MayLeaveTrash = m.MayLeaveTrash
 	r.MayBeMissing = m.MayBeMissing
 	r.Decoded = m.Decoded
 	r.SizedEtag = m.SizedEtag
@@ -3100,6 +3101,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		return false
 	}
 	if !this.Times.EqualVT(that.Times) {
+		return false
+	}
+	if this.MayLeaveTrash != that.MayLeaveTrash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5871,6 +5875,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLeaveTrash {
+		i--
+		if m.MayLeaveTrash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Times != nil {
 		size, err := m.Times.MarshalToSizedBufferVT(dAtA[:i])
@@ -9984,6 +10000,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.Times != nil {
 		l = m.Times.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayLeaveTrash {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14366,6 +14385,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLeaveTrash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLeaveTrash = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24424,6 +24463,26 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 920:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLeaveTrash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLeaveTrash = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -197,6 +197,7 @@ func (s *script) playChange(verb Verb, name string, o options) string {
 		c.OwnExpiry, c.FollowsRules = o["ttl"] != "" || verb == Verb_VERB_SET_EXPIRY, true
 	}
 	_, c.Ingested = o["ingested"]
+	_, c.MayLeaveTrash = o["admin"]
 	if length := o.number("bytes"); length > 0 {
 		slab := s.slabs[cmp.Or(o["into"], "stage")]
 		c.Writer, c.Chunks = slab.Writer, []*NewChunk{s.chunk(slab, int64(length))}

@@ -45,6 +45,16 @@ func (s *Shard) endsInTrash(e *entry.Entry, link *entry.Link) bool {
 	return s.trashLink(e, link) != nil && len(linksWithout(e, link)) == 0
 }
 
+// leavesTrash reports whether a new name lies where a trash would keep the file for less long than under
+// the link that it is reached by, or in its own bucket. Its other names could then be deleted, and that one last.
+func (s *Shard) leavesTrash(e *entry.Entry, through *entry.Link, destination string) bool {
+	if through == nil || e.Trashed != nil || entry.BucketOf(through.Name) == entry.BucketOf(destination) {
+		return false
+	}
+	rules := s.rules.current()
+	return rules.TrashFor(destination) < max(rules.TrashFor(through.Name), rules.TrashFor(e.Bucket()))
+}
+
 func (s *Shard) trashLink(e *entry.Entry, through *entry.Link) *entry.Link {
 	if through == nil || e.Trashed != nil || e.ExpiresAt() <= s.summary.Now {
 		return nil

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -72,10 +73,10 @@ func (k *Key) Covers(bucket string) bool {
 // Allow returns ErrForbidden unless the key has a right to a "bucket/key", to all under a "bucket/prefix", or to
 // a whole "bucket". It does not look whether that exists, so a refusal tells nothing about it.
 func (k *Key) Allow(needed Right, name string) error {
-	if err := k.Reach(name); err != nil {
+	if err := k.AllowWithin(needed, entry.BucketOf(name)); err != nil || k.prefix == "" {
 		return err
 	}
-	return k.AllowSomewhere(needed)
+	return k.Reach(name)
 }
 
 // AllowWithin is Allow for a request whose names in a bucket are not known yet. Reach must judge each of those.
@@ -133,6 +134,9 @@ func (k *Key) isListed() bool { return k != nil && k.ring != nil && k.name == ""
 
 // MayRead reports whether the key may learn the content of files in its buckets.
 func (k *Key) MayRead() bool { return k == nil || k.right.includes(Read) }
+
+// MayPurge reports whether the key may end what the trash of its buckets protects.
+func (k *Key) MayPurge() bool { return k == nil || k.right.includes(Admin) }
 
 // Namespace keeps this key's idempotency keys apart from those of others, who
 // could otherwise fetch its answers, or use a key up before it does. A key of
