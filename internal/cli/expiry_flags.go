@@ -31,16 +31,8 @@ func (f *expiryFlags) expiry() (client.Expiry, error) {
 		return client.Expiry{}, usagef("--anchor is \"created\" or \"modified\", and goes with --ttl")
 	}
 	if f.at != "" {
-		moment, err := input.Time(f.at)
-		switch {
-		case err != nil:
-			return client.Expiry{}, usagef("--expires-at %w", err)
-		case moment.IsZero():
-			return client.Expiry{}, usagef("--expires-at %q is not a time, but what a program prints for none", f.at)
-		case input.IsDate(f.at) && moment.Before(time.Now()): // Whoever names today may mean its end.
-			return client.Expiry{}, usagef("--expires-at %q means 00:00 UTC, which has passed: name a later day, or add the time of day", f.at)
-		}
-		return client.At(moment), nil
+		moment, err := parseExpiresAt(f.at)
+		return client.At(moment), err
 	}
 	switch f.ttl {
 	case "":
@@ -59,6 +51,19 @@ func (f *expiryFlags) expiry() (client.Expiry, error) {
 		return client.AfterSameAnchor(ttl), nil
 	}
 	return client.AfterCreation(ttl), nil
+}
+
+func parseExpiresAt(text string) (time.Time, error) {
+	moment, err := input.Time(text)
+	switch {
+	case err != nil:
+		err = usagef("--expires-at %w", err)
+	case moment.IsZero():
+		err = usagef("--expires-at %q is not a time, but what a program prints for none", text)
+	case input.IsDate(text) && moment.Before(time.Now()): // Whoever names today may mean its end.
+		err = usagef("--expires-at %q means 00:00 UTC, which has passed: name a later day, or add the time of day", text)
+	}
+	return moment, err
 }
 
 // keepIfAsked makes a file permanent that an append with "--ttl none" has found expiring. The append itself sets only a new file's expiry.

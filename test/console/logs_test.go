@@ -149,3 +149,17 @@ func TestALiveTailShowsEachLineOnce(t *testing.T) {
 	v.awaitCount("#lines p", 5000)
 	v.await("lines.scrollHeight - lines.scrollTop - lines.clientHeight < 2", "true")
 }
+
+func TestAKeyWithAPrefixStaysUnderIt(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	v := logPage{visit(t, cluster), cluster, "parted"}
+	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/parted", nil).Want(t, 200)
+	v.post("teams/web/a.log?append", "hello\n")
+	var key struct{ Token string }
+	cluster.Admin(0).Do(t, "POST", "/v1/keys", []byte(`{"name": "web", "right": "read", "buckets": ["parted"], "prefix": "teams/web/"}`)).Want(t, 200).Decode(t, &key)
+	v.signIn(key.Token)
+	v.awaitText("#health", "^Read only under teams/web/$")
+	v.choose("#keys a", "teams/web/a.log")
+	v.awaitLines("hello")
+}

@@ -62,7 +62,10 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 	wantOutput(t, cluster, 0, `"quarry upgrade finish" moves there`, "status")
 	wantOutput(t, cluster, 1, `run "quarry upgrade finish"`, "bucket", "settings", "default", "--trash", "1d")
 	wantOutput(t, cluster, 0, "none", "bucket", "settings", "default", "--trash", "none")
-	// Neither has left anything that the old program cannot read.
+	for _, limit := range []string{"--right=create", "--prefix=a/", "--for=1d"} {
+		wantOutput(t, cluster, 1, `run "quarry upgrade finish"`, "key", "create", "early", "--all-buckets", "--right=read", limit)
+	}
+	// None has left anything that the old program cannot read.
 	for _, program := range []string{old, present} {
 		cluster.Node("meta-2").Install(t, program)
 		cluster.WaitHealthy(t)
@@ -78,6 +81,7 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 		}
 	}
 	wantOutput(t, cluster, 0, "1d", "bucket", "settings", "default", "--trash", "1d")
+	wantOutput(t, cluster, 0, "team/", "key", "create", "limited", "--all-buckets", "--right=create", "--prefix=team/", "--for=1d")
 	cluster.Gateway(1).Do(t, "DELETE", file, nil).Want(t, http.StatusNoContent)
 	refuseEach(t, cluster, old, "this program is too old")
 	// The folders are marked too, in case an identity goes back.
@@ -91,6 +95,7 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 	cluster.Up(t)
 	cluster.WaitHealthy(t)
 	wantOutput(t, cluster, 0, "the trash has 1 file, and purging it would free 12 B", "status")
+	wantOutput(t, cluster, 0, "team/", "key", "list")
 	wantOutput(t, cluster, 0, "1 restored", "trash", "restore", "default/kept")
 	if got := cluster.Gateway(0).Do(t, "GET", file, nil).Want(t, http.StatusOK).Body; string(got) != "kept" {
 		t.Errorf("the file holds %q", got)

@@ -87,6 +87,9 @@ func TestBadKeysAreNotMade(t *testing.T) {
 		``, `{"name": "n"}`, `{"right": "read"}`, `{"name": "n", "right": "all"}`, `{"name": "a\nb", "right": "read"}`,
 		`{"name": "n", "right": "read", "bucket": ["a"]}`, `{"name": "n", "right": "read", "buckets": [""]}`,
 		`{"name": "n", "right": "read", "buckets": ["a/b"]}`,
+		`{"name": "n", "right": "admin", "prefix": "a/"}`, `{"name": "n", "right": "read", "prefix": null}`, `{"name": "n", "right": "read", "prefix": "a/\r"}`,
+		`{"name": "n", "right": "read", "expires": "1970-01-01T00:00:00Z"}`, `{"name": "n", "right": "read", "expires": "0001-01-01T00:00:00Z"}`,
+		`{"name": "n", "right": "read", "expires": "9999-12-31T23:59:59-10:00"}`, `{"name": "n", "right": "read", "expires": ""}`,
 	} {
 		s.admin().do("POST /v1/keys", body).WantError(t, 400, "bad_request")
 	}

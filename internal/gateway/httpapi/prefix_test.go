@@ -94,24 +94,26 @@ func wantNext(t *testing.T, follower *http.Response, want string) {
 }
 
 func TestAViewersFollowEndsWhenItsNameLeavesThePrefix(t *testing.T) {
-	forEachViewer(t, func(s site, v viewer) {
-		t, admin := s.t, s.admin()
-		for i, appendsAtOnce := range []bool{false, true} {
-			admin.must("PUT /v1/files/{A}/open/log", "one")
-			follower := v.follow("{A}/open/log", "one")
-			admin.must("POST /v1/files/{A}/open/log?rename={A}/open/log.1", "")
-			admin.must("POST /v1/files/{A}/open/log.1?append", "two")
-			wantNext(t, follower, "two")
-			admin.must(fmt.Sprint("POST /v1/files/{A}/open/log.1?rename={A}/closed", i), "")
-			if appendsAtOnce {
-				admin.must(fmt.Sprint("POST /v1/files/{A}/closed", i, "?append"), "secret")
-			}
-			rest, err := io.ReadAll(follower.Body)
-			if len(rest) > 0 || !appendsAtOnce && (err != nil || follower.Trailer.Get("Quarry-Follow-End") != "deleted") || follower.Request.Context().Err() != nil {
-				t.Fatalf("ended with %q, %v and %v", rest, err, follower.Trailer)
-			}
+	forEachViewer(t, followOutOfThePrefix)
+}
+
+func followOutOfThePrefix(s site, v viewer) {
+	t, admin := s.t, s.admin()
+	for i, appendsAtOnce := range []bool{false, true} {
+		admin.must("PUT /v1/files/{A}/open/log", "one")
+		follower := v.follow("{A}/open/log", "one")
+		admin.must("POST /v1/files/{A}/open/log?rename={A}/open/log.1", "")
+		admin.must("POST /v1/files/{A}/open/log.1?append", "two")
+		wantNext(t, follower, "two")
+		admin.must(fmt.Sprint("POST /v1/files/{A}/open/log.1?rename={A}/closed", i), "")
+		if appendsAtOnce {
+			admin.must(fmt.Sprint("POST /v1/files/{A}/closed", i, "?append"), "secret")
 		}
-	})
+		rest, err := io.ReadAll(follower.Body)
+		if len(rest) > 0 || !appendsAtOnce && (err != nil || follower.Trailer.Get("Quarry-Follow-End") != "deleted") || follower.Request.Context().Err() != nil {
+			t.Fatalf("ended with %q, %v and %v", rest, err, follower.Trailer)
+		}
+	}
 }
 
 func TestAViewerIsCutOffWhenItsAccessEnds(t *testing.T) {

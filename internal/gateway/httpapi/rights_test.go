@@ -23,6 +23,9 @@ var attempts = []attempt{
 	{"get", "GET /v1/files/{A}/file", "", "", "read", "{A}"},
 	{"head", "HEAD /v1/files/{A}/file", "", "", "read", "{A}"},
 	{"follow", "GET /v1/files/{A}/file?follow&from=0", "", "", "read", "{A}"},
+	{"get", "GET /v1/files/{A}/file?since=2020-01-01T00:00:00Z", "", "", "read", "{A}"},
+	{"head", "HEAD /v1/files/{A}/file?since=2020-01-01T00:00:00Z", "", "", "read", "{A}"},
+	{"follow", "GET /v1/files/{A}/file?follow&since=2020-01-01T00:00:00Z", "", "", "read", "{A}"},
 	{"layout", "GET /v1/files/{A}/file?layout", "", "", "read", "{A}"},
 	{"share", "POST /v1/shares/{A}/fi", "", "", "read", "{A}"},
 	{"search", "GET /v1/files/{A}/?grep=x", "", "", "read", "{A}"},
@@ -43,6 +46,8 @@ var attempts = []attempt{
 	{"ingest_otlp", "POST /v1/ingest/{A}/v1/logs?key=file", `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{}]}]}]}`, "", "append", "{A}"},
 	{"ingest_loki", "POST /v1/ingest/{B}/loki/api/v1/push?key=file", `{"streams":[{"values":[["0","more"]]}]}`, "", "append", "{B}"},
 	{"ingest_bulk", "POST /v1/ingest/{A}/{B}/_bulk?key=file", "{\"index\":{}}\n{}\n", "", "append", "{A}"},
+	{"ingest_bulk", "PUT /v1/ingest/{A}/_bulk?key=file", "{\"index\":{}}\n{}\n", "", "append", "{A}"},
+	{"ingest_probe", "HEAD /v1/ingest/{A}", "", "", "append", "{A}"},
 	{"ingest_probe", "GET /v1/ingest/{A}/_cat/health", "", "", "append", "{A}"},
 	{"put", "PUT /v1/files/{A}/file", "other", "", "write", "{A}"},
 	{"put", "PUT /v1/files/{A}/new", "other", "", "create", "{A}"},
@@ -76,6 +81,9 @@ var attempts = []attempt{
 	{"forget_backup", "DELETE /v1/backups/any", "", "", "cluster", ""},
 	{"access", "GET /v1/access", "", "", "read", ""},
 	{"changes", "POST /v1/changes?cursor", "", "", "cluster", ""},
+	{"changes", "POST /v1/changes", "{}", "", "cluster", ""},
+	{"changes", "POST /v1/changes?takeovers", "{}", "", "cluster", ""},
+	{"census", "GET /v1/census?cluster", "", "", "cluster", ""},
 	{"census", "GET /v1/census", "", "", "cluster", ""},
 	{"create_bucket", "PUT /v1/buckets/{A}", "", "", "admin", "{A}"},
 	{"create_bucket", "PUT /v1/buckets/{B}", `{"rules": [{"prefix": "other", "ttl_seconds": 1}]}`, "", "admin", "{B}"},
@@ -99,6 +107,7 @@ var attempts = []attempt{
 	{"remove_node", "POST /v1/nodes/store-99?revoke", `{"id": 1, "name": "store-99", "role": "store"}`, "", "cluster", ""},
 	{"records", "GET /v1/records", "", "", "authority", ""},
 	{"list_nodes", "GET /v1/nodes", "", "", "cluster", ""},
+	{"change_node", "POST /v1/nodes/store-99?drain", "", "", "cluster", ""},
 	{"change_node", "POST /v1/nodes/store-1?undrain", "", "", "cluster", ""},
 	{"remove_node", "DELETE /v1/nodes/store-99?accept-loss", "", "", "cluster", ""},
 	{"remove_node", "DELETE /v1/nodes/store-99", "", "", "cluster", ""},
@@ -107,10 +116,12 @@ var attempts = []attempt{
 }
 
 func TestEveryOperationHasAnAttempt(t *testing.T) {
-	for _, operation := range httpapi.Operations() {
-		if !slices.ContainsFunc(attempts, func(a attempt) bool { return a.operation == operation }) {
-			t.Errorf("no attempt says which keys may do %q", operation)
-		}
+	var requests []string
+	for _, a := range attempts {
+		requests = append(requests, a.request)
+	}
+	for _, route := range httpapi.RoutesMissedBy(requests) {
+		t.Error("no attempt says which keys may use the route", route)
 	}
 }
 
@@ -260,7 +271,9 @@ func (s site) judge(suspects []suspect, strangers []holder) {
 			}
 			// A request about the cluster or the trash may name what is not there.
 			mayMiss := a.buckets == "" || a.operation == "undelete" || a.operation == "purge"
-			if status := key.try(a); status/100 != 2 && (!mayMiss || status != http.StatusNotFound) {
+			status := key.try(a)
+			lacksCursor := a.operation == "changes" && a.body != "" && status == http.StatusBadRequest
+			if status/100 != 2 && !lacksCursor && (!mayMiss || status != http.StatusNotFound) {
 				t.Errorf("%+v with %s: %d", a, key.label, status)
 			}
 			if a.right == "create" || a.operation == "delete" || a.operation == "link" || a.operation == "import_link" || a.operation == "rename" {

@@ -96,7 +96,9 @@ func saysUnset(body string) bool {
 
 func TestEveryRouteHasAnAttempt(t *testing.T) {
 	for _, r := range routes {
-		if !slices.ContainsFunc(attempts, func(a attempt) bool { return a.route == r.name && strings.Contains(a.request, r.parameter) }) {
+		if !slices.ContainsFunc(attempts, func(a attempt) bool {
+			return a.route == r.name && strings.HasPrefix(a.request, r.method) && strings.Contains(a.request, r.parameter) && strings.Contains(strings.ToLower(a.header), r.header)
+		}) {
 			t.Errorf("no attempt says which keys may do %q", r.name)
 		}
 	}
@@ -211,6 +213,7 @@ func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 		{AccessKeyID: s.cluster.S3.AccessKey, SecretAccessKey: s.cluster.Token},
 	}
 	s.judge(suspects, strangers)
+	s.judgeUploadsOf(s.newKey("create", "one"))
 
 	s.moves = strings.NewReplacer("file", inside+"file", "one/new", "one/"+inside+"new", "two/new", "two/"+inside+"new", "..", inside+"..",
 		"GET /one/\n", "GET /one?prefix="+inside, "?versions", "?versions&prefix="+inside, "one?uploads", "one?uploads&prefix="+inside, "?list-type=2", "?list-type=2&prefix="+inside)
@@ -225,6 +228,35 @@ func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 		if status, body := s.try(s.newKeyUnder("mine/", "write").Credentials, a); status != http.StatusForbidden {
 			t.Errorf("%+v, whose source lies outside the prefix: %d %s", a, status, body)
 		}
+	}
+}
+
+// judgeUploadsOf has a key that may only create go through uploads of its own. The attempts meet another's.
+func (s *site) judgeUploadsOf(key suspect) {
+	s.restore()
+	s.admin("DELETE /one/file?uploadId=ID", "")
+	want := func(status int, request, body string) {
+		if got, answer := s.try(key.Credentials, attempt{request: request, body: body}); got != status {
+			s.t.Errorf("%s: %d %s, want %d", request, got, answer, status)
+		} else if _, id, begun := strings.Cut(answer, "<UploadId>"); begun {
+			s.upload, _, _ = strings.Cut(id, "<")
+		}
+	}
+	begin := func() {
+		s.admin("DELETE /one/new", "")
+		want(200, "POST /one/new?uploads", "")
+		want(200, "PUT /one/new?uploadId=ID&partNumber=1", "one")
+		want(200, "GET /one/new?uploadId=ID", "")
+	}
+	begin()
+	want(200, "POST /one/new?uploadId=ID", aCompletion)
+	want(200, "POST /one/new?uploadId=ID", aCompletion)
+	begin()
+	s.admin("PUT /one/new", "sooner")
+	want(403, "POST /one/new?uploadId=ID", aCompletion)
+	want(204, "DELETE /one/new?uploadId=ID", "")
+	if got := s.admin("GET /one/new", ""); got != "sooner" {
+		s.t.Errorf("an upload has replaced the file with %q", got)
 	}
 }
 

@@ -30,3 +30,14 @@ func TestAGatewayForgetsAKeyThatARecoveryLost(t *testing.T) {
 		}
 	})
 }
+
+// What stores hand back in a recovery has only the keys' ids, and must never stand in for their records.
+func TestARecoveryWidensNoKey(t *testing.T) {
+	limited := &roster.Key{Id: "a", Right: roster.Right_RIGHT_CREATE, Prefix: "team/", ExpiresAt: 1 << 32}
+	old := &roster.Roster{Keys: []*roster.Key{limited.CloneVT()}}
+	later := &roster.Roster{Version: 9, Keys: []*roster.Key{limited, {Id: "b", Right: roster.Right_RIGHT_READ, Prefix: "team/"}}}
+	got := old.Apply(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: &roster.LostRosters{Rosters: []*roster.Roster{later.Access()}}}})
+	if got.Revocations == 0 || len(got.Keys) != 1 || !got.Keys[0].EqualVT(limited) {
+		t.Error(got)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -158,8 +159,16 @@ func TestPrintingAKeyShowsNoSecret(t *testing.T) {
 }
 
 func BenchmarkJudgeAnAppend(b *testing.B) {
-	ring, _ := (&group{&roster.Roster{}}).gateway(task.System())
-	_, made, err := ring.Create(b.Context(), "", "name", Scope{Right: Append, Buckets: []string{"logs"}})
+	scope := Scope{Right: Append, Buckets: []string{"logs"}}
+	b.Run("bucket", func(b *testing.B) { judgeAppends(b, scope) })
+	scope.Prefix, scope.Expiry = "web/", time.Now().Add(24*time.Hour)
+	b.Run("prefix and expiry", func(b *testing.B) { judgeAppends(b, scope) })
+}
+
+func judgeAppends(b *testing.B, scope Scope) {
+	b.Helper()
+	ring, _ := (&group{&roster.Roster{ClusterVersion: protocol.LimitedKeys}}).gateway(task.System())
+	_, made, err := ring.Create(b.Context(), "", "name", scope)
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -167,7 +176,7 @@ func BenchmarkJudgeAnAppend(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		key, err := ring.ByToken(ctx, token)
-		if err != nil || key.Allow(Append, "logs") != nil || key.Check(ctx) != nil {
+		if err != nil || key.Allow(Append, "logs/web/a") != nil || key.Reach("logs/web/a") != nil || key.Check(ctx) != nil {
 			b.Fatal("refused", err)
 		}
 	}

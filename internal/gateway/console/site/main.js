@@ -1,7 +1,7 @@
 import { showCluster } from './cluster.js';
 import { byId, sleep } from './dom.js';
 import { watchFile } from './file.js';
-import { plural } from './format.js';
+import { legible, plural } from './format.js';
 import * as gateway from './gateway.js';
 import { offerBuckets, watchListing } from './listing.js';
 import { watchLogs } from './logs.js';
@@ -12,6 +12,7 @@ const statusPause = 2000;
 const statusPatience = 5000;
 
 let firstBucket;
+let keyPrefix = '';
 
 function showPlace() {
   const place = here();
@@ -20,6 +21,7 @@ function showPlace() {
   byId('files-tab').href = link({ bucket, view: '' });
   byId('logs-tab').href = link({ bucket, view: 'logs' });
   if (page === 'cluster' && byId('cluster-tab').hidden) return location.replace(byId('logs-tab').href);
+  if (place.bucket && !(place.prefix ?? '').startsWith(keyPrefix)) return location.replace(link({ prefix: keyPrefix, after: '' }));
   for (const tab of ['cluster', 'files', 'logs']) byId(`${tab}-tab`).ariaCurrent = tab === page ? 'page' : null;
   const shown = { cluster: page === 'cluster', files: page !== 'cluster', layout: page === 'files', logs: page === 'logs' };
   for (const id in shown) byId(id).hidden = !shown[id];
@@ -49,10 +51,12 @@ function showStatus(status) {
   showCluster(status);
 }
 
-function showAccess({ buckets, write }) {
+function showAccess({ buckets, write, prefix = '', expires }) {
+  keyPrefix = prefix;
   document.body.classList.toggle('read-only', !write);
   open(buckets);
-  showHealth('quiet', write ? 'Read and write' : 'Read only');
+  const limits = [write ? 'Read and write' : 'Read only', prefix && `under ${legible(prefix)}`, expires && `until ${expires}`];
+  showHealth('quiet', limits.filter(Boolean).join(' '));
 }
 
 // refresh shows the cluster to a key that may see it, and to any other its buckets.
@@ -73,7 +77,7 @@ function signOut(reason) {
 }
 
 function showFailure({ status, message }) {
-  if (status === 401) signOut('That is not a token of this cluster.');
+  if (status === 401) signOut('That is not a token of this cluster, or it has expired.');
   else if (status === 403) signOut('That key cannot read, so the console has nothing to show it.');
   else if (byId('console').hidden) signOut(`The gateway could not be asked: ${message}`);
   else showHealth('bad', 'The gateway does not answer');

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/input"
+)
+
+// keyLimitFlags say where in its buckets a new key works, and until when.
+type keyLimitFlags struct{ prefix, life, until string }
+
+func (f *keyLimitFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.prefix, "prefix", "", "limit the key to the names that have this `prefix` after the bucket; end a folder with /")
+	cmd.Flags().StringVar(&f.life, "for", "", "let the key expire after this `lifetime`, such as 12h, 30d or 1y")
+	cmd.Flags().StringVar(&f.until, "expires-at", "", "let it expire at this `time`, in RFC 3339, or a date for its start in UTC")
+	cmd.MarkFlagsMutuallyExclusive("for", "expires-at")
+}
+
+func (f *keyLimitFlags) apply(cmd *cobra.Command, scope *client.Scope) (err error) {
+	for _, name := range []string{"prefix", "for", "expires-at"} {
+		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" { // A script's unset variable must not make a wider key.
+			return usagef("--%s is empty: leave it out for a key without that limit", name)
+		}
+	}
+	if scope.Prefix = f.prefix; strings.HasSuffix(f.prefix, "*") {
+		return usagef("--prefix is no pattern, and covers all that follows it: leave out the *")
+	}
+	if f.life != "" {
+		life, err := input.Lifetime(f.life)
+		if err != nil {
+			return usagef("--for %w", err)
+		}
+		scope.Expires = time.Now().Add(life + time.Second - 1) // The cluster keeps whole seconds.
+	} else if f.until != "" {
+		scope.Expires, err = parseExpiresAt(f.until)
+	}
+	return err
+}
+
+func formatKeyExpiry(expiry time.Time) string {
+	switch {
+	case expiry.IsZero():
+		return "never"
+	case expiry.After(time.Now()):
+		return formatTime(expiry)
+	}
+	return formatTime(expiry) + " (expired)"
+}
+
+func formatKeyPrefix(prefix string) string {
+	if prefix == "" {
+		return "(none)"
+	}
+	return printableName(prefix)
+}

@@ -1,0 +1,61 @@
+package keyring
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+func TestLimitedKeysWaitForTheClustersVersion(t *testing.T) {
+	play(t, func(p *sim.Process, maker, _ *Ring, way *link, _ *Key) {
+		for _, scope := range []Scope{{Right: Create}, {Right: Read, Prefix: "a/"}, {Right: Read, Expiry: p.Now().Add(time.Hour)}} {
+			if _, _, err := maker.Create(t.Context(), "", "name", scope); !errors.Is(err, roster.ErrRefused) || len(way.roster.Keys) != 1 {
+				t.Errorf("%+v: %v", scope, err)
+			}
+		}
+	})
+}
+
+func TestAKeyAndItsURLsExpireOnAGatewayThatIsCutOff(t *testing.T) {
+	play(t, func(p *sim.Process, maker, other *Ring, way *link, _ *Key) {
+		way.roster.ClusterVersion = protocol.LimitedKeys
+		_, key, err := maker.Create(t.Context(), "", "name", Scope{Right: Read, Expiry: p.Now().Add(5 * time.Second)})
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		ticket, _, _ := maker.Share(key, "logs/", time.Hour)
+		lent, err := other.ByTicket(t.Context(), ticket, "logs/file")
+		way.cut = true
+		if _, refusal := admittedFor(p, other, key); err != nil || !errors.Is(refusal, errExpired) || p.Now().Sub(key.Expiry()).Abs() > time.Second/10 {
+			t.Errorf("shared with %v, and refused %v after its expiry with %v", err, p.Now().Sub(key.Expiry()), refusal)
+		}
+		for _, err := range []error{key.Revocation(), key.Check(t.Context()), lent.Revocation(), lent.Check(t.Context())} {
+			if !errors.Is(err, ErrUnknown) {
+				t.Error("work that is under way ends with", err)
+			}
+		}
+	})
+}
+
+func TestExpiredKeysMakeRoomAndOthersDoNot(t *testing.T) {
+	play(t, func(p *sim.Process, maker, _ *Ring, way *link, _ *Key) {
+		way.roster.ClusterVersion = protocol.LimitedKeys
+		brief, _, err := maker.Create(t.Context(), "", "brief", Scope{Right: Read, Expiry: p.Now().Add(time.Hour)})
+		for err == nil {
+			_, _, err = maker.Create(t.Context(), "", "lasting", Scope{Right: Read})
+		}
+		if !errors.Is(err, ErrInvalid) || !way.roster.HasKey(brief.GetId()) {
+			t.Error("a full roster:", err)
+		}
+		task.Sleep(t.Context(), p, time.Hour)
+		if _, _, err = maker.Create(t.Context(), "", "next", Scope{Right: Read}); err != nil || way.roster.HasKey(brief.GetId()) || len(way.roster.Keys) != roster.MaxKeys {
+			t.Error("once a key has expired:", err)
+		}
+	})
+}
