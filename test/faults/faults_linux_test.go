@@ -30,6 +30,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		cluster: testcluster.Options{Meta: 3, Stores: *stores, Gateways: 3, Repackers: 1, ExpiryGranularity: time.Second},
 		load:    (*workload.Workload).Run,
 		faults:  func(n *nemesis) { n.run(n.faults(), *rounds) },
+		beside:  startPrograms,
 		check:   promise.Check,
 	}.run(t)
 }
@@ -50,6 +51,7 @@ func TestPromisesHoldWhileTheClusterChanges(t *testing.T) {
 type trial struct {
 	cluster testcluster.Options
 	load    func(*workload.Workload, context.Context)
+	beside  func(context.Context, *nemesis, *workload.Workload) (finish func()) // if set
 	faults  func(*nemesis)
 	check   func(*history.History) promise.Report
 }
@@ -73,10 +75,15 @@ func (trial trial) run(t *testing.T) {
 	var clients sync.WaitGroup
 	loaded, stop := context.WithCancel(t.Context())
 	defer stop()
+	finish := func() {}
+	if trial.beside != nil {
+		finish = trial.beside(loaded, n, load)
+	}
 	clients.Go(func() { trial.load(load, loaded) })
 	trial.faults(n)
 	stop()
 	clients.Wait()
+	finish()
 	if cold := cluster.Status(t).Cold; cold.Redundancy != "3 copies" {
 		if t.Logf("%d bytes are in %s", cold.StripedBytes, cold.Redundancy); cold.StripedBytes == 0 {
 			t.Error("stripes were never put to the test")

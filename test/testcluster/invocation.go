@@ -57,7 +57,18 @@ func (i *Invocation) Output() string {
 // Kill is kill -9. It returns once the process is gone.
 func (i *Invocation) Kill(t testing.TB) {
 	t.Helper()
-	if err := errors.Join(i.process.signal(syscall.SIGKILL), i.process.awaitEnd()); err != nil {
+	i.end(t, syscall.SIGKILL)
+}
+
+// Terminate is Kill with SIGTERM.
+func (i *Invocation) Terminate(t testing.TB) {
+	t.Helper()
+	i.end(t, syscall.SIGTERM)
+}
+
+func (i *Invocation) end(t testing.TB, signal syscall.Signal) {
+	t.Helper()
+	if err := errors.Join(i.process.signal(signal), i.process.awaitEnd()); err != nil {
 		t.Error(err)
 	}
 }

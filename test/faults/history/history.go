@@ -25,6 +25,10 @@ type History struct {
 	ShippedFiles []ShippedFile
 	PeriodReads  []PeriodRead
 	TrashRounds  []TrashRound
+
+	MountWrites   []Shipment
+	MountReads    []ShippedFile
+	RestoredFiles []ShippedFile
 }
 
 // Fault is something done to the cluster at Start and undone by End.
@@ -84,6 +88,10 @@ type Event struct {
 	ShippedFile *ShippedFile `json:",omitzero"`
 	PeriodRead  *PeriodRead  `json:",omitzero"`
 	TrashRound  *TrashRound  `json:",omitzero"`
+
+	MountWrite   *Shipment    `json:",omitzero"`
+	MountRead    *ShippedFile `json:",omitzero"`
+	RestoredFile *ShippedFile `json:",omitzero"`
 }
 
 // Load reads history files and merges them. There can be several, because the
@@ -130,6 +138,12 @@ func (h *History) load(path string) error {
 			h.Calls = append(h.Calls, *event.Call)
 		case event.Shipment != nil:
 			h.Shipments = append(h.Shipments, *event.Shipment)
+		case event.MountWrite != nil:
+			h.MountWrites = append(h.MountWrites, *event.MountWrite)
+		case event.MountRead != nil:
+			h.MountReads = append(h.MountReads, *event.MountRead)
+		case event.RestoredFile != nil:
+			h.RestoredFiles = append(h.RestoredFiles, *event.RestoredFile)
 		case event.PeriodRead != nil:
 			h.PeriodReads = append(h.PeriodReads, *event.PeriodRead)
 		case event.ShippedFile != nil:

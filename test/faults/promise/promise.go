@@ -114,6 +114,7 @@ func check(h *history.History, promises []promise) Report {
 	if slices.ContainsFunc(h.Faults, func(f history.Fault) bool { return f.Full }) {
 		promises = append(slices.Clip(promises), fullPromise)
 	}
+	promises = slices.Concat(promises, programPromises(h))
 	r := index(h)
 	report := Report{Ops: len(h.Ops), Pauses: pauses(h)}
 	for _, promise := range promises {

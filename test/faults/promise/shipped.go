@@ -11,14 +11,14 @@ import (
 const retryWindow = 10 * time.Minute
 
 // eachShare visits, for each read of a shipped file and each shipment to that file, the runs of that shipment that the read showed.
-func (r *record) eachShare(visit func(read history.ShippedFile, s history.Shipment, runs []history.Run)) {
+func eachShare(shipments []history.Shipment, reads []history.ShippedFile, visit func(read history.ShippedFile, s history.Shipment, runs []history.Run)) {
 	byFile := map[string][]history.Shipment{}
-	for _, s := range r.Shipments {
+	for _, s := range shipments {
 		for _, file := range s.Files {
 			byFile[file] = append(byFile[file], s)
 		}
 	}
-	for _, read := range r.ShippedFiles {
+	for _, read := range reads {
 		byShipment := map[uint64][]history.Run{}
 		for _, run := range read.Runs {
 			byShipment[run.Shipment] = append(byShipment[run.Shipment], run)
@@ -40,12 +40,18 @@ func linesKept(r *record, v *Verdict) {
 	lastReads := map[string]history.ShippedFile{}
 	for _, read := range r.ShippedFiles {
 		lastReads[read.File] = read
-		v.require(read.Torn == "", "a line is torn, or in the wrong file", read)
 	}
 	for _, read := range lastReads {
 		v.require(read.Status == http.StatusOK || read.Status == http.StatusNotFound, "a shipped file could not be read in the end", read)
 	}
-	r.eachShare(func(read history.ShippedFile, s history.Shipment, runs []history.Run) {
+	r.requireKept(v, r.Shipments, r.ShippedFiles)
+}
+
+func (r *record) requireKept(v *Verdict, shipments []history.Shipment, reads []history.ShippedFile) {
+	for _, read := range reads {
+		v.require(read.Torn == "", "a line is torn, or in the wrong file", read)
+	}
+	eachShare(shipments, reads, func(read history.ShippedFile, s history.Shipment, runs []history.Run) {
 		if s.Stored() && s.Return < read.Call {
 			v.count(r.faultBetween(s.Return, read.Call))
 			v.require(len(runs) > 0, "acknowledged lines are missing", s, read)
@@ -59,12 +65,15 @@ func linesKept(r *record, v *Verdict) {
 // linesOnce: no line is stored twice, unless its request was repeated and could not be recognized.
 // It counts the shares of recognizable shipments that were acknowledged after an attempt in doubt.
 func linesOnce(r *record, v *Verdict) {
-	r.eachShare(func(read history.ShippedFile, s history.Shipment, runs []history.Run) {
-		copies := s.Attempts
-		if s.Once && s.Return-s.Call < retryWindow {
-			copies = 1
-			v.count(s.Stored() && s.Attempts > 1)
-		}
-		v.require(len(runs) <= copies, "lines were stored twice", s, read)
+	eachShare(r.Shipments, r.ShippedFiles, func(read history.ShippedFile, s history.Shipment, runs []history.Run) {
+		v.count(s.Stored() && mostCopies(s) < s.Attempts)
+		v.require(len(runs) <= mostCopies(s), "lines were stored twice", s, read)
 	})
+}
+
+func mostCopies(s history.Shipment) int {
+	if s.Once && s.Return-s.Call < retryWindow {
+		return 1
+	}
+	return s.Attempts
 }

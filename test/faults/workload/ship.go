@@ -79,7 +79,7 @@ func (c *client) ship(ctx context.Context, p protocol, files []string) {
 	body, header := []byte(p.start), http.Header{"Content-Type": {"application/json"}}
 	for line := range s.Lines {
 		for _, file := range files {
-			body = fmt.Appendf(body, p.record, file, int64(s.Call), fmt.Sprintf("shipment %d line %d for %s.", s.ID, line, file))
+			body = fmt.Appendf(body, p.record, file, int64(s.Call), shippedLine(s.ID, line, file))
 		}
 	}
 	if p.keyed {
@@ -116,6 +116,10 @@ func (c *client) insist(ctx context.Context, method, path string, header http.He
 	return status, answer, content, attempts
 }
 
+func shippedLine(shipment uint64, line int, file string) string {
+	return fmt.Sprintf("shipment %d line %d for %s.", shipment, line, file)
+}
+
 var shippedText = regexp.MustCompile(`"shipment (\d+) line (\d+) for ([^ ]+)\."`)
 
 func (c *client) readShipped(ctx context.Context, file string) {
@@ -124,9 +128,14 @@ func (c *client) readShipped(ctx context.Context, file string) {
 	if read.Status, _, content, _ = c.insist(ctx, http.MethodGet, "/v1/files/default/"+c.prefix("shipped")+file, http.Header{}, ""); read.Status != http.StatusOK {
 		content = nil
 	}
-	for line := range strings.Lines(string(content)) {
+	findRuns(&read, string(content))
+	c.recorder.Record(history.Event{ShippedFile: &read})
+}
+
+func findRuns(read *history.ShippedFile, content string) {
+	for line := range strings.Lines(content) {
 		parts := shippedText.FindStringSubmatch(line)
-		if parts == nil || parts[3] != file || !json.Valid([]byte(line)) || !strings.HasSuffix(line, "\n") {
+		if parts == nil || parts[3] != read.File || !json.Valid([]byte(line)) || !strings.HasSuffix(line, "\n") {
 			read.Torn = cmp.Or(read.Torn, line)
 			continue
 		}
@@ -138,7 +147,6 @@ func (c *client) readShipped(ctx context.Context, file string) {
 			read.Runs = append(read.Runs, history.Run{Shipment: id, First: number, Lines: 1})
 		}
 	}
-	c.recorder.Record(history.Event{ShippedFile: &read})
 }
 
 func (w *Workload) readBackShipped(ctx context.Context) {
