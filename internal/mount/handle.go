@@ -54,7 +54,7 @@ func (h *handle) callOf(ctx context.Context, piece []byte, offset int64) call {
 	case h.syncedByKernel():
 		return call{endsInFsync: true}
 	case offset == atEnd && (len(piece) >= piecePages || h.file.writes.inCall()):
-		return presentCall(threadOf(ctx))
+		return h.file.m.threads.presentCall(threadOf(ctx))
 	}
 	return call{}
 }
@@ -94,11 +94,11 @@ func (h *handle) failure() syscall.Errno {
 	return 0
 }
 
-func (h *handle) Flush(context.Context) syscall.Errno {
+func (h *handle) Flush(ctx context.Context) syscall.Errno {
 	if h.flags&syscall.O_ACCMODE == syscall.O_RDONLY {
 		return 0
 	}
-	h.file.writes.settle()
+	h.file.writes.settleFor(threadOf(ctx))
 	return h.failure()
 }
 

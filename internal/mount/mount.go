@@ -57,6 +57,7 @@ type Mount struct {
 	open    openFiles
 	changed recentChanges
 	retries secondTries
+	threads threads
 	// renames is shared by those in progress, so that an open file can wait for them.
 	renames sync.RWMutex
 }
@@ -68,6 +69,7 @@ func Start(ctx context.Context, c *client.Client, path string, options Options) 
 		return nil, err
 	}
 	m := &Mount{options: options, ctx: ctx, client: c, path: path, began: time.Now(), unsent: semaphore.NewWeighted(unsentBytes)}
+	m.threads.counts = map[uint32]*os.File{}
 	settings := fs.Options{UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), RootStableAttr: &fs.StableAttr{Ino: 1}}
 	settings.MountOptions = fuse.MountOptions{
 		Name: "quarry", FsName: options.Bucket, AllowOther: options.AllowOther, Options: []string{"default_permissions"},

@@ -77,8 +77,9 @@ type writeQueue struct {
 	// These count bytes from the start: all that were taken, may be sent, have left the queue, are done with, and that someone waits for.
 	taken, ready, sent, done, awaited int64
 	// call has appended the bytes that are not ready. They end the last run, and the sender has waited so long for their rest.
-	call   call
-	waited time.Duration
+	call     call
+	waited   time.Duration
+	watching bool
 	// overdraft is what the queue has beyond its share of Mount.unsent.
 	overdraft int64
 	// gatherUntil keeps the last run back, so that a long write takes few requests.
@@ -198,6 +199,16 @@ func (q *writeQueue) flush() {
 	q.settle()
 }
 
+// settleFor is settle for a thread, whose own last call is therefore over.
+func (q *writeQueue) settleFor(thread uint32) {
+	q.mu.Lock()
+	if thread != 0 && q.call.thread == thread {
+		q.endCall()
+	}
+	q.mu.Unlock()
+	q.settle()
+}
+
 // patience is how long the rest of the call is waited for.
 func (q *writeQueue) patience() time.Duration {
 	switch {
@@ -221,20 +232,31 @@ func (q *writeQueue) awaitChange(limit time.Duration) time.Duration {
 	return min(time.Since(began), limit)
 }
 
+// watch looks once whether a call has returned.
+func (q *writeQueue) watch(c call) {
+	present := q.file.m.threads.presentCall(c.thread)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.watching = false; present != c && q.call == c {
+		q.endCall()
+		q.changed.Broadcast()
+	}
+}
+
 // nextRun takes from the queue what is ready of its first run, as soon as there is any.
 func (q *writeQueue) nextRun() run {
 	for len(q.runs) == 1 && !q.full() && q.awaited <= q.sent && time.Now().Before(q.gatherUntil) {
 		q.awaitChange(time.Until(q.gatherUntil))
 	}
-	for {
-		if q.ready < q.taken && (q.waited >= q.patience() || q.call.hasReturned()) {
-			q.endCall()
-		}
-		if q.ready > q.sent {
-			break
+	for q.ready == q.sent {
+		if !q.watching && q.call.thread != 0 {
+			q.watching = true
+			go q.watch(q.call)
 		}
 		waited := q.awaitChange(watchInterval)
-		q.waited += waited
+		if q.waited += waited; q.ready == q.sent && q.waited >= q.patience() {
+			q.endCall()
+		}
 	}
 	next := q.runs[0]
 	if length := q.ready - q.sent; length < int64(len(next.data)) {

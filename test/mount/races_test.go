@@ -90,6 +90,12 @@ func TestAnAppendThatEndsWithinALineIsSentWhileItsFileStaysOpen(t *testing.T) {
 	}
 }
 
+// An exec closes the file while it keeps the mount from looking at its thread.
+func TestAProgramCanExecStraightAfterAnAppend(t *testing.T) {
+	t.Parallel()
+	mount(t, shared.Get(t)).want(`for i in $(seq 20); do perl -e 'open F, ">>f"; syswrite F, "x" x 500; exec "/bin/true"'; done; wc -c <f`, "10000\n")
+}
+
 // repeatDuring has a few programs repeat their calls until the changes are over.
 func repeatDuring(t *testing.T, changes func(), calls func() error) {
 	t.Helper()

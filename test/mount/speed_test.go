@@ -5,6 +5,7 @@ package mount_test
 import (
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -31,7 +32,14 @@ func BenchmarkSequential(b *testing.B) {
 }
 
 func BenchmarkSmallAppends(b *testing.B) {
-	file, line := mount(b, shared.Get(b)).appender("log"), strings.Repeat("x", 99)+"\n"
+	for _, length := range []int{100, 1000} {
+		b.Run(strconv.Itoa(length), func(b *testing.B) { appendLines(b, length) })
+	}
+}
+
+func appendLines(b *testing.B, length int) {
+	b.Helper()
+	file, line := mount(b, shared.Get(b)).appender("log"), strings.Repeat("x", length-1)+"\n"
 	b.ResetTimer()
 	for range b.N {
 		write(b, file, line)
