@@ -20,6 +20,8 @@ type Description struct {
 	TierSet time.Time `json:"tier_set,omitzero"`
 	// Headers are those that are kept with the file, such as content-type and S3's x-amz-meta-, in lower case.
 	Headers map[string]string `json:"headers,omitempty"`
+	// Tags are S3's.
+	Tags map[string]string `json:"tags,omitempty"`
 	// ETag, Checksums and Parts are those of content that was put through S3. The ETag has no quotes.
 	ETag      string            `json:"etag,omitempty"`
 	Checksums map[string]string `json:"checksums,omitempty"`

@@ -82,7 +82,7 @@ func TestALostIndexIsReportedAndTheNextBackupIsWhole(t *testing.T) {
 }
 
 func TestALaterFormatIsRefused(t *testing.T) {
-	for _, unknown := range []string{`{"file": "97", "tags": {}}`, `{"file": "97", "version": {"size": 0, "description": {"tags": {}}}}`} {
+	for _, unknown := range []string{`{"file": "97", "tags": {}}`, `{"file": "97", "version": {"size": 0, "description": {"locks": {}}}}`} {
 		w := newWorld(t)
 		c := w.resume()
 		c.pending.text = []byte(unknown + "\n")

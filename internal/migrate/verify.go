@@ -83,6 +83,7 @@ func (a *attempt) compare(copied *client.Exported, placed []restore.Outcome) err
 	}{
 		{"size", copied.Size == a.size},
 		{"type or metadata", maps.Equal(copied.Headers, a.Headers) && copied.ETag == a.ETag},
+		{"tags", maps.Equal(copied.Tags, a.Tags)},
 		{"tier", copied.Cold || !a.Cold},
 		{"expiry", ours.At.Equal(theirs.At) && ours.Ruled == theirs.Ruled && (ours.TTL == theirs.TTL && ours.Slides == theirs.Slides || ours.Ruled && outlasts(ours, theirs))},
 		{"links", !slices.ContainsFunc(placed, func(o restore.Outcome) bool { return !slices.Contains(copied.AllNames(), o.Name) })},

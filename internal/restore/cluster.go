@@ -107,7 +107,7 @@ func (c *cluster) look(ctx context.Context, files []File, first []placement) err
 
 // sameAttributes compares what can change without the content.
 func sameAttributes(a, b *client.Description) bool {
-	return a.Cold == b.Cold && maps.Equal(a.Headers, b.Headers) && a.Lifetime.At.Equal(b.Lifetime.At) &&
+	return a.Cold == b.Cold && maps.Equal(a.Headers, b.Headers) && maps.Equal(a.Tags, b.Tags) && a.Lifetime.At.Equal(b.Lifetime.At) &&
 		a.Lifetime.TTL == b.Lifetime.TTL && a.Lifetime.Slides == b.Lifetime.Slides && a.Lifetime.Ruled == b.Lifetime.Ruled
 }
 

@@ -19,6 +19,7 @@ import (
 	"filippo.io/age"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/tags"
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/backup"
@@ -150,13 +151,26 @@ func fillWithEveryKind(t *testing.T, cluster *testcluster.Cluster) {
 	cluster.File(t, "tmp/dated").Put([]byte("dated"), "Quarry-Expires-At: 2150-01-01T00:00:00.5Z")
 	cluster.Gateway(0).Do(t, "POST", "/v1/ingest/logs", []byte(`{"service": "web"}`)).Want(t, 200)
 
+	tag(t, cluster, "sparse", "first")
+	tag(t, cluster, "own", "first")
+	s3 := connectToS3(t, cluster)
+	options := minio.PutObjectOptions{UserMetadata: map[string]string{"owner": "me"}, PartSize: 5 * mib}
+	done(s3.Client.PutObject(ctx, "default", "in-parts", io.NewSectionReader(bytes.NewReader(make([]byte, 6*mib)), 0, 6*mib), 6*mib, options))
+	done(s3.NewMultipartUpload(ctx, "default", "unfinished", options))
+}
+
+func connectToS3(t *testing.T, cluster *testcluster.Cluster) *minio.Core {
 	endpoint, err := url.Parse(cluster.S3.Endpoint)
 	must(t, err)
 	s3, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: credentials.NewStaticV4(cluster.S3.AccessKey, cluster.S3.SecretKey, ""), Region: "us-east-1"})
 	must(t, err)
-	options := minio.PutObjectOptions{UserMetadata: map[string]string{"owner": "me"}, PartSize: 5 * mib}
-	done(s3.Client.PutObject(ctx, "default", "in-parts", io.NewSectionReader(bytes.NewReader(make([]byte, 6*mib)), 0, 6*mib), 6*mib, options))
-	done(s3.NewMultipartUpload(ctx, "default", "unfinished", options))
+	return s3
+}
+
+func tag(t *testing.T, cluster *testcluster.Cluster, key, value string) {
+	set, err := tags.MapToObjectTags(map[string]string{"state": value})
+	must(t, err)
+	must(t, connectToS3(t, cluster).PutObjectTagging(t.Context(), "default", key, set, minio.PutObjectTaggingOptions{}))
 }
 
 func TestABackupInAnotherClusterBringsEverythingBack(t *testing.T) {
@@ -187,6 +201,7 @@ func TestABackupInAnotherClusterBringsEverythingBack(t *testing.T) {
 			t.Errorf("after an append: %+v", summary)
 		}
 		cluster.File(t, "dated").Append([]byte("newer"))
+		tag(t, cluster, "own", "second")
 		done(c.File("logs", "ruled").Overwrite(ctx, 0, []byte("A")))
 		done(c.File("default", "tmp/sliding").Append(ctx, nil))
 		must(t, c.File("logs", "linked-too").Delete(ctx))

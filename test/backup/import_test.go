@@ -59,6 +59,7 @@ func TestAnImportKeepsEveryAttribute(t *testing.T) {
 		file.Named, file.TierSet, file.Cold = yesterday.Add(2*time.Hour), yesterday.Add(time.Minute), true
 		file.Lifetime = client.Lifetime{TTL: 48 * time.Hour, Slides: true}
 		file.Headers, file.ETag = map[string]string{"content-type": "text/plain", "x-amz-meta-mtime": "5"}, "abc-1"
+		file.Tags = map[string]string{"Team": "web & co", "empty": ""}
 		file.Checksums, file.Parts = map[string]string{"CRC32": "AAAAAA==-1"}, []client.Parts{{Count: 1, Length: int64(size)}}
 		for _, result := range []restore.Result{restore.Restored, restore.Present} {
 			wantRestore(t, restore.IntoCluster(c, restore.Keep), map[string]restore.Result{name: result, name + "-link": result, "default/" + name: result}, file)
@@ -128,7 +129,8 @@ func TestAnImportRefusesWhatNoWriteCouldStore(t *testing.T) {
 	c, bucket := begin(t)
 	const times = `"created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"`
 	for _, line := range []string{
-		`{"size": 1}`, `{"size": 2, ` + times + `}`, `{"size": 1, "tags": {}, ` + times + `}`, `{"size": 1, "named": "9999-01-01T00:00:00Z", ` + times + `}`,
+		`{"size": 1}`, `{"size": 2, ` + times + `}`, `{"size": 1, "tags": {"": "a"}, ` + times + `}`,
+		`{"size": 1, "locks": {}, ` + times + `}`, `{"size": 1, "named": "9999-01-01T00:00:00Z", ` + times + `}`,
 		`{"size": 1, "headers": {"content-type": "a\r\nb: c"}, ` + times + `}`, `{"size": 1, "etag": "\"", ` + times + `}`,
 		`{"size": 1, "lifetime": {"ttl_nanoseconds": -1}, ` + times + `}`, `{"size": 1, "parts": [{"count": 2, "length": 1}], ` + times + `}`,
 	} {

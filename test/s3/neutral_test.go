@@ -11,7 +11,7 @@ import (
 func TestASettingIsRefusedOnlyIfItAsksForSomething(t *testing.T) {
 	b := newBucket(t)
 	for name, values := range map[string]struct{ neutral, asking string }{
-		"Tagging": {"", "a=b"}, "Acl": {"bucket-owner-read", "public-read"}, "Grant-Read": {"", "id=other"},
+		"Tagging-Directive": {"COPY", "MERGE"}, "Acl": {"bucket-owner-read", "public-read"}, "Grant-Read": {"", "id=other"},
 		"Object-Lock-Legal-Hold": {"OFF", "ON"}, "Object-Lock-Mode": {"", "COMPLIANCE"}, "Bucket-Object-Lock-Enabled": {"False", "true"},
 		"Server-Side-Encryption": {"", "AES256"}, "Server-Side-Encryption-Bucket-Key-Enabled": {"false", "true"},
 		"Website-Redirect-Location": {"", "/b"}, "Expected-Bucket-Owner": {"quarry", "111122223333"},
@@ -74,7 +74,7 @@ func TestAFeatureThatQuarryLacksIsOffAndCannotBeTurnedOn(t *testing.T) {
 	b.refused("NotImplemented")(b.PutObjectAcl(t.Context(), back))
 	for _, c := range []struct{ method, target, body, want string }{
 		{"PUT", "a?tagging", "<Tagging><TagSet/></Tagging>", "200 OK"},
-		{"PUT", "a?tagging", "<Tagging><TagSet><Tag><Key>a</Key></Tag></TagSet></Tagging>", "NotImplemented"},
+		{"PUT", "?tagging", "<Tagging><TagSet><Tag><Key>a</Key></Tag></TagSet></Tagging>", "NotImplemented"},
 		{"DELETE", "a?tagging", "", "204 No Content"},
 		{"DELETE", "missing?tagging", "", "NoSuchKey"},
 		{"PUT", "a?legal-hold", "<LegalHold><Status>OFF</Status></LegalHold>", "200 OK"},

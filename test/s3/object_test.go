@@ -170,7 +170,7 @@ func TestWhatIsNotSupportedChangesNothing(t *testing.T) {
 	b := newBucket(t)
 	b.put("a", []byte("one"))
 	for _, input := range []s3.PutObjectInput{
-		{Tagging: new("a=b")}, {ACL: types.ObjectCannedACLPublicRead}, {ServerSideEncryption: types.ServerSideEncryptionAes256},
+		{ACL: types.ObjectCannedACLPublicRead}, {ServerSideEncryption: types.ServerSideEncryptionAes256},
 		{ObjectLockMode: types.ObjectLockModeCompliance}, {StorageClass: types.StorageClassGlacier}, {ExpectedBucketOwner: new("1")},
 	} {
 		input.Bucket, input.Key = b.name, new("a")

@@ -26,7 +26,7 @@ func TestAnUnsignedRequestReadsPublicObjectsAndNothingElse(t *testing.T) {
 	for request, status := range map[string]int{
 		"HEAD /open/a": 200, "GET /open/none": 404, "GET /open/../secret": 404, "GET /open/a?response-content-type=text/html": 400,
 		"GET /secret": 403, "GET ": 403, "HEAD ": 403, "GET ?prefix=open/": 403, "GET ?cors": 403, "GET /open/a?acl": 403, "GET /open/a?uploadId=1": 403,
-		"PUT /open/a": 403, "DELETE /open/a": 403, "POST /open/a?uploads": 403,
+		"GET /open/a?tagging": 403, "GET /open/a?attributes": 403, "PUT /open/a": 403, "DELETE /open/a": 403, "POST /open/a?uploads": 403,
 	} {
 		method, target, _ := strings.Cut(request, " ")
 		b.stranger().Do(t, method, target, nil).Want(t, status)

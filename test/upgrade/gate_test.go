@@ -65,7 +65,8 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 	for _, limit := range []string{"--right=create", "--prefix=a/", "--for=1d"} {
 		wantOutput(t, cluster, 1, `run "quarry upgrade finish"`, "key", "create", "early", "--all-buckets", "--right=read", limit)
 	}
-	// None has left anything that the old program cannot read.
+	wantTagsRefused(t, cluster, "kept")
+	// None of that has left anything that the old program cannot read.
 	for _, program := range []string{old, present} {
 		cluster.Node("meta-2").Install(t, program)
 		cluster.WaitHealthy(t)
@@ -79,6 +80,9 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 		if metrics := node.Endpoint().Do(t, "GET", "/metrics", nil).Body; !adopted(first + 1).Match(metrics) {
 			t.Errorf("the metrics of %s lack the version:\n%s", node.Name, metrics)
 		}
+	}
+	if err := tag(t, cluster, "kept"); err != nil {
+		t.Fatal(err)
 	}
 	wantOutput(t, cluster, 0, "1d", "bucket", "settings", "default", "--trash", "1d")
 	wantOutput(t, cluster, 0, "team/", "key", "create", "limited", "--all-buckets", "--right=create", "--prefix=team/", "--for=1d")
@@ -100,6 +104,7 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 	if got := cluster.Gateway(0).Do(t, "GET", file, nil).Want(t, http.StatusOK).Body; string(got) != "kept" {
 		t.Errorf("the file holds %q", got)
 	}
+	wantTag(t, cluster, "kept")
 }
 
 func adopted(version uint32) *regexp.Regexp {

@@ -28,15 +28,18 @@ func (a *Attributes) IsEncoded() bool {
 	return encoding != "" && !strings.EqualFold(encoding, "identity")
 }
 
-// Amended returns the attributes with the fields of others, and with their checksums if they have any.
+// Amended returns the attributes with the fields of others, and with their checksums and their set of tags if they have any.
 // Nil changes nothing.
 func (a *Attributes) Amended(by *Attributes) *Attributes {
 	if by == nil {
 		return a
 	}
-	amended := &Attributes{Fields: by.Fields, Tag: a.GetTag(), Sums: a.GetSums(), Parts: a.GetParts()}
+	amended := &Attributes{Fields: by.Fields, Tag: a.GetTag(), Sums: a.GetSums(), Parts: a.GetParts(), ObjectTags: a.GetObjectTags()}
 	if len(by.Sums) > 0 {
 		amended.Sums = by.Sums
+	}
+	if by.ObjectTags != nil {
+		return amended.WithTags(by.ObjectTags)
 	}
 	return amended
 }
@@ -57,12 +60,12 @@ func (a *Attributes) AfterChange() *Attributes {
 		fields = slices.DeleteFunc(slices.Clone(fields), (*Field).DescribesContent)
 	}
 	switch {
-	case len(fields) == 0:
+	case len(fields) == 0 && a.GetObjectTags() == nil:
 		return nil
 	case a.Tag == "" && len(a.Sums) == 0 && len(a.Parts) == 0 && len(fields) == len(a.Fields):
 		return a
 	}
-	return &Attributes{Fields: fields}
+	return &Attributes{Fields: fields, ObjectTags: a.ObjectTags}
 }
 
 // AddPart notes one more part in attributes that are still being made.

@@ -982,11 +982,13 @@ type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Such as a content type. They stay until the next put.
 	Fields []*Field `protobuf:"bytes,1,rep,name=fields,proto3" json:"fields,omitempty"`
-	// The rest is true only of the content as it was put, and goes with its first change:
+	// These three are true only of the content as it was put, and go with its first change:
 	// an ETag without its quotes, checksums, and the parts that it was uploaded in.
-	Tag           string     `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
-	Sums          []*Field   `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty"`
-	Parts         []*PartRun `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	Tag   string     `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	Sums  []*Field   `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty"`
+	Parts []*PartRun `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	// These stay as the fields do. They need protocol.ObjectTags.
+	ObjectTags    *ObjectTags `protobuf:"bytes,960,opt,name=object_tags,json=objectTags,proto3" json:"object_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1051,58 @@ func (x *Attributes) GetParts() []*PartRun {
 	return nil
 }
 
+func (x *Attributes) GetObjectTags() *ObjectTags {
+	if x != nil {
+		return x.ObjectTags
+	}
+	return nil
+}
+
+// ObjectTags are S3's tags, sorted by name. Only a change has an empty set, which removes a file's.
+type ObjectTags struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*Field               `protobuf:"bytes,960,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectTags) Reset() {
+	*x = ObjectTags{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectTags) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectTags) ProtoMessage() {}
+
+func (x *ObjectTags) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectTags.ProtoReflect.Descriptor instead.
+func (*ObjectTags) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ObjectTags) GetItems() []*Field {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 // Content is what a file held at one version.
 type Content struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1062,7 +1116,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1128,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1141,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Content) GetEtag() string {
@@ -1125,7 +1179,7 @@ type Trashed struct {
 
 func (x *Trashed) Reset() {
 	*x = Trashed{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1191,7 @@ func (x *Trashed) String() string {
 func (*Trashed) ProtoMessage() {}
 
 func (x *Trashed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1204,7 @@ func (x *Trashed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trashed.ProtoReflect.Descriptor instead.
 func (*Trashed) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trashed) GetAt() int64 {
@@ -1251,7 +1305,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1317,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1330,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Entry) GetId() uint64 {
@@ -1589,7 +1643,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1655,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1668,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Arrivals) GetLatest() int64 {
@@ -1666,7 +1720,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1732,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1745,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rule) GetBucket() string {
@@ -1764,7 +1818,7 @@ type BucketSettings struct {
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1830,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1843,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BucketSettings) GetBucket() string {
@@ -1844,7 +1898,7 @@ type Texts struct {
 
 func (x *Texts) Reset() {
 	*x = Texts{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1910,7 @@ func (x *Texts) String() string {
 func (*Texts) ProtoMessage() {}
 
 func (x *Texts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1923,7 @@ func (x *Texts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Texts.ProtoReflect.Descriptor instead.
 func (*Texts) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Texts) GetItems() []string {
@@ -1898,7 +1952,7 @@ type RuleSet struct {
 
 func (x *RuleSet) Reset() {
 	*x = RuleSet{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1964,7 @@ func (x *RuleSet) String() string {
 func (*RuleSet) ProtoMessage() {}
 
 func (x *RuleSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +1977,7 @@ func (x *RuleSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
 func (*RuleSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RuleSet) GetRevision() uint64 {
@@ -1976,7 +2030,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2042,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2055,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RuleChange) GetRevision() uint64 {
@@ -2051,7 +2105,7 @@ type LifetimeChange struct {
 
 func (x *LifetimeChange) Reset() {
 	*x = LifetimeChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2117,7 @@ func (x *LifetimeChange) String() string {
 func (*LifetimeChange) ProtoMessage() {}
 
 func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2130,7 @@ func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
 func (*LifetimeChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LifetimeChange) GetPrefix() string {
@@ -2140,7 +2194,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2206,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2219,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Past) GetCreatedAt() int64 {
@@ -2240,7 +2294,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2306,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2319,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Description) GetNames() []string {
@@ -2384,13 +2438,18 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"7\n" +
 	"\aPartRun\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"\xa1\x01\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\xdd\x01\n" +
 	"\n" +
 	"Attributes\x12+\n" +
 	"\x06fields\x18\x01 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12'\n" +
 	"\x04sums\x18\x03 \x03(\v2\x13.quarry.entry.FieldR\x04sums\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\"Z\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.quarry.entry.PartRunR\x05parts\x12:\n" +
+	"\vobject_tags\x18\xc0\a \x01(\v2\x18.quarry.entry.ObjectTagsR\n" +
+	"objectTags\"8\n" +
+	"\n" +
+	"ObjectTags\x12*\n" +
+	"\x05items\x18\xc0\a \x03(\v2\x13.quarry.entry.FieldR\x05items\"Z\n" +
 	"\aContent\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12'\n" +
 	"\x0fcontent_version\x18\x02 \x01(\x04R\x0econtentVersion\x12\x12\n" +
@@ -2551,7 +2610,7 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),              // 0: quarry.entry.Code
 	(Anchor)(0),            // 1: quarry.entry.Anchor
@@ -2567,18 +2626,19 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(*Field)(nil),          // 11: quarry.entry.Field
 	(*PartRun)(nil),        // 12: quarry.entry.PartRun
 	(*Attributes)(nil),     // 13: quarry.entry.Attributes
-	(*Content)(nil),        // 14: quarry.entry.Content
-	(*Trashed)(nil),        // 15: quarry.entry.Trashed
-	(*Entry)(nil),          // 16: quarry.entry.Entry
-	(*Arrivals)(nil),       // 17: quarry.entry.Arrivals
-	(*Rule)(nil),           // 18: quarry.entry.Rule
-	(*BucketSettings)(nil), // 19: quarry.entry.BucketSettings
-	(*Texts)(nil),          // 20: quarry.entry.Texts
-	(*RuleSet)(nil),        // 21: quarry.entry.RuleSet
-	(*RuleChange)(nil),     // 22: quarry.entry.RuleChange
-	(*LifetimeChange)(nil), // 23: quarry.entry.LifetimeChange
-	(*Past)(nil),           // 24: quarry.entry.Past
-	(*Description)(nil),    // 25: quarry.entry.Description
+	(*ObjectTags)(nil),     // 14: quarry.entry.ObjectTags
+	(*Content)(nil),        // 15: quarry.entry.Content
+	(*Trashed)(nil),        // 16: quarry.entry.Trashed
+	(*Entry)(nil),          // 17: quarry.entry.Entry
+	(*Arrivals)(nil),       // 18: quarry.entry.Arrivals
+	(*Rule)(nil),           // 19: quarry.entry.Rule
+	(*BucketSettings)(nil), // 20: quarry.entry.BucketSettings
+	(*Texts)(nil),          // 21: quarry.entry.Texts
+	(*RuleSet)(nil),        // 22: quarry.entry.RuleSet
+	(*RuleChange)(nil),     // 23: quarry.entry.RuleChange
+	(*LifetimeChange)(nil), // 24: quarry.entry.LifetimeChange
+	(*Past)(nil),           // 25: quarry.entry.Past
+	(*Description)(nil),    // 26: quarry.entry.Description
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -2590,38 +2650,40 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	11, // 6: quarry.entry.Attributes.fields:type_name -> quarry.entry.Field
 	11, // 7: quarry.entry.Attributes.sums:type_name -> quarry.entry.Field
 	12, // 8: quarry.entry.Attributes.parts:type_name -> quarry.entry.PartRun
-	8,  // 9: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
-	9,  // 10: quarry.entry.Entry.links:type_name -> quarry.entry.Link
-	10, // 11: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
-	3,  // 12: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	13, // 13: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
-	15, // 14: quarry.entry.Entry.trashed:type_name -> quarry.entry.Trashed
-	2,  // 15: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
-	14, // 16: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
-	17, // 17: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
-	17, // 18: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
-	17, // 19: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
-	17, // 20: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
-	17, // 21: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
-	17, // 22: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
-	8,  // 23: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	20, // 24: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
-	20, // 25: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
-	18, // 26: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	22, // 27: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
-	19, // 28: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
-	18, // 29: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	8,  // 30: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	8,  // 31: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	24, // 32: quarry.entry.Description.past:type_name -> quarry.entry.Past
-	8,  // 33: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
-	3,  // 34: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
-	13, // 35: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	14, // 9: quarry.entry.Attributes.object_tags:type_name -> quarry.entry.ObjectTags
+	11, // 10: quarry.entry.ObjectTags.items:type_name -> quarry.entry.Field
+	8,  // 11: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
+	9,  // 12: quarry.entry.Entry.links:type_name -> quarry.entry.Link
+	10, // 13: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
+	3,  // 14: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
+	13, // 15: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
+	16, // 16: quarry.entry.Entry.trashed:type_name -> quarry.entry.Trashed
+	2,  // 17: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
+	15, // 18: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
+	18, // 19: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
+	18, // 20: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
+	18, // 21: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
+	18, // 22: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
+	18, // 23: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
+	18, // 24: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
+	8,  // 25: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	21, // 26: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
+	21, // 27: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
+	19, // 28: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	23, // 29: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	20, // 30: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
+	19, // 31: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	8,  // 32: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	8,  // 33: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	25, // 34: quarry.entry.Description.past:type_name -> quarry.entry.Past
+	8,  // 35: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
+	3,  // 36: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
+	13, // 37: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -2629,15 +2691,15 @@ func file_internal_base_entry_entry_proto_init() {
 	if File_internal_base_entry_entry_proto != nil {
 		return
 	}
-	file_internal_base_entry_entry_proto_msgTypes[12].OneofWrappers = []any{}
-	file_internal_base_entry_entry_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,5 +22,8 @@ const (
 	Oldest = First
 )
 
+// ObjectTags lets files have S3's tags.
+const ObjectTags = Trash
+
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.
 var raisingTheFormat = []uint32{Trash}

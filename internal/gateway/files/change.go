@@ -170,6 +170,9 @@ func (s *Service) check(ctx context.Context, request *Request) error {
 	if err := cmp.Or(checkConditionBytes(request), checkTags(keyring.From(ctx), request.Conditions)); err != nil {
 		return err
 	}
+	if err := s.CheckObjectTags(ctx, request.Attributes.GetObjectTags()); err != nil {
+		return err
+	}
 	return s.checkName(ctx, request.Name)
 }
 

@@ -19,6 +19,7 @@ func TestAnAbandonedRequestUndoesNoLaterAdjustment(t *testing.T) {
 		"expiry":     {Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(time.Hour)}},
 		"tier":       {Verb: catalog.Verb_VERB_SET_TIER, Name: name, Tier: entry.Tier_TIER_COLD},
 		"attributes": {Verb: catalog.Verb_VERB_SET_ATTRIBUTES, Name: name, Attributes: &entry.Attributes{}},
+		"tags":       {Verb: catalog.Verb_VERB_SET_TAGS, Name: name, Attributes: &entry.Attributes{ObjectTags: &entry.ObjectTags{}}},
 	} {
 		for where, put := range map[string]func(*rig.Cluster, string, string){"at home": putText, "elsewhere": putTextElsewhere} {
 			t.Run(later+" "+where, func(t *testing.T) {
@@ -32,7 +33,7 @@ func TestAnAbandonedRequestUndoesNoLaterAdjustment(t *testing.T) {
 						{Verb: catalog.Verb_VERB_RENAME, Name: name, Destination: other},
 						{Verb: catalog.Verb_VERB_RENAME, Name: other, Destination: name},
 					}
-					if later == "attributes" { // A put yields to the others.
+					if later == "attributes" || later == "tags" { // A put yields to the others.
 						dropped = append(dropped, textRequest(catalog.Verb_VERB_PUT, name, "late", ""))
 					}
 					for _, late := range dropped {

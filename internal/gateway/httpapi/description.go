@@ -45,6 +45,7 @@ func exportedDescription(d *entry.Description) client.Description {
 		},
 		Cold: d.Tier == entry.Tier_TIER_COLD, TierSet: moment(past.TierSetAt),
 		Headers: byName(d.Attributes.GetFields()), ETag: d.Attributes.GetTag(), Checksums: byName(d.Attributes.GetSums()),
+		Tags: byName(d.Attributes.GetObjectTags().GetItems()),
 	}
 	for _, run := range d.Attributes.GetParts() {
 		exported.Parts = append(exported.Parts, client.Parts{Count: run.Count, Length: run.Length})
@@ -113,7 +114,15 @@ func importedAttributes(file *client.Import) (*entry.Attributes, error) {
 		}
 		attributes.Parts, left = append(attributes.Parts, &entry.PartRun{Count: run.Count, Length: run.Length}), left-run.Count*run.Length
 	}
-	return attributes, nil
+	var items []*entry.Field
+	for key, value := range file.Tags {
+		items = append(items, &entry.Field{Name: key, Value: value})
+	}
+	tags, err := entry.NewObjectTags(items)
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	return attributes.WithTags(tags), nil
 }
 
 func importedFields(values map[string]string) (fields []*entry.Field, bytes int, fit bool) {

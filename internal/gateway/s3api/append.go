@@ -40,8 +40,8 @@ func (x *exchange) append() error {
 
 // attributesOfAppend lets the append at offset 0 give an object attributes. Later ones may only repeat them.
 func (x *exchange) attributesOfAppend(request *files.Request, offset int64) (*entry.Attributes, error) {
-	fields, tier, err := x.requestedAttributes()
-	if err != nil || fields == nil && !x.has("X-Amz-Storage-Class") {
+	said, tier, err := x.requestedAttributes()
+	if err != nil || said.Fields == nil && said.ObjectTags == nil && !x.has("X-Amz-Storage-Class") {
 		return nil, err
 	}
 	if err := x.caller.Allow(keyring.Write, x.name()); err != nil {
@@ -49,7 +49,7 @@ func (x *exchange) attributesOfAppend(request *files.Request, offset int64) (*en
 	}
 	if offset == 0 {
 		request.Tier = tier
-		return &entry.Attributes{Fields: fields}, nil
+		return said, nil
 	}
 	info, err := x.Files.Stat(x.ctx, x.name())
 	if err != nil {
@@ -58,8 +58,9 @@ func (x *exchange) attributesOfAppend(request *files.Request, offset int64) (*en
 	isNew := func(f *entry.Field) bool { // One that describes the content was dropped by the second append.
 		return !f.DescribesContent() && !slices.ContainsFunc(info.Attributes.GetFields(), f.EqualVT)
 	}
-	if slices.ContainsFunc(fields, isNew) || x.has("X-Amz-Storage-Class") && tier != info.Tier {
-		return nil, invalidRequest("an append cannot change an object's headers, metadata or storage class")
+	newTags := said.ObjectTags != nil && !said.ObjectTags.EqualVT(info.Attributes.GetObjectTags())
+	if slices.ContainsFunc(said.Fields, isNew) || newTags || x.has("X-Amz-Storage-Class") && tier != info.Tier {
+		return nil, invalidRequest("an append cannot change an object's headers, metadata, tags or storage class")
 	}
 	return nil, nil
 }

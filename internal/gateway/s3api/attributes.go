@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -38,7 +39,8 @@ func tierOf(storageClass string) (entry.Tier, error) {
 }
 
 // requestedAttributes returns what the request says about the object that it makes.
-func (x *exchange) requestedAttributes() (fields []*entry.Field, tier entry.Tier, err error) {
+func (x *exchange) requestedAttributes() (*entry.Attributes, entry.Tier, error) {
+	var fields []*entry.Field
 	var userBytes, fieldBytes int
 	for name := range x.r.Header {
 		name, value := strings.ToLower(name), x.header(name)
@@ -64,8 +66,9 @@ func (x *exchange) requestedAttributes() (fields []*entry.Field, tier entry.Tier
 		return nil, 0, withFields(err, "Size", fieldBytes, "MaxSizeAllowed", entry.MaxFieldBytes)
 	}
 	slices.SortFunc(fields, func(a, b *entry.Field) int { return cmp.Compare(a.Name, b.Name) })
-	tier, err = tierOf(cmp.Or(x.header("X-Amz-Storage-Class"), storageClasses[entry.Tier_TIER_HOT]))
-	return fields, tier, err
+	tags, tagsErr := x.requestedTags()
+	tier, err := tierOf(cmp.Or(x.header("X-Amz-Storage-Class"), storageClasses[entry.Tier_TIER_HOT]))
+	return &entry.Attributes{Fields: fields, ObjectTags: tags}, tier, cmp.Or(err, tagsErr)
 }
 
 // showVersion sets the headers that every answer about an object has.
@@ -86,6 +89,9 @@ func (x *exchange) showAttributes(info *catalog.Info) {
 		}
 	}
 	x.showKept(info, keptHeaders)
+	if count := len(info.Attributes.GetObjectTags().GetItems()); count > 0 && !x.caller.IsPublic() {
+		header.Set(tagCountHeader, strconv.Itoa(count))
+	}
 	if info.Tier != entry.Tier_TIER_HOT {
 		header.Set("X-Amz-Storage-Class", storageClasses[info.Tier])
 	}

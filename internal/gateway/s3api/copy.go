@@ -98,7 +98,7 @@ type copyResult struct {
 }
 
 func (x *exchange) copy() error {
-	fields, tier, err := x.requestedAttributes()
+	said, tier, err := x.requestedAttributes()
 	named, namedErr := x.namedAlgorithm()
 	directive := cmp.Or(x.header("X-Amz-Metadata-Directive"), "COPY")
 	if err := cmp.Or(err, namedErr); err != nil {
@@ -115,20 +115,23 @@ func (x *exchange) copy() error {
 	case err != nil:
 		return err
 	case ontoItself && directive == "REPLACE":
-		return x.copyOntoItself(from, &entry.Attributes{Fields: fields}, tier, named)
-	case from.name == x.name() && named == "" && !x.has("X-Amz-Storage-Class"):
-		return invalidRequest("a copy of an object onto itself must change its metadata or storage class")
+		return x.copyOntoItself(from, &entry.Attributes{Fields: said.Fields}, said.ObjectTags, tier, named)
+	case from.name == x.name() && named == "" && !x.has("X-Amz-Storage-Class") && !x.replacesTags():
+		return invalidRequest("a copy of an object onto itself must change its metadata, tags or storage class")
 	case ontoItself:
-		return x.copyOntoItself(from, nil, tier, named)
+		return x.copyOntoItself(from, nil, said.ObjectTags, tier, named)
 	case directive == "COPY":
-		fields = from.info.Attributes.GetFields()
+		said.Fields = from.info.Attributes.GetFields()
+	}
+	if !x.replacesTags() {
+		said.ObjectTags = from.info.Attributes.GetObjectTags()
 	}
 	inherited, _ := checksumOf(from.info.Attributes)
 	b := newBody(from, from.length, cmp.Or(named, inherited))
 	// If a link or a rename gives the source's file this name meanwhile, its old bytes must not replace it.
 	conditions := x.conditions("")
 	conditions.OtherThan = []uint64{from.info.File}
-	info, err := x.store(b, fields, tier, conditions)
+	info, err := x.store(b, said, tier, conditions)
 	if unmet, ok := errors.AsType[*files.UnmetError](err); ok && unmet.Found.GetFile() == from.info.File {
 		return errChangedDuringCopy
 	} else if err != nil {

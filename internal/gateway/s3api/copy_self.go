@@ -38,15 +38,23 @@ func (x *exchange) isDestination(from *source) (bool, error) {
 }
 
 // copyOntoItself writes no byte. With nil attributes the object keeps its metadata, and
-// without an algorithm its checksum.
-func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, tier entry.Tier, a algorithm) error {
+// without an algorithm its checksum. The tags count only if the request says that they replace.
+func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, tags *entry.ObjectTags, tier entry.Tier, a algorithm) error {
 	if !x.conditions("").Met(from.info) {
 		return files.ErrConditionFailed
 	}
 	request := x.request(catalog.Verb_VERB_SET_ATTRIBUTES)
 	request.Tier, request.Conditions = tier, &catalog.Conditions{File: &from.info.File}
-	if a != "" || x.hasConditions() { // Then it depends on the content that was found.
+	if a != "" || x.hasConditions() || attributes == nil && x.replacesTags() { // Then it depends on the content that was found.
 		request.Conditions.Match = []string{from.info.ETag()}
+	}
+	fields := cmp.Or(attributes, from.info.Attributes).GetFields()
+	if x.replacesTags() {
+		tags, err := x.replacingTags(tags)
+		if err != nil {
+			return err
+		}
+		attributes = &entry.Attributes{Fields: fields, ObjectTags: tags}
 	}
 	if request.Attributes = attributes; a != "" {
 		if from.length > longestCopy {
@@ -57,7 +65,7 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ti
 			if _, err := io.Copy(io.Discard, b); err != nil {
 				return nil, err
 			}
-			return &entry.Attributes{Fields: cmp.Or(attributes, from.info.Attributes).GetFields(), Sums: b.attributes(nil).Sums}, nil
+			return &entry.Attributes{Fields: fields, Sums: b.attributes(nil).Sums, ObjectTags: attributes.GetObjectTags()}, nil
 		}
 	}
 	info, err := x.Files.Change(x.ctx, request)

@@ -10,7 +10,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// An upload's attributes hold the fields of the object to come. If that is to have a checksum, these two come first.
+// An upload's attributes hold the fields and the tags of the object to come. If that is to have a checksum, these two come first.
 const (
 	algorithmField = "x-amz-checksum-algorithm"
 	typeField      = "x-amz-checksum-type"
@@ -59,11 +59,12 @@ func (x *exchange) beginUpload() error {
 	if err != nil {
 		return err
 	}
-	var tier entry.Tier
-	if p.fields, tier, err = x.requestedAttributes(); err != nil {
+	said, tier, err := x.requestedAttributes()
+	if err != nil {
 		return err
 	}
-	id, err := x.Files.BeginUpload(x.ctx, x.name(), x.idempotencyKey(), p.attributes(), tier)
+	p.fields = said.Fields
+	id, err := x.Files.BeginUpload(x.ctx, x.name(), x.idempotencyKey(), p.attributes().WithTags(said.ObjectTags), tier)
 	if err != nil {
 		return err
 	}

@@ -122,7 +122,7 @@ func (x *exchange) location() string {
 // describeWhole checks what the client says of the parts, describes the object that they make, and returns them.
 func (x *exchange) describeWhole(whole *catalog.Assembly, upload files.Upload, c completion) ([]*catalog.Part, error) {
 	p := planOf(upload.Info)
-	attributes, tags := &entry.Attributes{Fields: p.fields}, md5.New()
+	attributes, tags := &entry.Attributes{Fields: p.fields, ObjectTags: upload.Info.Attributes.GetObjectTags()}, md5.New()
 	var parts []*catalog.Part
 	var size int64
 	for i, choice := range whole.Parts {

@@ -44,6 +44,9 @@ var attempts = append(settingAttempts(), []attempt{
 	{"list", "GET /one?list-type=2", "", "", "read:one"},
 	{"list", "GET /one/", "", "", "read:one"},
 	{"delete_many", "POST /one?delete", "", "<Delete><Object><Key>file</Key></Object><Object><Key>../two/file</Key></Object></Delete>", "write:one"},
+	{"get_tags", "GET /one/file?tagging", "", "", "read:one"},
+	{"put_tags", "PUT /one/file?tagging", "", "<Tagging><TagSet><Tag><Key>a</Key></Tag></TagSet></Tagging>", "write:one"},
+	{"delete_tags", "DELETE /one/file?tagging", "", "", "write:one"},
 	{"get_attributes", "GET /one/file?attributes", "X-Amz-Object-Attributes: ETag", "", "read:one"},
 	{"begin_upload", "POST /one/file?uploads", "", "", "create:one"},
 	{"put_part", "PUT /one/file?uploadId=ID&partNumber=1", "", "other", "write:one"},
@@ -73,11 +76,10 @@ var attempts = append(settingAttempts(), []attempt{
 
 func settingAttempts() (all []attempt) {
 	for a, parameters := range map[attempt]string{
-		{route: "get_setting", request: "GET /one/file?", needs: "read:one"}:        "tagging acl legal-hold retention",
-		{route: "put_setting", request: "PUT /one/file?", needs: "write:one"}:       "tagging acl legal-hold",
-		{route: "delete_setting", request: "DELETE /one/file?", needs: "write:one"}: "tagging",
-		{route: "put_setting", request: "PUT /one?", needs: "admin:one"}:            "acl versioning accelerate logging notification tagging requestPayment publicAccessBlock ownershipControls",
-		{route: "delete_setting", request: "DELETE /one?", needs: "admin:one"}:      "tagging policy website encryption replication publicAccessBlock ownershipControls",
+		{route: "get_setting", request: "GET /one/file?", needs: "read:one"}:   "acl legal-hold retention",
+		{route: "put_setting", request: "PUT /one/file?", needs: "write:one"}:  "acl legal-hold",
+		{route: "put_setting", request: "PUT /one?", needs: "admin:one"}:       "acl versioning accelerate logging notification tagging requestPayment publicAccessBlock ownershipControls",
+		{route: "delete_setting", request: "DELETE /one?", needs: "admin:one"}: "tagging policy website encryption replication publicAccessBlock ownershipControls",
 		{route: "get_setting", request: "GET /one?", needs: "any:one"}: "acl location versioning accelerate logging notification requestPayment tagging " +
 			"policy policyStatus website encryption replication publicAccessBlock ownershipControls object-lock",
 	} {
@@ -191,7 +193,7 @@ func (s *site) restore() {
 
 // state is all that a wrong key might have changed.
 func (s *site) state() (state string) {
-	for _, target := range []string{"/", "/one", "/two", "/one?uploads", "/one?lifecycle", "/one/file?uploadId=ID"} {
+	for _, target := range []string{"/", "/one", "/two", "/one?uploads", "/one?lifecycle", "/one/file?tagging", "/one/file?uploadId=ID"} {
 		state += s.admin("GET "+target, "") + "\n"
 	}
 	return state

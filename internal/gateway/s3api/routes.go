@@ -33,13 +33,12 @@ type route struct {
 }
 
 const (
-	attributeHeaders = " x-amz-meta- x-amz-storage-class"
+	attributeHeaders = " x-amz-meta- x-amz-storage-class " + tagsHeader
 	matchHeaders     = " if-match if-none-match"
 	readHeaders      = matchHeaders + " if-modified-since if-unmodified-since range if-range x-amz-checksum-mode"
 	sourceHeaders    = " x-amz-copy-source-if-match x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since"
 	renameHeaders    = " x-amz-client-token x-amz-rename-source-if-match x-amz-rename-source-if-none-match"
-	// s3cmd sends back all that it was told of the source. x-amz-expiration only describes, and sets nothing in S3 either.
-	copyHeaders = "x-amz-metadata-directive x-amz-expiration x-amz-checksum-algorithm"
+	copyHeaders      = "x-amz-metadata-directive x-amz-checksum-algorithm"
 
 	listOptions = " prefix delimiter encoding-type"
 	readOptions = "partNumber response-cache-control response-content-disposition response-content-encoding response-content-language response-content-type response-expires"
@@ -64,6 +63,9 @@ var routes = append(settingRoutes(), []route{
 	{"delete_many", onBucket, "POST", "delete", "", needsWithin(keyring.Write), (*exchange).deleteMany, "", ""},
 
 	{"get_attributes", onObject, "GET", "attributes", "", needs(keyring.Read), (*exchange).getAttributes, "", objectAttributesHeaders},
+	{"get_tags", onObject, "GET", "tagging", "", needs(keyring.Read), (*exchange).getTags, "", ""},
+	{"put_tags", onObject, "PUT", "tagging", "", needs(keyring.Write), (*exchange).putTags, "", ""},
+	{"delete_tags", onObject, "DELETE", "tagging", "", needs(keyring.Write), (*exchange).deleteTags, "", ""},
 
 	{"begin_upload", onObject, "POST", "uploads", "", needs(keyring.Create), (*exchange).beginUpload, "", "x-amz-checksum-algorithm x-amz-checksum-type x-amz-metadata-directive" + attributeHeaders},
 	{"copy_part", onObject, "PUT", "uploadId", "x-amz-copy-source", needs(keyring.Write), (*exchange).copyPart, "partNumber", "x-amz-copy-source-range x-amz-checksum-algorithm" + sourceHeaders},
@@ -152,6 +154,8 @@ func (r route) honours(header string) bool {
 		header = algorithmField
 	case "x-amz-decoded-content-length", "x-amz-trailer": // They say how any body travels.
 		return true
+	case "x-amz-expiration", tagCountHeader: // s3cmd sends back all that it was told of a copy's source. These set nothing in S3 either.
+		return r.name == "copy" || r.name == "begin_upload"
 	case "range", "if-range", "if-none-match", "if-modified-since":
 		if r.method == http.MethodGet || r.method == http.MethodHead { // A cache adds these, and a whole answer is always right.
 			return true

@@ -24,7 +24,6 @@ type absentSetting struct {
 }
 
 var absentSettings = []absentSetting{
-	{level: onObject, parameter: "tagging", root: "Tagging", document: struct{ TagSet struct{} }{}, checkPut: (*exchange).checkNoTags, deletable: true},
 	{level: onObject, parameter: "acl", root: "AccessControlPolicy", document: privateACL, checkPut: (*exchange).checkPrivate},
 	{level: onObject, parameter: "legal-hold", missing: "NoSuchObjectLockConfiguration", checkPut: checkStatus("OFF")},
 	{level: onObject, parameter: "retention", missing: "NoSuchObjectLockConfiguration"},

@@ -32,7 +32,7 @@ func (b *body) attach(request *files.Request, attributes func() *entry.Attribute
 }
 
 func (x *exchange) put() error {
-	fields, tier, err := x.requestedAttributes()
+	said, tier, err := x.requestedAttributes()
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (x *exchange) put() error {
 	if err != nil {
 		return err
 	}
-	info, err := x.store(b, fields, tier, x.conditions(""))
+	info, err := x.store(b, said, tier, x.conditions(""))
 	if err != nil {
 		return err
 	}
@@ -49,11 +49,11 @@ func (x *exchange) put() error {
 	return nil
 }
 
-// store replaces the path's object.
-func (x *exchange) store(b *body, fields []*entry.Field, tier entry.Tier, conditions *catalog.Conditions) (*catalog.Info, error) {
+// store replaces the path's object, and gives it the fields and the tags that were said.
+func (x *exchange) store(b *body, said *entry.Attributes, tier entry.Tier, conditions *catalog.Conditions) (*catalog.Info, error) {
 	request := x.request(catalog.Verb_VERB_PUT)
 	request.Tier, request.Conditions = tier, conditions
-	b.attach(request, func() *entry.Attributes { return b.attributes(fields) })
+	b.attach(request, func() *entry.Attributes { return b.attributes(said.Fields).WithTags(said.ObjectTags) })
 	info, err := x.Files.Serve(x.ctx, request)
 	return info, explainCondition(conditions, b.explain(err))
 }

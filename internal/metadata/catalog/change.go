@@ -191,6 +191,8 @@ func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset 
 		}
 		e.TierSetAt = s.summary.Now
 		s.rules.planTransition(e)
+	case Verb_VERB_SET_TAGS:
+		e.Attributes = e.Attributes.WithTags(c.Attributes.GetObjectTags())
 	case Verb_VERB_PUT_PART:
 		s.putPart(e, c)
 	}

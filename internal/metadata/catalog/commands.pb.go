@@ -37,9 +37,11 @@ const (
 	Verb_VERB_RENAME Verb = 8
 	// Adds a part to an upload, or replaces one. The offset is its number.
 	Verb_VERB_PUT_PART Verb = 9
-	// Sets the tier and, if the change has attributes, the file's fields and any checksums that
+	// Sets the tier and, if the change has attributes, the file's fields and any checksums and tags that
 	// they have. The content, its ETag and the expiry stay.
 	Verb_VERB_SET_ATTRIBUTES Verb = 10
+	// Gives the file the tags of the change's attributes, and leaves all else. It needs protocol.ObjectTags.
+	Verb_VERB_SET_TAGS Verb = 11
 )
 
 // Enum value maps for Verb.
@@ -56,6 +58,7 @@ var (
 		8:  "VERB_RENAME",
 		9:  "VERB_PUT_PART",
 		10: "VERB_SET_ATTRIBUTES",
+		11: "VERB_SET_TAGS",
 	}
 	Verb_value = map[string]int32{
 		"VERB_APPEND":         0,
@@ -69,6 +72,7 @@ var (
 		"VERB_RENAME":         8,
 		"VERB_PUT_PART":       9,
 		"VERB_SET_ATTRIBUTES": 10,
+		"VERB_SET_TAGS":       11,
 	}
 )
 
@@ -5237,7 +5241,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x05Times\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\fR\x05index\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion*\xd1\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion*\xe4\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vVERB_APPEND\x10\x00\x12\f\n" +
 	"\bVERB_PUT\x10\x01\x12\x12\n" +
@@ -5250,7 +5254,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vVERB_RENAME\x10\b\x12\x11\n" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
-	"*\x9a\a\n" +
+	"\x12\x11\n" +
+	"\rVERB_SET_TAGS\x10\v*\x9a\a\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +

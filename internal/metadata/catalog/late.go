@@ -199,7 +199,7 @@ func (s *Shard) noteChange(e *entry.Entry, c *Change) {
 		e.ExpiryChanges = arrival.With(e.ExpiryChanges)
 	case c.Verb == Verb_VERB_SET_TIER:
 		e.TierChanges = arrival.With(e.TierChanges)
-	case c.Verb == Verb_VERB_SET_ATTRIBUTES:
+	case c.Verb == Verb_VERB_SET_ATTRIBUTES, c.Verb == Verb_VERB_SET_TAGS:
 		e.Adjustments = arrival.With(e.Adjustments)
 	case c.Verb == Verb_VERB_PUT && (!c.Timing.GetYields() || !s.yieldsTo(c, e.ExpiryChanges)):
 		// The expiry is now this put's, so no other may yield to it.
