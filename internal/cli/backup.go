@@ -87,6 +87,7 @@ func (b *backupRun) run(cmd *cobra.Command, c *client.Client, args []string) err
 		return err
 	}
 	job := &backup.Job{Archive: archive, Client: c, RetryFor: b.retryFor, Full: b.full, Warn: func(err error) { warnf(cmd, "%v", err) }}
+	defer func() { job.Client.Close() }()
 	for {
 		next := time.Now().Add(b.interval)
 		err := b.round(ctx, cmd, job)
@@ -99,6 +100,7 @@ func (b *backupRun) run(cmd *cobra.Command, c *client.Client, args []string) err
 			job.SkipIdle = true
 		case ctx.Err() == nil:
 			warnf(cmd, "this round failed, and is tried again: %v", err)
+			b.reconnect(cmd, job)
 			next = time.Now().Add(min(b.interval, failedRoundPause))
 		}
 		select {
@@ -107,6 +109,17 @@ func (b *backupRun) run(cmd *cobra.Command, c *client.Client, args []string) err
 		case <-time.After(time.Until(next)):
 		}
 	}
+}
+
+// reconnect reads cluster.json again, because a rotation or a change of gateways may have outdated the job's client.
+func (b *backupRun) reconnect(cmd *cobra.Command, job *backup.Job) {
+	fresh, err := b.newClient(b.clientOptions())
+	if err != nil {
+		warnf(cmd, "%v", err)
+		return
+	}
+	job.Client.Close()
+	job.Client = fresh
 }
 
 // outlasts reports whether a failure at the start is only an outage to --follow. It is if the place already has a backup.

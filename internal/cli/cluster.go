@@ -77,18 +77,11 @@ func (a *app) makeDefault(clusterPath string) error {
 	if err := rememberCluster(clusterPath); err != nil {
 		return err
 	}
-	wanted, err := os.Stat(clusterPath)
-	if err != nil {
-		return err
-	}
 	first, err := a.clusterFile()
-	if err != nil {
-		return err
-	}
-	if found, err := os.Stat(first); err != nil || !os.SameFile(found, wanted) {
+	if err == nil && !sameFile(first, clusterPath) {
 		return fmt.Errorf("here they take %s", first)
 	}
-	return nil
+	return err
 }
 
 func rememberCluster(clusterPath string) error {
@@ -121,16 +114,20 @@ func (a *app) withClient(work func(*client.Client) error) error {
 }
 
 func (a *app) withClientOf(options client.Options, work func(*client.Client) error) error {
-	cluster, err := a.cluster()
-	if err != nil {
-		return err
-	}
-	c, err := client.New(cluster, options)
+	c, err := a.newClient(options)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	return work(c)
+}
+
+func (a *app) newClient(options client.Options) (*client.Client, error) {
+	cluster, err := a.cluster()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(cluster, options)
 }
 
 // connected returns the RunE of a command that needs the cluster from its first step.

@@ -78,6 +78,8 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return exitUnavailable, `"quarry status" says what is wrong.`
 	case is(syscall.EADDRINUSE):
 		return exitFailure, "Stop what has the port. A new cluster can take other ports, with --listen."
+	case is(syscall.EACCES) && cmd.Flags().Lookup("identity") != nil:
+		return exitFailure, `Check that the node's disk is mounted. Its user must own its identity and its folder ("chown -R"), and be able to read any certificate.`
 	case is(errUnhealthy, backup.ErrDamaged):
 		return exitUnhealthy, ""
 	case cmd.Name() == "grep": // Its 1 means that no line matches.

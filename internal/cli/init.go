@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -111,6 +112,7 @@ func describeDeployment(w io.Writer, out string, added []config.Member) {
 	for _, m := range added {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", m.Host, formatPorts(m), startCommand(m))
 	}
+	fmt.Fprintf(w, "\n%s\n", unitAdvice(added[0]))
 	fmt.Fprintf(w, "\nGive clients %s. It has no admin token.\n", filepath.Join(out, launch.ClientsFile))
 	fmt.Fprintf(w, "Keep %s to the operators: it has the admin token.\n", filepath.Join(out, launch.ClusterFile))
 	fmt.Fprintf(w, "Keep %s safe and off the hosts: it admits new nodes.\n", filepath.Join(out, config.AuthorityFile))
@@ -125,4 +127,8 @@ func formatPorts(m config.Member) string {
 
 func startCommand(m config.Member) string {
 	return fmt.Sprintf("quarry %s --identity /etc/quarry/%s --dir /var/lib/quarry/%[2]s", m.Role, m.Name)
+}
+
+func unitAdvice(m config.Member) string {
+	return fmt.Sprintf(`With the systemd units, give both folders to the user quarry, and start %s with "systemctl enable --now quarry-%s".`, m.Name, strings.Replace(m.Name, "-", "@", 1))
 }

@@ -191,8 +191,8 @@ func (a *app) changeFolder(cmd *cobra.Command, made *config.Member, change func(
 		return nil
 	}
 	if _, err := os.Stat(folder.IdentityDir(made.Name)); err == nil { // Or it has been moved since an earlier run.
-		cmd.PrintErrf("Move %s to /etc/quarry/%s on %s, open its ports (%s), and run there:\n\n    %s\n\n",
-			folder.IdentityDir(made.Name), made.Name, made.Host, formatPorts(*made), startCommand(*made))
+		cmd.PrintErrf("Move %s to /etc/quarry/%s on %s, open its ports (%s), and run there:\n\n    %s\n\n%s\n",
+			folder.IdentityDir(made.Name), made.Name, made.Host, formatPorts(*made), startCommand(*made), unitAdvice(*made))
 	}
 	return nil
 }

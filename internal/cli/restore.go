@@ -77,7 +77,8 @@ func (r *restoreRun) run(cmd *cobra.Command, archive *backup.Archive) error {
 	}
 	selection := point.Select(r.prefix)
 	if len(selection.Buckets) == 0 && !r.damaged {
-		return fmt.Errorf("the point %s has no name that begins with %q: %w", formatPoint(point.Finished), r.prefix, client.ErrNotFound)
+		return fmt.Errorf("the point %s has %w of a name that begins with %q. Give --prefix with its bucket; for a deleted file, give --at a time before the deletion",
+			formatPoint(point.Finished), backup.ErrNoPoint, r.prefix)
 	}
 	if err := r.restore(ctx, cmd, selection); err != nil {
 		return fmt.Errorf("stopped after %s; the same command goes on from there: %w", formatCount(r.counts[restore.Restored], "name"), err)

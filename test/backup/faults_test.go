@@ -200,6 +200,11 @@ func TestAFollowingBackupThatStartsInAnOutageOutlastsIt(t *testing.T) {
 		gateway.Restart(t)
 	}
 	awaitSaid(t, backup, "point ")
+
+	// It outlasts the end of the token that it started with, too.
+	wantExit(t, cluster, 0, "key", "rotate", "admin_token", "--retry-for", "2m")
+	wantExit(t, cluster, 0, "put", os.DevNull, "default/later", "--retry-for", "2m")
+	awaitSaid(t, backup, "1 file, 1 changed")
 }
 
 // backUpUnderFaults runs two backups into one place. It kills them, a prune, and nodes, and takes the place away for a while.
