@@ -8,37 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
-
-// slowLink has a node's calls to the stores share one link, in each direction.
-func slowLink(c *rig.Cluster, node string, bytesPerSecond int) {
-	const sliceBytes = 128 << 10
-	rt := c.Processes[node]
-	up, down := flow.NewSemaphore(rt, 1), flow.NewSemaphore(rt, 1)
-	c.Carry = func(ctx context.Context, from string, message rpc.Message) error {
-		link, bytes := up, 0
-		switch m := message.(type) {
-		case *store.AppendRequest:
-			bytes = len(m.Frames)
-		case *store.PooledBuffer:
-			link, bytes = down, len(m.Frames)
-		}
-		for ; from == node && bytes > 0 && ctx.Err() == nil; bytes -= sliceBytes {
-			turn, err := link.Acquire(ctx, flow.NoKey, 1)
-			if err != nil {
-				return err
-			}
-			task.Sleep(ctx, rt, time.Duration(min(bytes, sliceBytes))*time.Second/time.Duration(bytesPerSecond))
-			turn.Release()
-		}
-		return ctx.Err()
-	}
-}
 
 // pileUp writes 128 MiB that wait for a repack. mostExtents tells how far that has come.
 func pileUp(c *rig.Cluster) (mostExtents func() int64) {
@@ -63,7 +37,7 @@ func pileUp(c *rig.Cluster) (mostExtents func() int64) {
 func TestTheRepackerGetsItsWorkDoneOnASlowLink(t *testing.T) {
 	rig.Play(t, rig.Shape{Stores: 6, Shards: 8}, func(c *rig.Cluster) {
 		mostExtents := pileUp(c)
-		slowLink(c, "repacker-1", 20_000_000/8)
+		c.SlowLink("repacker-1", 20_000_000/8)
 		c.Sleep(time.Minute)
 		c.Must(c.Repacker.Resume(context.Background()))
 		c.Sleep(10 * time.Minute)
@@ -82,7 +56,7 @@ func TestTheRepackerWastesLittleOfALinkThatTurnsSlow(t *testing.T) {
 		}
 		c.Sleep(time.Minute)
 		mostExtents := pileUp(c)
-		slowLink(c, "repacker-1", bytesPerSecond)
+		c.SlowLink("repacker-1", bytesPerSecond)
 		c.Sleep(time.Minute)
 		c.Must(c.Repacker.Resume(context.Background()))
 		c.Until("the repacks", 3*time.Second*readAndWritten/bytesPerSecond/2, func() bool { return mostExtents() <= 4 })

@@ -94,7 +94,7 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 // ForBulk returns a Client for work that moves many bytes and can wait. It is slower to go around a store, and copes with a slow link.
 func (c *Client) ForBulk() *Client {
 	bulk := *c
-	bulk.up, bulk.down = newMeasuredLink(c.rt), newMeasuredLink(c.rt)
+	bulk.up, bulk.down = newPatientLink(c.rt), newPatientLink(c.rt)
 	return &bulk
 }
 

@@ -15,26 +15,31 @@ const (
 	hedgeShares, silentShares = 3, 10
 	// The link's speed is that of the last rememberedBytes, in calls long enough to show more than a round trip.
 	rememberedBytes, leastMeasuredBytes = 8 << 20, 64 << 10
-	// Until it is measured, and again after a timeout, the link is taken to be slow.
+	// Until it is measured, and again after a timeout, a patient link is taken to be slow.
 	guessedBytes, guessedSeconds = 128 << 10, 0.125
+	// Where users wait, the link excuses only calls of longCallBytes or more, and only if one has succeeded within freshSpeed.
+	longCallBytes, freshSpeed = 512 << 10, 2 * time.Second
 )
 
-// link is one direction of the way to the stores. One that is not measured excuses nothing.
+// link is one direction of the way to the stores. A patient one puts off timeouts too, and not only hedges.
 type link struct {
-	rt       task.Runtime
-	measured bool
+	rt      task.Runtime
+	patient bool
 
 	mu                sync.Mutex
 	calls, bytesOnWay int
 	// share is a clock that shows how much of the link a call has had: it runs at 1/n while there are n. It was last set at sharedAt.
 	share, sharedAt time.Duration
-	// The recent calls have moved so many bytes in so many seconds of their shares.
+	// The recent calls have moved so many bytes in so many seconds of their shares. The last ended at measuredAt.
 	bytes, seconds float64
+	measuredAt     time.Duration
 }
 
-func newMeasuredLink(rt task.Runtime) *link {
-	return &link{rt: rt, measured: true, bytes: guessedBytes, seconds: guessedSeconds}
+func newPatientLink(rt task.Runtime) *link {
+	return &link{rt: rt, patient: true, bytes: guessedBytes, seconds: guessedSeconds}
 }
+
+func (l *link) covers(bytes int) bool { return l.patient || bytes >= longCallBytes }
 
 // advance needs the lock.
 func (l *link) advance() time.Duration {
@@ -51,7 +56,7 @@ func (l *link) now() time.Duration {
 
 // carry makes a call that moves so many bytes.
 func (l *link) carry(bytes int, call func() error) error {
-	if !l.measured {
+	if !l.covers(bytes) {
 		return call()
 	}
 	l.mu.Lock()
@@ -63,8 +68,8 @@ func (l *link) carry(bytes int, call func() error) error {
 	defer l.mu.Unlock()
 	took := l.advance() - began
 	if l.calls, l.bytesOnWay = l.calls-1, l.bytesOnWay-bytes; err == nil && bytes >= leastMeasuredBytes {
-		kept := min(rememberedBytes/l.bytes, 1)
-		l.bytes, l.seconds = kept*l.bytes+float64(bytes), kept*l.seconds+took.Seconds()
+		kept := rememberedBytes / max(l.bytes, rememberedBytes)
+		l.bytes, l.seconds, l.measuredAt = kept*l.bytes+float64(bytes), kept*l.seconds+took.Seconds(), l.sharedAt
 	}
 	return err
 }
@@ -73,6 +78,9 @@ func (l *link) carry(bytes int, call func() error) error {
 func (l *link) excuses(since time.Duration, bytes, shares int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if !l.patient && (l.bytes == 0 || l.rt.Elapsed()-l.measuredAt > freshSpeed) {
+		return false
+	}
 	return l.calls > 0 && (l.advance()-since).Seconds() < float64(shares*max(bytes, l.bytesOnWay/l.calls))*l.seconds/l.bytes
 }
 
@@ -87,7 +95,7 @@ func (l *link) doubt() {
 
 // wait is Runtime.Wait for a call of so many bytes that has just begun.
 func (l *link) wait(ctx context.Context, ready <-chan struct{}, timeout time.Duration, bytes int) bool {
-	if !l.measured {
+	if !l.covers(bytes) {
 		return l.rt.Wait(ctx, ready, timeout)
 	}
 	for since := l.now(); !l.rt.Wait(ctx, ready, timeout); {
@@ -100,7 +108,7 @@ func (l *link) wait(ctx context.Context, ready <-chan struct{}, timeout time.Dur
 
 // withTimeout is Runtime.WithTimeout for work that moves so many bytes.
 func (l *link) withTimeout(ctx context.Context, timeout time.Duration, bytes int) (context.Context, context.CancelFunc) {
-	if !l.measured {
+	if !l.patient {
 		return l.rt.WithTimeout(ctx, timeout)
 	}
 	return l.withRunningTime(ctx, timeout, bytes)
@@ -108,7 +116,7 @@ func (l *link) withTimeout(ctx context.Context, timeout time.Duration, bytes int
 
 // withRunningTime is task.WithRunningTime for such work.
 func (l *link) withRunningTime(ctx context.Context, limit time.Duration, bytes int) (context.Context, context.CancelFunc) {
-	if !l.measured {
+	if !l.patient {
 		return task.WithRunningTime(ctx, l.rt, limit)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
