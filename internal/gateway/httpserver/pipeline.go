@@ -93,6 +93,9 @@ func (s *session) outliveAnswer() bool {
 func (s *session) finish(r *http.Request) bool {
 	holding, ffmpeg := s.conn.holding, isFromFFmpeg(r)
 	queued := ffmpeg || holding.holds()
+	if s.body.arrived() && !s.body.uninvited { // Holding an answer costs more than an append, and refusals come when CPU is short.
+		s.body.discard()
+	}
 	// An answer in the middle of a body would cost a client that leaves the writes that it sends next.
 	early := s.body.err == nil && s.body.skippable && !r.Close && !expectsContinue(r)
 	first := holding.wanted.Load() && !holding.answered.Load() && !queued && s.body.ended()
