@@ -114,15 +114,19 @@ func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask ask
 
 // fetchPages takes a long layout from the shard at once, so that a slow client
 // keeps no view open there, and a change of leader cannot break its read.
-func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, v *version) error {
-	v.first, fileQuery.Limit = nil, catalog.MaxPage
-	permit, err := f.scans.Acquire(ctx, flowKeyOf(ctx), 1)
-	if err != nil {
-		return err
-	}
+func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, v *version) (err error) {
+	var found *catalog.Answer
+	permit, atOnce := f.scans.TryAcquire(flowKeyOf(ctx), 1)
 	defer permit.Release()
+	if !atOnce {
+		found, v.first.Extents = v.first, nil
+		if err := permit.Grow(ctx, 1); err != nil {
+			return err
+		}
+	}
+	v.first, fileQuery.Limit = nil, catalog.MaxPage
 	var slabs []uint64
-	err = f.meta.Scan(ctx, shard, fileQuery, func(page *catalog.Answer) error {
+	err = f.scan(ctx, shard, fileQuery, found, func(page *catalog.Answer) error {
 		slabs = append(slabs, entry.Slabs(page.Extents)...)
 		slices.Sort(slabs)
 		slabs = slices.Compact(slabs)
@@ -155,6 +159,29 @@ func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalo
 		err = v.memory.Grow(ctx, v.rest.largest-layoutBytes(v.first.Extents))
 	}
 	return err
+}
+
+// scan visits the pages of a layout. If its read has found a version and then waited, that version stands, as long as the file has its bytes.
+// Or a read of a busy log's end would grow while it waits, and so make the next wait longer still (journal/coming-back-from-a-stall.md).
+func (f *finder) scan(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, found *catalog.Answer, visit func(*catalog.Answer) error) error {
+	if found == nil || fileQuery.Detail || fileQuery.Period != nil {
+		return f.meta.Scan(ctx, shard, fileQuery, visit)
+	}
+	asFound, then := fileQuery.CloneVT(), found.Result.Info
+	asFound.From, asFound.To = found.From, found.To
+	stands := false
+	err := f.meta.Scan(ctx, shard, asFound, func(page *catalog.Answer) error {
+		now := page.Result.GetInfo() // All pages are of one view.
+		if stands = page.Outcome() == catalog.Outcome_OUTCOME_DONE && now.GetFile() == then.File && now.GetRewriteVersion() == then.RewriteVersion; !stands {
+			return nil // The shard keeps a view open until its last page is taken.
+		}
+		page.Result, page.Origin, page.Description = found.Result, found.Origin, found.Description
+		return visit(page)
+	})
+	if stands || err != nil {
+		return err
+	}
+	return f.meta.Scan(ctx, shard, fileQuery, visit)
 }
 
 func layoutBytes(extents []*entry.Extent) (bytes int64) {

@@ -102,5 +102,5 @@ func (f *fetcher) narrow(ctx context.Context, v *version, p *catalog.Period, abo
 	if p.LastSecond >= timeindex.Second(v.first.Result.Info.ModifiedAt) {
 		exact.To = about.To
 	}
-	return Range{exact.From, max(exact.From, exact.To)}, err
+	return Range{exact.From, max(exact.From, min(exact.To, v.first.Result.Info.Size))}, err // The last extent may have later bytes too.
 }
