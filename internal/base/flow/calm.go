@@ -5,8 +5,6 @@ import "slices"
 const (
 	// A Shedder remembers mostSamples, and knows little of the load with under fewestSamples.
 	mostSamples, fewestSamples = 200, 30
-	// Requests that were missing from the last lateSamples may still come.
-	lateSamples = 10
 	// A load of under a restShare of the present one tells little about it.
 	restShare = 1.0 / 3
 )
@@ -24,16 +22,6 @@ func (c calmRates) usual() float64 {
 		return 0
 	}
 	return slices.Sorted(slices.Values(c))[len(c)/2]
-}
-
-// overdue is how many requests fewer than usual came lately. They were probably held up
-// on their way, and are no surge when they come at once.
-func (c calmRates) overdue() int {
-	usual, missing := c.usual(), 0.0
-	for _, rate := range c.latest(lateSamples) {
-		missing += (usual - rate) * sampleTime.Seconds()
-	}
-	return max(int(missing), 0)
 }
 
 // wasIdle reports whether a load of this rate has only just begun.

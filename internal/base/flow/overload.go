@@ -22,6 +22,8 @@ const (
 	// A load that starts from rest is slow at first, while connections are opened and heaps grow.
 	// Its queue may stand for longer, unless another key has to wait in it.
 	shedAfterAtStart = 3 * time.Second
+	// The requests that a pause has kept away, up to those of longestPause, are no surge when they come.
+	longestPause = 10 * time.Second
 	// The limit moves by a tenth after each sample, and is lifted when it has refused nothing for liftAfter.
 	sampleTime = 50 * time.Millisecond
 	liftAfter  = 250 * time.Millisecond
@@ -47,6 +49,8 @@ type overload struct {
 	assuredGap, assuredAt time.Duration
 
 	calm calmRates
+	// overdue is how many requests fewer than usual came before the congestion, and may still be waiting in their clients.
+	overdue float64
 	// usualLatency follows the mean of the samples: down at once, and up slowly.
 	usualLatency time.Duration
 
@@ -116,6 +120,7 @@ func (o *overload) judge(now time.Duration, keys int) {
 	case o.limit > 0:
 		o.limit, o.congestion = min(o.limit+o.limit/10, max(o.limit, 2*o.inFlight)), o.sample
 	case !queued && !slow:
+		o.carryOver()
 		o.calm.add(o.sample.perSecond(o.sample.begun, now))
 		o.congestion, o.standingSince = o.sample, 0
 	case !queued || !slow:
@@ -127,6 +132,20 @@ func (o *overload) judge(now time.Duration, keys int) {
 	}
 }
 
+// carryOver settles what came before a sample without a queue. That sample does not end a backlog, which waits
+// outside once the clients' connections are full. But clients that send no more than usual have none, so it is then forgotten.
+func (o *overload) carryOver() {
+	const keptShare = 0.9
+	usual := o.calm.usual()
+	expected, came := usual*(o.sample.since-o.congestion.since).Seconds(), float64(o.congestion.begun-o.sample.begun)
+	if came > surgeFactor*expected {
+		o.overdue += surgeFactor*expected - came
+	} else {
+		o.overdue = keptShare*o.overdue + expected - came
+	}
+	o.overdue = min(max(o.overdue, 0), usual*longestPause.Seconds())
+}
+
 // learnLatency takes slowness for normal once it has lasted for seconds, unless a lower limit could still end it.
 func (o *overload) learnLatency() {
 	if o.limit <= leastLimit {
@@ -136,11 +155,11 @@ func (o *overload) learnLatency() {
 }
 
 func (o *overload) shedIfSurge(now time.Duration, limit, keys int) {
-	usual, rate := o.calm.usual(), o.congestion.perSecond(o.congestion.begun-o.calm.overdue(), now)
+	usual, rate := o.calm.usual(), o.congestion.perSecond(o.congestion.begun-int(o.overdue), now)
 	if rate <= surgeFactor*usual || o.calm.wasIdle(rate) && keys == 1 && now-o.standingSince < shedAfterAtStart {
 		return
 	}
 	assured := max(assuredOfUsual*usual, assuredOfUtmost*o.congestion.perSecond(o.congestion.ended, now))
 	o.assuredGap = time.Duration(float64(time.Second) / assured)
-	o.limit, o.refusedAt, o.assuredAt, o.standingSince = limit, now, now, 0
+	o.limit, o.refusedAt, o.assuredAt, o.standingSince, o.overdue = limit, now, now, 0, 0
 }

@@ -236,6 +236,24 @@ func TestClientsThatFellBehindMayCatchUp(t *testing.T) {
 	}
 }
 
+// The backlog waits in the clients, and comes so much faster than usual that the gateway is now prompt and now slow.
+func TestABacklogIsNoSurgeThoughSomeOfItIsServedPromptly(t *testing.T) {
+	const rate = usualRate / 2
+	catchUp := func(pause time.Duration) summary {
+		return runModel(t, func(m *model) {
+			m.offer("busy", steady(rate, 5)...)
+			m.sleep(5*time.Second + pause)
+			m.offer("busy", 2*rate, 3*rate, rate)
+		}).between(0, time.Hour, "")
+	}
+	if all := catchUp(3 * time.Second); all.refused > 0 || all.slowest < 150*time.Millisecond {
+		t.Errorf("after a pause: %+v", all)
+	}
+	if all := catchUp(0); all.refused == 0 {
+		t.Errorf("without a pause: %+v", all)
+	}
+}
+
 // When one gateway of four fails, the others get a third more. Over a network, latencies are spread wide and rise with the load.
 func TestMoreLoadThatOnlyTakesLongerIsNotShed(t *testing.T) {
 	m := runModel(t, func(m *model) {
