@@ -62,6 +62,8 @@ type turn struct {
 	place   *list.Element
 	first   bool
 	rank    uint64
+	// onlyName is a hash of its name if it is declared with just one, and else zero. It spares a search most looks at the names.
+	onlyName uint64
 	// aside is where it has stood aside, if it has. asideAt is its index there, or negative once it has left.
 	aside   *aside
 	asideAt int
