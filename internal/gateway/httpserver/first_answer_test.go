@@ -112,3 +112,22 @@ func TestAGatewaysOwnPauseDoesNotCountAsItsClientsStall(t *testing.T) {
 		t.Errorf("a byte that had come in time was given up: %v", err)
 	}
 }
+
+func TestTheRefusalOfAWriteThatHasArrivedWholeIsNotHeld(t *testing.T) {
+	timerSet := make(chan bool, 2)
+	withPipeline(t, func(w http.ResponseWriter, r *http.Request) {
+		KeepPipeline(r)
+		holding := sessionOf(r).conn.holding
+		holding.mu.Lock()
+		timerSet <- holding.looking
+		holding.mu.Unlock()
+		w.WriteHeader(http.StatusTooManyRequests)
+	}, func(t *testing.T, client visitor, _ func()) {
+		for range 2 {
+			_, _ = io.WriteString(client, writeWithLength("POST", 0, 100))
+			if client.wantAnswer(t, http.StatusTooManyRequests); <-timerSet {
+				t.Error("the answer before was held back")
+			}
+		}
+	})
+}
