@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -66,7 +67,10 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 		wantOutput(t, cluster, 1, `run "quarry upgrade finish"`, "key", "create", "early", "--all-buckets", "--right=read", limit)
 	}
 	wantTagsRefused(t, cluster, "kept")
-	// None of that has left anything that the old program cannot read.
+	wantOutput(t, cluster, 1, `run "quarry upgrade finish"`, "bucket", "settings", "default", "--quota", "1GB")
+	wantOutput(t, cluster, 0, "none", "bucket", "settings", "default", "--quota", "none")
+	wantOutput(t, cluster, 1, "until an upgrade has finished", "bucket", "usage")
+	// None of these has left anything that the old program cannot read.
 	for _, program := range []string{old, present} {
 		cluster.Node("meta-2").Install(t, program)
 		cluster.WaitHealthy(t)
@@ -84,6 +88,7 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 	if err := tag(t, cluster, "kept"); err != nil {
 		t.Fatal(err)
 	}
+	cluster.WaitUsage(t, "default", client.Usage{Files: 1, Bytes: 4})
 	wantOutput(t, cluster, 0, "1d", "bucket", "settings", "default", "--trash", "1d")
 	wantOutput(t, cluster, 0, "team/", "key", "create", "limited", "--all-buckets", "--right=create", "--prefix=team/", "--for=1d")
 	cluster.Gateway(1).Do(t, "DELETE", file, nil).Want(t, http.StatusNoContent)
