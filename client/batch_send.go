@@ -115,7 +115,7 @@ func (c *Client) attemptBatch(ctx context.Context, entries []*batchEntry) []outc
 		default:
 			refusal := &Error{Status: results[i].Status, Code: results[i].Code, Message: results[i].Message, retryAfter: time.Second}
 			outcomes[i] = outcome{
-				err: refusal, transient: refusal.transient(), inDoubt: refusal.Status >= http.StatusInternalServerError, sentAt: whole.sentAt,
+				err: refusal, transient: refusal.transient(), inDoubt: refusal.leavesDoubt(), sentAt: whole.sentAt,
 			}
 		}
 	}

@@ -89,6 +89,11 @@ func (e *Error) Is(target error) bool {
 	}
 }
 
+// leavesDoubt reports whether the request may have taken effect all the same.
+func (e *Error) leavesDoubt() bool {
+	return e.Status >= http.StatusInternalServerError && e.Status != http.StatusNotImplemented && e.Code != ErrQuotaExceeded
+}
+
 // transient reports whether the same request may succeed a moment later.
 func (e *Error) transient() bool {
 	if e.Status == http.StatusNotImplemented || e.Status == http.StatusInsufficientStorage {

@@ -199,7 +199,7 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 	if response.StatusCode >= http.StatusMultipleChoices {
 		refusal := readError(response)
 		watch.end()
-		inDoubt := refusal.Status >= http.StatusInternalServerError && refusal.Status != http.StatusNotImplemented
+		inDoubt := refusal.leavesDoubt()
 		if !refusal.transient() {
 			return outcome{err: refusal, inDoubt: inDoubt, signal: otherAnswer}
 		}

@@ -36,6 +36,9 @@ func TestAFullBucketRefusesOnlyWhatWouldAddToIt(t *testing.T) {
 		in.send(request, "eleven byte").WantError(t, 507, "quota_exceeded")
 	}
 	in.post(0, "", "a record").WantError(t, 503, "quota_exceeded")
+	if _, stderr, code := in.Cluster.Run(t, "truncate", in.bucket+"/f", "11"); code != 6 || !strings.Contains(string(stderr), "quarry bucket usage") {
+		t.Errorf("the command exited with %d: %s", code, stderr)
+	}
 	in.send("GET f", "").WantBody(t, tenBytes)
 	for _, step := range [][2]string{
 		{"PATCH f?offset=5", "56789"}, {"PUT f", "0123456789"}, {"PUT empty"}, {"POST f?link=B/g"}, {"POST g?rename=B/h"}, {"POST f?tier=cold"},

@@ -47,6 +47,7 @@ func TestNamesAreOnlyEverText(t *testing.T) {
 		p.awaitCount("main img, main script", 0)
 		p.await("document.documentElement.scrollWidth <= innerWidth", "true")
 	}
+	p.awaitText("#usage", fmt.Sprintf("in %d files", len(names)))
 	p.photograph("names")
 }
 
