@@ -24,6 +24,7 @@ func TestAllThatRulesAndPanelsNameIsServed(t *testing.T) {
 	cluster := shared.Get(t)
 	cluster.WaitHealthy(t)
 	cluster.Admin(0).Do(t, "PUT", "/v1/backups/any", []byte(`{"lag_seconds": 1, "overdue_after_seconds": 86400}`)).Want(t, 200)
+	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/limited", []byte(`{"quota_bytes": 1000}`)).Want(t, 200)
 	queries := slices.Concat(alertQueries(t), panelQueries(t))
 	// Nodes are scraped one after another, so a leader's metrics are missed while the lead changes hands.
 	testcluster.Eventually(t, 20*time.Second, func() error { return scrape(t, cluster).lacks(queries) })
