@@ -18,6 +18,33 @@ On s3fs and `rclone mount`, a `>>` of two bytes uploaded the whole file, and era
 - The first version marked appends in the library's `Write`, but the library calls `Writev`. So every append went to the kernel's offset.
   Two mounts that each appended a line to 30 new files kept 47 of 60 lines. The comparison with a local folder could not see that, as it has one host.
 - That comparison found that a folder could not be renamed over an empty one, whose marker was in the way.
+- **Every failed read looked like the end of the file,** so `cp` succeeded with a short copy. The library drops an errno that comes with a result, even an empty one.
+  No test had let a read fail. It showed as an empty file in a test that expected `ESTALE`.
+
+## Where a call ends
+
+The kernel hands a call over in pieces of at most 256 pages, and each buffer of a `writev` takes one. So any piece of 256 bytes or more may have a sequel.
+
+| option | verdict |
+|---|---|
+| Wait 200 ms for the rest of a line | It was the first answer, and remains for writers that cannot be watched. A stall, a reader or another program's `close` tore the line |
+| Accept only whole lines, by a short write | Programs that ignore the count would lose the rest |
+| Take the file's lock through the mount | Exact, but after a SIGKILL the mount would wait for itself for ever |
+| Read the call's arguments in the writer's memory | It needs the right to trace, which Yama withholds |
+| **The thread's count of finished writes, `syscw` in `/proc`** | **Chosen.** Exact, and its own user may read it |
+| For `O_SYNC`, where the last piece must wait before the call returns: **the page cache, which ends each call with an fsync** | **Chosen** for handles that only append. With `O_RDWR` its pages would mix versions in reads, so that stays [open](../docs/known-issues.md) |
+
+The test stalls a real call at a buffer that is mapped from a paused mount. The timer tore the line in all three of its cases.
+Opening the count for each piece took appends of 1,000 bytes from 24,800 a second to 8,900 and 11,100. With the file kept open, alternate runs under more load gave 14,400 to 18,100, against 16,300 to 22,600 without any look.
+Reading the count waits for an `exec`, which waits for the mount as it closes the file. That deadlock was found by reasoning, and is why the look holds no lock.
+
+## A name that keeps changing
+
+After `ESTALE` the kernel looks a name up again, but only once. A second change before the `open` reached the program.
+Opening the new file under the old inode was rejected, as `fstat`, `futimens` and `O_TRUNC` come without a handle, and would reach the old one.
+So the second `open` gets the file that its own lookup found, as on a disk. That alone would only move the error to the first `read` of a file that was replaced.
+A small file's bytes are therefore fetched as it is opened for reading, by a `GET` in place of the `HEAD`, and used only once the file is gone.
+The first try forgot the thread when a lookup found nothing, and still failed in most runs: the kernel may look any number of times in one attempt.
 
 ## Speed
 
@@ -33,5 +60,9 @@ On s3fs and `rclone mount`, a `>>` of two bytes uploaded the whole file, and era
 
 Each request waits for its last chunk and its commit before the next begins. Sending the next one's body meanwhile, and holding back only its last byte, was not tried.
 
-On the idle machine, small appends were slower than on the busy one: 8,600 to 13,000 a second. Each is a round trip through the kernel and waits for no request, so
-the time probably goes into waking idle cores. That was not profiled.
+On the idle machine, small appends were slower than on the busy one: 8,600 to 13,000 a second. On three busy cores they reach 18,000 to 28,000.
+Each is a round trip through the kernel and waits for no request, so the time probably goes into waking idle cores: the library has up to 17 threads waiting, and no option for fewer.
+That was not profiled, for want of an idle machine. Only the kernel's writeback cache would save the round trip, and it gives appends stale offsets.
+
+Requests of 48 MiB would give a gateway's three writers two chunks each. On three cores under a load of 300, the noise hid any gain: 57, 113 and 123 MB/s,
+against 93, 74 and 70 with 32 MiB, and curl's 104, 140 and 81. So that was not changed.

@@ -40,3 +40,15 @@ rclone syncs nothing to disk. What is left is one `GET` for each file, which cos
 Letting a `read` key use `/v1/exports` would save the HTTP part. That was not built, because an export shows a file's other names and its rule.
 
 The comparison with rclone 1.60 in [the figures](../docs/performance.md#syncing-a-folder) ran once. The idle machine had no rclone.
+
+## What bounds a first download
+
+Two alternate runs fetched 30,000 files onto ext4, on three cores that also ran the cluster and a fault test:
+
+| | seconds | the client's CPU, s | the cluster's |
+|---|---|---|---|
+| `quarry sync` | 22.0, 34.8 | 9.1, 21.4 | 13.0, 20.0 |
+| rclone | 45.6, 42.4 | 16.8, 17.8 | 25.1, 26.3 |
+
+In `perf`, local files take half of the client's CPU, and HTTP a quarter. Opening each path's folders again for every call takes about a tenth, so
+keeping them open would gain some 5 % of the whole, and was left. Twice rclone's speed needs one request for many files, which a `read` key may use.

@@ -32,9 +32,10 @@ func TestAWriteThatFailsLaterIsReported(t *testing.T) {
 	write(t, closed, "lost")
 	write(t, left, "lost")
 	_, read := left.ReadAt(make([]byte, 1), 0)
+	_, listed := os.ReadDir(h.dir)
 	synced := closed.Sync()
 	_, written := closed.WriteString("more")
-	for call, err := range map[string]error{"a read": read, "fsync": synced, "the next write": written, "close": closed.Close()} {
+	for call, err := range map[string]error{"a read": read, "a listing": listed, "fsync": synced, "the next write": written, "close": closed.Close()} {
 		if !errors.Is(err, syscall.EIO) {
 			t.Errorf("%s returns %v", call, err)
 		}
