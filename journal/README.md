@@ -62,6 +62,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [the mount](mount.md)
 - [media, sharing and proxies](media.md)
 - [keys](keys.md)
+- [keys with a prefix, an expiry or the right to create](limited-keys.md)
 - [buckets' rules](bucket-rules.md)
 - [how files follow them](files-follow-rules.md)
 - [calls that take effect once](calls-that-take-effect-once.md)
