@@ -73,3 +73,14 @@ The same check found that `--overwrite` freed a linked name for a file that then
 | 2 % lost without a backup | not measured. An append gained a few checks of a nil field |
 
 Next: read a file's new bytes once the repacker has joined them, or have a feed carry them from the staging slabs in bulk.
+
+## Restoring over lost bytes
+
+Typing the recovery page's steps showed that `restore --overwrite` brought back none of 101 files whose stores had been emptied, and exited with 0.
+Such a file keeps its size and time, so it counted as present.
+
+| option | |
+|---|---|
+| replace every file | An interrupted restore would begin anew, and sound files would get new ids and fill the trash |
+| ask fsck | It walks the whole cluster for one file, fails while a shard is down, and does not know of rot that nobody has met |
+| **read each file that seems present** | Chosen. It costs a read of those files, and only with `--overwrite` |

@@ -92,6 +92,7 @@ func describeUnreadable(w io.Writer, page *client.Unreadable) {
 		fmt.Fprintf(w, adviceOnDoubt, strings.Join(page.DoubtfulStores, ", "))
 	default:
 		fmt.Fprintln(w, "\nAll stores have answered. Save what lies outside these ranges, and replace or delete the lost files.")
+		fmt.Fprintln(w, `"quarry restore SOURCE --prefix NAME --overwrite" replaces them from a backup. Purge those that are in a trash.`)
 	}
 }
 

@@ -50,7 +50,7 @@ since, one whose name is taken (exit code 4), and one that damage has cost (exit
 	flags.StringVar(&r.folder, "to", "", "write each file as `FOLDER`/BUCKET/KEY, also if it has expired, and need no cluster")
 	// --overwrite takes files back to the point in place. It is off because what they gained since is lost. Use it after a
 	// mistake has spoilt them (journal/backup.md).
-	flags.BoolVar(&r.overwrite, "overwrite", false, "replace the files that are in the way, and the rules and settings of buckets that are restored whole")
+	flags.BoolVar(&r.overwrite, "overwrite", false, "replace the files that are in the way or cannot be read, and the rules and settings of buckets that are restored whole")
 	return cmd
 }
 

@@ -99,10 +99,13 @@ func (c *cluster) look(ctx context.Context, files []File, first []placement) err
 		}
 		return nil
 	})
-	if errors.Is(err, client.ErrUnavailable) {
-		return nil
+	if err != nil && !errors.Is(err, client.ErrUnavailable) {
+		return err
 	}
-	return err
+	if c.existing == Overwrite {
+		return c.doubtUnreadable(ctx, files, first)
+	}
+	return nil
 }
 
 // sameAttributes compares what can change without the content.

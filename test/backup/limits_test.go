@@ -28,7 +28,7 @@ func TestHardFiles(t *testing.T) {
 		run  func(*testing.T, *testcluster.Cluster, client.File, string)
 	}{
 		{"sparse", sparseFile}, {"rewritten", rewrittenFile}, {"replaced", replacedFile}, {"interrupted", interruptedFile},
-		{"damaged", damagedFile}, {"expired", expiredFiles}, {"lost", lostFile},
+		{"damaged", damagedFile}, {"expired", expiredFiles}, {"hurt", hurtFiles}, {"lost", lostFile},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			file := connect(t, cluster).File("default", test.name)
@@ -200,6 +200,20 @@ func lostFile(t *testing.T, cluster *testcluster.Cluster, file client.File, plac
 	cluster.PauseRepack(t)
 	rotten := testcluster.Content("rotten", 100)
 	wrote(t)(file.Put(t.Context(), io.MultiReader(testcluster.Stream("before", 6*mib), bytes.NewReader(rotten))))
+	loseBytes(t, cluster, rotten)
+	cluster.File(t, "later").Put([]byte("later"))
+	if said := wantExit(t, cluster, 10, "backup", place, "--retry-for", "2m"); !strings.Contains(said, `"default/lost"`) {
+		t.Errorf("the backup said: %s", said)
+	}
+	folder := t.TempDir()
+	wantExit(t, cluster, 8, "restore", place, "--to", folder)
+	if found := readFolder(t, folder); !reflect.DeepEqual(found, map[string]string{"default/lost": "good", "default/later": "later"}) {
+		t.Errorf("it has %.20q", found)
+	}
+}
+
+// loseBytes spoils every copy of some bytes.
+func loseBytes(t *testing.T, cluster *testcluster.Cluster, rotten []byte) {
 	for _, node := range cluster.Role("store") {
 		for path, content := range readFolder(t, node.Dir) {
 			if at := strings.Index(content, string(rotten)); at >= 0 {
@@ -210,13 +224,27 @@ func lostFile(t *testing.T, cluster *testcluster.Cluster, file client.File, plac
 			}
 		}
 	}
-	cluster.File(t, "later").Put([]byte("later"))
-	if said := wantExit(t, cluster, 10, "backup", place, "--retry-for", "2m"); !strings.Contains(said, `"default/lost"`) {
-		t.Errorf("the backup said: %s", said)
+}
+
+// Files that have lost bytes still have the size and the time that the backup has.
+func hurtFiles(t *testing.T, cluster *testcluster.Cluster, _ client.File, place string) {
+	cluster.PauseRepack(t)
+	c, rotten := connect(t, cluster), testcluster.Content("hurt", 100)
+	contents := map[string][]byte{
+		"hurt": rotten, "hurt-late": append(testcluster.Content("before", 6*mib), rotten...), "a-sound": []byte("a"), "z-sound": []byte("z"),
 	}
-	folder := t.TempDir()
-	wantExit(t, cluster, 8, "restore", place, "--to", folder)
-	if found := readFolder(t, folder); !reflect.DeepEqual(found, map[string]string{"default/lost": "good", "default/later": "later"}) {
-		t.Errorf("it has %.20q", found)
+	for key, content := range contents {
+		cluster.File(t, key).Put(content)
+	}
+	wrote(t)(c.File("default", "hurt").Link(t.Context(), c.File("default", "hurt-link")))
+	contents["hurt-link"] = rotten
+	backUp(t, cluster, place)
+	loseBytes(t, cluster, rotten)
+	if said := wantExit(t, cluster, 0, "restore", place, "--overwrite"); !strings.Contains(said, "3 restored, 2 present") {
+		t.Errorf("the restore said: %s", said)
+	}
+	for key, content := range contents {
+		cluster.File(t, key).WantContent(content)
+		must(t, c.File("default", key).Delete(t.Context()))
 	}
 }
