@@ -1315,3 +1315,8 @@ to that recovery as disturbed, and only if the simulation's own count finds that
 
 A second reader replayed the seed, and accepts this. The stores go at 16.0 and 29.0 s, within the 25 s in which a panel replaces a member, and [the shard must then wait](../docs/availability.md#the-panel).
 The allowance is a little wider than its reason. Like any fault it excuses delays in all shards, and lets the cluster's time lag by two network delays. It excuses no lost or misordered write, and no read that loses its data.
+
+## A rescue must not end the story of a vouching copy early
+
+`TestACopyThatVouchedForAKeptOneIsKeptInItsTurn/compared` failed on 909e9600, because the copy that it meant to forge again was gone. A gateway's rescue, which comes every ten seconds during a drain,
+had met the slab while a store was down, and rightly moved the file out. The script now loses rescues' questions until its last forgery, so that the story always takes place. Its steps and checks are the same.

@@ -28,6 +28,7 @@ func TestACopyThatVouchedForAKeptOneIsKeptInItsTurn(t *testing.T) {
 				c.Must(c.Repacker.Pause(context.Background()))
 				forge(c, record, 0)
 				away := repairUnconfirmed(c, record)
+				c.Carry = keepFilesInTheirSlabs
 				drainEach(c, away)
 				repaired := recordOfLastSlab(c, forgedName)
 				vouching, misled := repaired.Copies[1], repaired.Copies[2]
@@ -55,6 +56,7 @@ func TestACopyThatVouchedForAKeptOneIsKeptInItsTurn(t *testing.T) {
 				}
 				forge(c, record, 0)
 				c.CutPower(vouching.Store)
+				c.Carry = nil
 				c.AddStore("store-6", "")
 				c.Until("a repair", 5*time.Minute, func() bool {
 					c.Sleep(5 * time.Second)
@@ -66,6 +68,15 @@ func TestACopyThatVouchedForAKeptOneIsKeptInItsTurn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// keepFilesInTheirSlabs loses the question with which a rescue begins to empty a slab.
+func keepFilesInTheirSlabs(_ context.Context, _ string, message rpc.Message) error {
+	request, _ := message.(*meta.AskRequest)
+	if slices.ContainsFunc(request.GetQueries(), func(query *catalog.Query) bool { return query.GetOccupants() != nil }) {
+		return context.DeadlineExceeded
+	}
+	return nil
 }
 
 func TestNoKeptCopyIsWaivedOnAStoreInService(t *testing.T) {
