@@ -128,6 +128,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 
 - [backups](backup.md)
 - [the trash](trash.md)
+- [usage and quotas](quotas.md)
 - [the change feed](change-feed.md)
 - [the console](console.md)
 - [metrics](metrics.md)
