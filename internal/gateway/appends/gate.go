@@ -18,11 +18,11 @@ func holdBack(batch []planned, requests []*request, notice meta.Notice) []planne
 	var held []*request
 	for _, r := range requests {
 		if r != nil && r.gate != nil && !r.gate.IsOpen() {
-			r.heldUnder, held = notice, append(held, r)
+			r.leastNotice, held = notice, append(held, r)
 		}
 	}
 	if held != nil {
-		batch = slices.DeleteFunc(batch, func(w planned) bool { return w.request.heldUnder != 0 })
+		batch = slices.DeleteFunc(batch, func(w planned) bool { return w.request.leastNotice != 0 })
 	}
 	for _, r := range held {
 		r.done.Notify()

@@ -19,6 +19,9 @@ const (
 	longestPace = 5 * time.Millisecond
 	// paceMemory is how long the load is averaged over, and how long a crowd is remembered at least.
 	paceMemory = 100 * time.Millisecond
+	// From crowdedLoad on, a change without bytes waits for a batch too, unless none has left for crowdedFor.
+	crowdedLoad = 10_000
+	crowdedFor  = 2 * longestPace
 )
 
 // pacer sets the least time from one batch of small writes to the next.
@@ -34,6 +37,8 @@ type pacer struct {
 	inFlight atomic.Int64
 	// crowd is about the most that were in flight since crowdSince, and lastCrowd in the paceMemory before.
 	crowd, lastCrowd atomic.Int64
+	// crowdedUntil is a duration.
+	crowdedUntil atomic.Int64
 
 	// The rest belongs to the batcher that calls pace.
 	lastAt, crowdSince time.Duration
@@ -64,8 +69,14 @@ func (p *pacer) pace(requests int) time.Duration {
 		p.lastCrowd.Store(p.crowd.Swap(0))
 	}
 	// Stores and meta nodes bear the batches of all gateways, and clients spread over those.
-	return p.at(p.requestsPerSecond*float64(p.gateways()), p.writeTime.Value())
+	load := p.requestsPerSecond * float64(p.gateways())
+	if load >= crowdedLoad {
+		p.crowdedUntil.Store(int64(now + crowdedFor))
+	}
+	return p.at(load, p.writeTime.Value())
 }
+
+func (p *pacer) crowded() bool { return p.rt.Elapsed() < time.Duration(p.crowdedUntil.Load()) }
 
 // paceAt also follows the time that a write takes. Where that is long, as over a network, the
 // same wait adds less to an append, and the machines have more to do for each batch.

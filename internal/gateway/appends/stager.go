@@ -133,7 +133,7 @@ func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
 	}
 	// The chunks must be released even if the client has gone, so this waits for them.
 	s.rt.Wait(context.Background(), r.done, task.Forever)
-	if r.heldUnder != 0 {
+	if r.gate != nil && r.leastNotice != 0 {
 		if err := r.gate.Wait(); err != nil {
 			refuse(r.writes, err)
 		} else {
@@ -157,8 +157,8 @@ type request struct {
 	unanswered          atomic.Int32
 	done                task.Signal
 	gate                Gate
-	// heldUnder is the notice of its batch, if the gate has kept it from committing with that.
-	heldUnder meta.Notice
+	// leastNotice is the first that may date its notes. With a gate, it is that of the batch with which it could not commit.
+	leastNotice meta.Notice
 	// single spares most requests a slice of their own.
 	single [1]planned
 }

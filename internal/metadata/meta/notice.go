@@ -40,6 +40,9 @@ func (c *Client) Announce(shards []uint32) Notice {
 	return Notice(number)
 }
 
+// NextNotice returns a number that only later calls of Announce reach.
+func (c *Client) NextNotice() Notice { return Notice(c.notices.Load() + 1) }
+
 // covering returns the number that covers two sets of requests: the later one, or none if either has none.
 func covering[T ~uint64](a, b T) T {
 	if a == 0 || b == 0 {
