@@ -25,5 +25,8 @@ const (
 // ObjectTags lets files have S3's tags.
 const ObjectTags = Trash
 
+// CompressedRows lets appends be rows of one command although they are compressed differently.
+const CompressedRows = Trash
+
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.
 var raisingTheFormat = []uint32{Trash}

@@ -145,7 +145,7 @@ func (s *Service) groupByName(ctx context.Context, all []Append, batched []batch
 		b.router, b.request, b.route, b.attempt = s.router, &requests[i], group.route, attempt+uint64(i)<<32 // Two appends may have one key.
 		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)
 		if a.Ingest != nil {
-			b.body.compress()
+			b.body.compressIfLong()
 		}
 		if b.key, b.term = s.hashKey(b.request), keyedTerm; a.IdempotencyKey == "" {
 			b.term = keylessTerm

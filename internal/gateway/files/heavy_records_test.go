@@ -42,3 +42,32 @@ func TestLongRecordsAreStagedCompressedOnlyUnderAHeavyLoad(t *testing.T) {
 		c.Check(bytes.Equal(c.Read("default/once"), want), "the repacked file is wrong")
 	})
 }
+
+func TestShortRecordsAreStagedCompressedAmongPlainOnesUnderTheHeaviestLoad(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const writers, lines = 8, 100
+		ctx, long := context.Background(), bytes.Repeat([]byte("a line of a log\n"), 4096)
+		c.Must(c.Repacker.Pause(ctx))
+		c.Sleep(time.Second - c.Runtime.Elapsed()%time.Second) // The load is counted by whole seconds.
+		task.Each(c.Runtime, 1500, 200, func(int) { c.Must(c.Append("default/long", long)) })
+		var want [writers][]byte
+		task.Each(c.Runtime, writers, writers, func(writer int) {
+			for i := range 6 {
+				record := bytes.Repeat(fmt.Appendf(nil, "line %d of log %d\n", i, writer), 1+(i+writer)%3*lines)
+				c.Must(c.Append(fmt.Sprint("default/", writer), record))
+				want[writer] = append(want[writer], record...)
+			}
+		})
+		c.Must(c.Write(catalog.Verb_VERB_DELETE, "default/long", 0, nil))
+		c.Sleep(5 * time.Second)
+		saved, written := c.Inspector.Status(ctx).CompressionSavedBytes, int64(writers*len(want[0]))
+		c.Check(written*3/4 < saved && saved < written, "compression saved %d bytes of %d", saved, written)
+		for writer := range want {
+			c.Check(bytes.Equal(c.Read(fmt.Sprint("default/", writer)), want[writer]), "staged file %d is wrong", writer)
+		}
+		c.Must(c.Repacker.Resume(ctx))
+		c.Until("the repack", time.Minute, func() bool { return c.Stat("default/0").Extents == 1 })
+		c.Check(bytes.Equal(c.Read("default/0"), want[0]), "the repacked file is wrong")
+	})
+}

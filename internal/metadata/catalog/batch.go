@@ -10,11 +10,12 @@ import (
 const appendsField, keysField protowire.Number = 61, 2
 
 // Encode returns the batch as it goes into a shard's log, where neighbouring appends become the rows of one command (rows.go).
-func (b *Batch) Encode() []byte {
+// The version is the cluster's.
+func (b *Batch) Encode(version uint32) []byte {
 	const usualRowBytes, usualCommandBytes = 96, 256
 	encoded := make([]byte, 0, usualCommandBytes+usualRowBytes*len(b.Commands))
 	for rest := b.Commands; len(rest) > 0; {
-		command, count := rest[0], alikeAppends(rest)
+		command, count := rest[0], alikeAppends(rest, version)
 		if count > 1 {
 			command = &Command{Kind: &Command_Appends{packRows(rest[:count])}}
 		}

@@ -1771,10 +1771,12 @@ type Appends struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	First *Change                `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
 	// Those of the others, end to end.
-	Keys          []byte `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
-	Rows          []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Keys []byte `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Each row then ends with the plain length of its chunk, or with zero if that is not compressed.
+	HasPlainLengths bool `protobuf:"varint,980,opt,name=has_plain_lengths,json=hasPlainLengths,proto3" json:"has_plain_lengths,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Appends) Reset() {
@@ -1826,6 +1828,13 @@ func (x *Appends) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *Appends) GetHasPlainLengths() bool {
+	if x != nil {
+		return x.HasPlainLengths
+	}
+	return false
 }
 
 // Timing is what a gateway knows of a request's times without asking the shard's clock.
@@ -4971,11 +4980,12 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vrules_below\x183 \x01(\x04R\n" +
 	"rulesBelow\x12'\n" +
 	"\x04past\x18\xc8\x01 \x01(\v2\x12.quarry.entry.PastR\x04past\x12,\n" +
-	"\x05times\x18\xe6\x01 \x01(\v2\x15.quarry.catalog.TimesR\x05times\"_\n" +
+	"\x05times\x18\xe6\x01 \x01(\v2\x15.quarry.catalog.TimesR\x05times\"\x8c\x01\n" +
 	"\aAppends\x12,\n" +
 	"\x05first\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeR\x05first\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows\"\xde\x01\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\x12+\n" +
+	"\x11has_plain_lengths\x18\xd4\a \x01(\bR\x0fhasPlainLengths\"\xde\x01\n" +
 	"\x06Timing\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +

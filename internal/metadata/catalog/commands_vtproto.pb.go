@@ -705,6 +705,7 @@ func (m *Appends) CloneVT() *Appends {
 	}
 	r := new(Appends)
 	r.First = m.First.CloneVT()
+	r.HasPlainLengths = m.HasPlainLengths
 	if rhs := m.Keys; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3129,6 +3130,9 @@ func (this *Appends) EqualVT(that *Appends) bool {
 		return false
 	}
 	if string(this.Rows) != string(that.Rows) {
+		return false
+	}
+	if this.HasPlainLengths != that.HasPlainLengths {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6267,6 +6271,18 @@ func (m *Appends) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasPlainLengths {
+		i--
+		if m.HasPlainLengths {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3d
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Rows) > 0 {
 		i -= len(m.Rows)
@@ -10025,6 +10041,9 @@ func (m *Appends) SizeVT() (n int) {
 	l = len(m.Rows)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasPlainLengths {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14560,6 +14579,26 @@ func (m *Appends) UnmarshalVT(dAtA []byte) error {
 				m.Rows = []byte{}
 			}
 			iNdEx = postIndex
+		case 980:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPlainLengths", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPlainLengths = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24632,6 +24671,26 @@ func (m *Appends) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Rows = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 980:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPlainLengths", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPlainLengths = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

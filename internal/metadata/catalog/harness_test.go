@@ -9,6 +9,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // harness is a cluster of one shard, with stores and writers played by numbers.
@@ -68,7 +69,7 @@ func (h *harness) restart() { h.shard, h.decoder = NewShard(h.settings, h.store)
 func (h *harness) apply(commands ...*Command) []*Result {
 	h.index++
 	began, batch := time.Now(), h.store.NewBatch()
-	decoded, err := h.decoder.Decode((&Batch{Commands: commands}).Encode())
+	decoded, err := h.decoder.Decode((&Batch{Commands: commands}).Encode(protocol.Version))
 	if err != nil {
 		panic(err)
 	}

@@ -3,11 +3,13 @@ package catalog
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // The appends that a gateway sends together differ in little but their names, keys, times and places in a slab.
@@ -18,6 +20,7 @@ import (
 //	uvarint, bytes    the chunk's MACs
 //	8 and 4 bytes     the fingerprint and the chunk's checksum, little-endian
 //	varints           by how much the attempt has grown, and then each of rowNumbers
+//	uvarint           only with HasPlainLengths: that of a chunk which is compressed as one block, or zero
 //
 // Rows are only an encoding. A shard turns each into a Change again, and applies that like any other.
 
@@ -38,18 +41,33 @@ func (c *Change) fitsRow() bool {
 		len(c.Chunks) == 1 && c.Chunks[0].GetChunk().GetLength() > 0
 }
 
+// hasOneBlockAtMost reports whether a chunk's two lengths say all about its compression.
+func hasOneBlockAtMost(chunk *entry.Chunk) bool {
+	blocks := chunk.Compression
+	return blocks == nil || len(blocks.PlainEnds) == 1 && blocks.Describes(chunk.Length)
+}
+
+// compressedAlike reports whether a row of some version can say how one chunk is compressed, after another.
+func compressedAlike(first, next *entry.Chunk, version uint32) bool {
+	if version >= protocol.CompressedRows && hasOneBlockAtMost(first) {
+		return hasOneBlockAtMost(next)
+	}
+	return first.Compression.EqualVT(next.Compression)
+}
+
 // alikeAppends returns how many commands, from the first on, can be sent as one.
-func alikeAppends(commands []*Command) int {
+func alikeAppends(commands []*Command, version uint32) int {
 	count, first := 1, commands[0].GetChange()
 	for ; count < len(commands) && first.fitsRow(); count++ {
-		if next := commands[count].GetChange(); !next.fitsRow() || !first.differsByRow(next) {
+		next := commands[count].GetChange()
+		if !next.fitsRow() || !first.differsByRow(next) || !compressedAlike(first.Chunks[0].Chunk, next.Chunks[0].Chunk, version) {
 			break
 		}
 	}
 	return count
 }
 
-// differsByRow reports whether two changes agree in all that a row leaves out. A test fails until a new field is listed here.
+// differsByRow reports whether two changes agree in all that a row leaves out, compression aside. A test fails until a new field is listed here.
 func (c *Change) differsByRow(o *Change) bool {
 	return c.Offset == o.Offset && c.Writer == o.Writer && c.Tier == o.Tier && c.Destination == o.Destination &&
 		c.Confined == o.Confined && c.MayLeaveTrash == o.MayLeaveTrash && c.MayBeMissing == o.MayBeMissing && c.Decoded == o.Decoded && c.SizedEtag == o.SizedEtag &&
@@ -73,7 +91,7 @@ func (c *NewChunk) differsByRow(o *NewChunk) bool {
 	a, b := c.Chunk, o.Chunk
 	return c.Serial == o.Serial && slices.Equal(c.ExcludedShards, o.ExcludedShards) && a.Slab == b.Slab && a.Staged == b.Staged &&
 		a.Code == b.Code && a.Compressible == b.Compressible && a.Cold == b.Cold && a.AllEmptiedAt == b.AllEmptiedAt &&
-		a.Compression.EqualVT(b.Compression) && a.Times.EqualVT(b.Times)
+		a.Times.EqualVT(b.Times)
 }
 
 // packRows takes commands that alikeAppends has counted.
@@ -81,11 +99,24 @@ func packRows(commands []*Command) *Appends {
 	const usualRowBytes = 80
 	last, further := commands[0].GetChange(), commands[1:]
 	packed := &Appends{First: last, Keys: make([]byte, 0, KeyBytes*len(further)), Rows: make([]byte, 0, usualRowBytes*len(further))}
+	packed.HasPlainLengths = slices.ContainsFunc(further, func(command *Command) bool {
+		return !command.GetChange().Chunks[0].Chunk.Compression.EqualVT(last.Chunks[0].Chunk.Compression)
+	})
 	for _, command := range further {
 		c := command.GetChange()
 		packed.Keys, packed.Rows, last = append(packed.Keys, c.Key...), appendRow(packed.Rows, last, c), c
+		if packed.HasPlainLengths {
+			packed.Rows = appendPlainLength(packed.Rows, c.Chunks[0].Chunk)
+		}
 	}
 	return packed
+}
+
+func appendPlainLength(row []byte, chunk *entry.Chunk) []byte {
+	if chunk.Compression == nil {
+		return append(row, 0)
+	}
+	return binary.AppendUvarint(row, uint64(chunk.PlainLength()))
 }
 
 func appendRow(row []byte, last, c *Change) []byte {
@@ -108,6 +139,9 @@ func appendRow(row []byte, last, c *Change) []byte {
 func (a *Appends) changes() iter.Seq[*Change] {
 	return func(yield func(*Change) bool) {
 		c, rows := a.GetFirst(), rowReader{rest: a.GetRows()}
+		if a.GetHasPlainLengths() {
+			rows.blocks = &entry.Compression{PlainEnds: []uint32{0}, StoredEnds: []uint32{0}}
+		}
 		if !c.fitsRow() {
 			c = nil
 		}
@@ -124,6 +158,8 @@ func (a *Appends) changes() iter.Seq[*Change] {
 type rowReader struct {
 	rest      []byte
 	malformed bool
+	// blocks serves each compressed chunk in turn, if the rows have plain lengths.
+	blocks *entry.Compression
 }
 
 // readInto turns a change into that of the next row, and reports whether the row was sound.
@@ -140,7 +176,20 @@ func (r *rowReader) readInto(c *Change) bool {
 	for _, number := range c.rowNumbers() {
 		*number += r.varint()
 	}
+	if r.blocks != nil {
+		chunk.Compression = r.compressionOf(chunk.Length)
+	}
 	return !r.malformed
+}
+
+// compressionOf leaves it to the shard to refuse blocks that do not fit their chunk, as it does for any change.
+func (r *rowReader) compressionOf(storedLength int64) *entry.Compression {
+	plainLength := r.uvarint()
+	if r.malformed = r.malformed || plainLength > math.MaxUint32; plainLength == 0 {
+		return nil
+	}
+	r.blocks.PlainEnds[0], r.blocks.StoredEnds[0] = uint32(plainLength), uint32(storedLength)
+	return r.blocks
 }
 
 func (r *rowReader) uvarint() uint64 {

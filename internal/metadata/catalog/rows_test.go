@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 func anAppend(name string, key byte) *Change {
@@ -66,7 +67,7 @@ func TestNoFieldOfAnAppendIsLostInARow(t *testing.T) {
 				m.Set(f, otherValue(f, m.NewField(f)))
 			}
 			want, got := batchOf(anAppend("b/f", 1), other, anAppend("b/f", 1)), &Batch{}
-			if err := got.Decode(want.Encode()); err != nil || !got.EqualVT(want) || CountResults(want.Encode()) != 3 {
+			if err := got.Decode(want.Encode(protocol.Version)); err != nil || !got.EqualVT(want) || CountResults(want.Encode(protocol.Version)) != 3 {
 				t.Errorf("with another %s, %v has become %v: %v", f.FullName(), want, got, err)
 			}
 		}
@@ -79,6 +80,14 @@ func drawAppend(t *rapid.T) *Change {
 	c.Fingerprint, c.Attempt, c.BeganAt, c.Timing.Began = uint64(small(1)), uint64(small(2)), rapid.Int64().Draw(t, "began"), int64(small(5))
 	chunk := c.Chunks[0].Chunk
 	chunk.Length, chunk.Offset, chunk.Checksum, chunk.Macs = int64(small(9)), int64(small(99)), uint32(small(9)), slices.Repeat([]byte{c.Key[0]}, small(3))
+	switch length := uint32(chunk.Length); small(9) {
+	case 0, 1, 2, 3:
+		chunk.Compression = &entry.Compression{PlainEnds: []uint32{length + uint32(small(300))}, StoredEnds: []uint32{length}}
+	case 4:
+		chunk.Compression = &entry.Compression{PlainEnds: []uint32{5, 20}, StoredEnds: []uint32{1, length}}
+	case 5: // Mostly malformed.
+		chunk.Compression = &entry.Compression{PlainEnds: []uint32{uint32(small(9))}, StoredEnds: []uint32{uint32(small(9))}}
+	}
 	switch small(9) {
 	case 0:
 		c.Conditions = &Conditions{Size: new(int64(small(3)))}
@@ -134,7 +143,27 @@ func TestAlikeAppendsShareOneCommand(t *testing.T) {
 		changes = append(changes, anAppend(fmt.Sprint("bucket/logs/", i), byte(i)))
 	}
 	var sent Batch
-	if err := sent.UnmarshalVT(batchOf(changes...).Encode()); err != nil || len(sent.Commands) != 1 {
+	if err := sent.UnmarshalVT(batchOf(changes...).Encode(protocol.Version)); err != nil || len(sent.Commands) != 1 {
 		t.Errorf("they are %d commands: %v", len(sent.Commands), err)
+	}
+}
+
+func TestRowsOfEachVersionDecodeToTheirChanges(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		want, got := batchOf(rapid.SliceOfN(rapid.Custom(drawAppend), 0, 12).Draw(t, "appends")...), &Batch{}
+		if err := got.Decode(want.Encode(rapid.Uint32Range(protocol.Oldest, protocol.Version).Draw(t, "version"))); err != nil || !got.EqualVT(want) {
+			t.Fatalf("%v has become %v: %v", want, got, err)
+		}
+	})
+}
+
+func TestCompressedAndPlainAppendsShareACommandOnlyFromTheirVersionOn(t *testing.T) {
+	compressed := anAppend("b/b", 2)
+	compressed.Chunks[0].Chunk.Compression = &entry.Compression{PlainEnds: []uint32{9}, StoredEnds: []uint32{1}}
+	for version, want := range map[uint32]int{0: 3, protocol.CompressedRows - 1: 3, protocol.CompressedRows: 1} {
+		var sent Batch
+		if err := sent.UnmarshalVT(batchOf(anAppend("b/a", 1), compressed, anAppend("b/c", 3)).Encode(version)); err != nil || len(sent.Commands) != want {
+			t.Errorf("in version %d they are %d commands: %v", version, len(sent.Commands), err)
+		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 func TestOnlyCommandsThatCannotTouchItsFileLeaveAReadUnaffected(t *testing.T) {
@@ -15,7 +17,7 @@ func TestOnlyCommandsThatCannotTouchItsFileLeaveAReadUnaffected(t *testing.T) {
 	check := func(c *Command, want bool) {
 		t.Helper()
 		queries := []*Query{(&FileQuery{Target: &Target{Name: "b/0"}}).Query()}
-		if got := h.view().Unaffected(queries, [][]byte{(&Batch{Commands: []*Command{c}}).Encode()}); got != want {
+		if got := h.view().Unaffected(queries, [][]byte{(&Batch{Commands: []*Command{c}}).Encode(protocol.Version)}); got != want {
 			t.Errorf("beside %v it is %v", c, got)
 		}
 	}

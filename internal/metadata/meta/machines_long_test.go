@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -47,7 +48,7 @@ func recordSecond(replicas []*replica, second int, files *rand.Zipf, random *ran
 			batches[file%loadShards].Commands = append(batches[file%loadShards].Commands, appendTo(file, round, n, random))
 		}
 		for i := range logs {
-			logs[i] = append(logs[i], batches[i].Encode())
+			logs[i] = append(logs[i], batches[i].Encode(protocol.Version))
 		}
 	}
 	return logs

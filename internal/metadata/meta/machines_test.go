@@ -14,6 +14,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
@@ -161,7 +162,7 @@ func recordLoad(b *testing.B) (logs [loadShards][][]byte) {
 			batches[file%loadShards].Commands = append(batches[file%loadShards].Commands, appendTo(file, round, n, random))
 		}
 		for i, r := range replicas {
-			logs[i] = append(logs[i], batches[i].Encode())
+			logs[i] = append(logs[i], batches[i].Encode(protocol.Version))
 			r.apply(round, logs[i][round:])
 		}
 	}
