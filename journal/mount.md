@@ -38,6 +38,12 @@ The test stalls a real call at a buffer that is mapped from a paused mount. The 
 Opening the count for each piece took appends of 1,000 bytes from 24,800 a second to 8,900 and 11,100. With the file kept open, alternate runs under more load gave 14,400 to 18,100, against 16,300 to 22,600 without any look.
 Reading the count waits for an `exec`, which waits for the mount as it closes the file. That deadlock was found by reasoning, and is why the look holds no lock.
 
+A review found two faults in the way through the page cache, and showed both on a real mount:
+
+- The kernel lets go of the file's lock between the write and its fsync. A rename or a truncation took it there, and waited 30 s for that fsync. Now nobody waits for such a call, as it has not returned.
+- The cache kept the bytes where the kernel took the file to end, and `sendfile` gave them in place of another host's. Now the fsync drops the cache.
+  While the call lasts they are still there. Dropping them with each piece would wait for a page that the writer has locked.
+
 ## A name that keeps changing
 
 After `ESTALE` the kernel looks a name up again, but only once. A second change before the `open` reached the program.

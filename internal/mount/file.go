@@ -29,6 +29,7 @@ var _ interface {
 	fs.NodeOpener
 	fs.NodeGetattrer
 	fs.NodeSetattrer
+	fs.NodeFsyncer
 } = (*file)(nil)
 
 // newFile answers a lookup. The library takes the inode that it has for the same id instead, if there is one.

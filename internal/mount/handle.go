@@ -23,7 +23,6 @@ var _ interface {
 	fs.FileReader
 	fs.FileWriter
 	fs.FileFlusher
-	fs.FileFsyncer
 	fs.FileReleaser
 } = (*handle)(nil)
 
@@ -52,7 +51,9 @@ func (h *handle) kernelFlags() uint32 {
 func (h *handle) callOf(ctx context.Context, piece []byte, offset int64) call {
 	switch {
 	case h.syncedByKernel():
-		return call{endsInFsync: true}
+		present := h.file.m.threads.presentCall(threadOf(ctx)) // A writer that is killed sends no fsync.
+		present.endsInFsync = true
+		return present
 	case offset == atEnd && (len(piece) >= piecePages || h.file.writes.inCall()):
 		return h.file.m.threads.presentCall(threadOf(ctx))
 	}
@@ -75,14 +76,24 @@ func (h *handle) Write(ctx context.Context, data []byte, offset int64) (uint32, 
 		return 0, h.file.m.errno(err)
 	}
 	if h.flags&syscall.O_DSYNC != 0 && !h.syncedByKernel() {
-		return uint32(len(data)), h.Fsync(ctx, 0)
+		h.file.writes.noteNoCall()
+		return uint32(len(data)), h.settle()
 	}
 	return uint32(len(data)), 0
 }
 
 // Fsync never comes amid a call that writes, as the kernel locks the file for both.
-func (h *handle) Fsync(context.Context, uint32) syscall.Errno {
-	h.file.writes.flush()
+func (f *file) Fsync(_ context.Context, opened fs.FileHandle, _ uint32) syscall.Errno {
+	h := opened.(*handle)
+	if h.file.writes.noteNoCall(); h.syncedByKernel() {
+		// The cache has the bytes where the kernel took the file to end, and sendfile would find them there.
+		_ = f.NotifyContent(0, 0) // It fails only if the kernel has dropped the file.
+	}
+	return h.settle()
+}
+
+func (h *handle) settle() syscall.Errno {
+	h.file.writes.settle()
 	return h.failure()
 }
 

@@ -183,6 +183,9 @@ func (q *writeQueue) settle() int64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	taken := q.taken
+	if q.call.endsInFsync { // That call has not returned, and its fsync may be waiting for the kernel's lock, which our caller holds.
+		taken = q.ready
+	}
 	q.awaited = taken
 	q.changed.Broadcast()
 	for q.done < taken {
@@ -191,12 +194,11 @@ func (q *writeQueue) settle() int64 {
 	return taken
 }
 
-// flush is settle for one who knows that no call is under way.
-func (q *writeQueue) flush() {
+// noteNoCall is for one who knows that no call is under way.
+func (q *writeQueue) noteNoCall() {
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.endCall()
-	q.mu.Unlock()
-	q.settle()
 }
 
 // settleFor is settle for a thread, whose own last call is therefore over.
@@ -235,6 +237,7 @@ func (q *writeQueue) awaitChange(limit time.Duration) time.Duration {
 // watch looks once whether a call has returned.
 func (q *writeQueue) watch(c call) {
 	present := q.file.m.threads.presentCall(c.thread)
+	present.endsInFsync = c.endsInFsync
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.watching = false; present != c && q.call == c {
