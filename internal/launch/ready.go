@@ -156,8 +156,8 @@ func untilHealthy(ctx context.Context, prober *client.Client) error {
 func writeProbe(ctx context.Context, prober *client.Client) error {
 	file := prober.File(client.DefaultBucket, probeKey)
 	_, err := file.Put(ctx, strings.NewReader("ready"), client.WithExpiry(client.AfterCreation(probeTTL)))
-	if errors.Is(err, client.ErrNoSpace) {
-		return nil // A full cluster must come up, or nobody could delete from it.
+	if errors.Is(err, client.ErrNoSpace) || errors.Is(err, client.ErrQuotaExceeded) {
+		return nil // A full cluster must come up, or nobody could delete from it or raise the quota.
 	} else if err != nil {
 		return err
 	}
