@@ -66,6 +66,18 @@ func TestNoRecordLeavesItsKeysPrefix(t *testing.T) {
 	s.admin().do("GET /v1/files/{A}/out/log", "").Want(t, 404)
 }
 
+func TestATemplateThatCannotReachItsKeysPrefixIsRefused(t *testing.T) {
+	shipper := newSite(t).newKeyUnder("web/2027-", client.RightAppend)
+	for template, status := range map[string]int{
+		"{to}/{date}": 200, "w{to}b/{to}": 200, "{to}{to}/{hour}{to}": 200,
+		"{date}/{to}": 403, "{to}.log": 403, "{to}-logs/{date}": 403, "web/{hour}-{to}": 403, "{to}/": 403,
+	} {
+		if answer := shipper.do("POST /v1/ingest/{A}?key="+template, `{"to":"out"}`); answer.Status != status {
+			t.Errorf("%s: %v", template, answer)
+		}
+	}
+}
+
 func TestOfManyThatCreateOneNameOneWinsAndCanRepeatItself(t *testing.T) {
 	s := newSite(t)
 	key := s.newKey("create", "{A}")
