@@ -25,7 +25,8 @@ func (x *exchange) identify() error {
 	if err := x.authenticate(); err != nil {
 		return err
 	}
-	if x.r.Method == http.MethodGet || x.r.Method == http.MethodHead {
+	// An upload is never public, and a key that cannot read may still list the parts of its own.
+	if (x.r.Method == http.MethodGet || x.r.Method == http.MethodHead) && !x.query.Has("uploadId") {
 		x.caller = x.Keys.ReaderOf(httpserver.UntilClosed(x.r), x.caller, x.name())
 	}
 	if x.caller == nil {

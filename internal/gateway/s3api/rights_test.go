@@ -250,7 +250,12 @@ func (s *site) judgeUploadsOf(key suspect) {
 		want(200, "PUT /one/new?uploadId=ID&partNumber=1", "one")
 		want(200, "GET /one/new?uploadId=ID", "")
 	}
+	publish := func(prefixes string) {
+		s.cluster.Admin(0).Do(s.t, "PUT", "/v1/buckets/one", []byte(`{"public_prefixes": `+prefixes+`}`)).Want(s.t, http.StatusOK)
+	}
+	publish(`["new"]`)
 	begin()
+	publish(`[]`)
 	want(200, "POST /one/new?uploadId=ID", aCompletion)
 	want(200, "POST /one/new?uploadId=ID", aCompletion)
 	begin()
