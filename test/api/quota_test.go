@@ -88,6 +88,30 @@ func TestDeletingMakesRoomOnceTheTrashIsPurged(t *testing.T) {
 	in.awaitStatus(200)
 }
 
+func TestALinkFromAnotherBucketIsNoWayIntoAFullOne(t *testing.T) {
+	in := newIntake(t, `{"trash_seconds": 3600}`)
+	early, empty := in.File(t, in.bucket+"-early"), in.File(t, in.bucket+"-empty")
+	early.Put(tenBytes)
+	empty.Put(nil)
+	early.Do("POST", "?link="+in.bucket+"/guest", nil).Want(t, 200)
+	in.send("PUT f", "0123456789").Want(t, 200)
+	in.configure(`{"quota_bytes": 5}`).Want(t, 200)
+	// Each file's shard learns by itself that the bucket is full.
+	for _, write := range []func() testcluster.Answer{
+		func() testcluster.Answer { return in.send("PUT guest", "x") },
+		func() testcluster.Answer { return empty.Do("POST", "?link="+in.bucket+"/late", nil) },
+	} {
+		testcluster.Eventually(t, 2*time.Minute, func() error {
+			in.send("DELETE late", "")
+			if answer := write(); answer.Status != 507 {
+				return fmt.Errorf("a write gets %v", answer)
+			}
+			return nil
+		})
+	}
+	in.send("POST guest?rename=B/moved", "").Want(t, 200)
+}
+
 func TestOnlyAnAdminOfAllBucketsChangesAQuota(t *testing.T) {
 	in := newIntake(t, `{"quota_bytes": 50}`)
 	owner, path := in.Admin(0), "/v1/buckets/"+in.bucket

@@ -39,23 +39,31 @@ func (s *Shard) isFull(bucket string) bool {
 
 // changeExceedsQuota takes a nil entry if there is no such file.
 func (s *Shard) changeExceedsQuota(c *Change, e *entry.Entry, link *entry.Link) bool {
-	return len(s.usage.fullBuckets().Buckets) > 0 && s.isFull(cmp.Or(shareOf(e).bucket, entry.BucketOf(c.Target.Name))) && s.grows(c, e, link)
+	if len(s.usage.fullBuckets().Buckets) == 0 {
+		return false
+	}
+	if c.Verb == Verb_VERB_PUT && len(c.Chunks) > 0 { // What it replaces still counts in a trash, which may be that of a guest link's bucket.
+		if kept := s.trashLink(e, link); kept != nil && s.isFull(entry.BucketOf(kept.Name)) {
+			return true
+		}
+	}
+	return s.isFull(cmp.Or(shareOf(e).bucket, entry.BucketOf(c.Target.Name))) && c.lengthens(e)
 }
 
-func (s *Shard) grows(c *Change, e *entry.Entry, link *entry.Link) bool {
+func (c *Change) lengthens(e *entry.Entry) bool {
 	switch length := totalLength(c.Chunks); c.Verb {
 	case Verb_VERB_OVERWRITE, Verb_VERB_TRUNCATE:
 		return c.Offset+length > e.GetSize()
-	case Verb_VERB_PUT: // What goes into the trash still counts.
-		return length > e.GetSize() || length > 0 && s.changeTrashes(c, e, link)
+	case Verb_VERB_PUT:
+		return length > e.GetSize()
 	default:
 		return length > 0
 	}
 }
 
 // nameExceedsQuota reports whether a link or a rename would bring a file's bytes into a full bucket.
-// A link does so as soon as the file's other names go, which nothing refuses.
-func (s *Shard) nameExceedsQuota(e *entry.Entry, name string) bool {
+// A link does so as soon as the file's other names go, which nothing refuses. Even an empty file may have grown by then.
+func (s *Shard) nameExceedsQuota(e *entry.Entry, source *entry.Link, name string) bool {
 	bucket := entry.BucketOf(name)
-	return s.isFull(bucket) && e.Size > 0 && shareOf(e).bucket != bucket
+	return s.isFull(bucket) && entry.BucketOf(source.Name) != bucket && shareOf(e).bucket != bucket
 }
