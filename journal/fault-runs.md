@@ -1299,3 +1299,22 @@ On 4455ed40 it found none. The simulation's seeds are fixed, so only other tests
   Two outlasted that deadline, and passed with 500 and 2,000 cases.
 - `TestStoreAgreesWithAMap` fails at its 65,537th case, where its own prefix of two bytes comes round again. CI never gets there.
 - The tests added to `internal` and `client` since 18509d1f passed eight times each. Those in `test` were not repeated.
+
+## Limited keys, quotas, tags and Version 2 URLs, tried from outside
+
+Someone who wrote none of them tried 46916c33 through HTTP, the command line, a mount, boto3, awscli and s3cmd. One run sent 18,145 operations of every kind, while meta nodes, a store and a gateway were killed and restarted six times, and a quota went on and off.
+
+| promise | result |
+|---|---|
+| usage is what a recount finds | equal in all five buckets, with their trash |
+| a 507 changes nothing, and a repeat is not refused | each of 3,280 confirmed appends is there once, and none of 2,706 refused ones. All 1,532 repeats of confirmed writes got 200 |
+| of the keys that only create, one wins a name | so for all 1,840 names, with the winner's bytes |
+| no prefix, expired key or Version 2 URL reaches further; only an admin leaves a trash | held, tried without faults |
+| the command line of 01c5657 still works | so for buckets, keys, `append`, `ls`, `mv`, `cat`, `status` and `fsck` |
+
+These were found by hand, and mended:
+
+- `quarry up` stopped its cluster if the bucket `default` was at its quota, as its probe was refused. Nobody could then raise the quota.
+- Ingest answered 200 and rejected every record, if a template such as `{date}/{service}` could never reach the key's prefix. Only the text before the first brace had been judged.
+- A full bucket could be grown without end: by linking an empty file into it that then grew elsewhere, and by puts through a link from another bucket, which filled its trash. Renaming such a link within it was refused.
+- A key that only creates could not list the parts of its own upload under a public prefix.
