@@ -66,7 +66,7 @@ func paceCollector(ctx context.Context, rt task.Runtime, role config.Role) {
 		// A starved machine makes any collection look dear.
 		mostHeadroomBytes = 3 << 29
 		// Scanning a gateway's stacks delays all requests for 20 ms or more, which must be seldom enough for their p99.
-		secondsBetweenScans = 3
+		secondsBetweenScans = 6
 	)
 	// GOGC is unset by default, as it turns this pacing off and a high value costs memory: with 400, a meta node
 	// took up to 10.4 GiB while loading (journal/many-machines.md). It gained little: in one trial the p99 went from 29-114

@@ -72,9 +72,9 @@ func (s *Stager) submit(unsorted []planned, notice meta.Notice) {
 		batch[i] = &unsorted[i]
 	}
 	slices.SortStableFunc(batch, func(a, b *planned) int { return cmp.Compare(a.shard, b.shard) })
-	commands, rooms := make([]*catalog.Command, len(batch)), make([]Room, len(batch))
+	commands := make([]*catalog.Command, len(batch))
 	for i, w := range batch {
-		commands[i] = w.Command(w.shard, &rooms[i])
+		commands[i] = w.Command(w.shard, w.request.takeRoom())
 	}
 	var entries []meta.ShardCommands
 	var writes [][]*planned

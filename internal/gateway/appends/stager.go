@@ -51,7 +51,7 @@ type Write interface {
 	Answered(Reply)
 }
 
-// Room is the memory for a usual command. A batch has those of all its writes in one allocation.
+// Room is the memory for a usual command. It is used again once that has been answered.
 type Room struct {
 	Command catalog.Command
 	Kind    catalog.Command_Change
@@ -161,6 +161,20 @@ type request struct {
 	leastNotice meta.Notice
 	// single spares most requests a slice of their own.
 	single [1]planned
+	// room is for the command of a single write, and rooms are those that several have not taken yet.
+	room  Room
+	rooms []Room
+}
+
+// takeRoom may return the request's own memory, because a command has been encoded for good before it is answered.
+func (r *request) takeRoom() (room *Room) {
+	if len(r.writes) == 1 {
+		return &r.room
+	} else if len(r.rooms) == 0 {
+		r.rooms = make([]Room, len(r.writes))
+	}
+	room, r.rooms = &r.rooms[0], r.rooms[1:]
+	return room
 }
 
 // planned is a write in a batch.

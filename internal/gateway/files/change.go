@@ -96,20 +96,22 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		sender.NoteRefused(ctx)
 		return nil, ErrOverloaded
 	}
-	w := write{router: s.router, request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
+	w := spareWrites.Get().(*write)
+	*w = write{router: s.router, request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
 	w.route.target.Pointer, w.route.lost = request.pointer, request.pointer
 	w.key, w.term = s.hashKey(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
 	defer func() {
 		if w.body.release(); err != nil && !w.uncertain {
 			sender.NoteRefused(ctx)
 		}
+		w.recycle()
 	}()
 	var receipt *catalog.Receipt
 	if request.Body != nil || request.Prepare != nil {
 		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
 			return nil, err
 		}
-		if receipt, err = s.receiveInTime(ctx, &w); err != nil {
+		if receipt, err = s.receiveInTime(ctx, w); err != nil {
 			return nil, err
 		}
 		if request.Verify != nil {
@@ -128,8 +130,8 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 	} else if replayed != nil {
 		return replayed.Info, nil
 	}
-	s.compressIfHeavy(&w)
-	info, err := s.committer.commit(ctx, &w)
+	s.compressIfHeavy(w)
+	info, err := s.committer.commit(ctx, w)
 	request.yielded = w.term.Yields()
 	return info, w.explain(err)
 }

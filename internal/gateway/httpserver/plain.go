@@ -23,6 +23,7 @@ const mostPlainFields = 24
 // plainRequest is the memory of a request with a plain head.
 type plainRequest struct {
 	request http.Request
+	address url.URL
 	header  http.Header
 	body    sizedBody
 	// headBytes is the length of the head.
@@ -57,9 +58,22 @@ func (p *plainRequest) parseFirstLine(line string) bool {
 	if version != "HTTP/1.1" || !strings.HasPrefix(target, "/") || !httpguts.ValidHeaderFieldName(method) { // A method is a token too.
 		return false
 	}
-	address, err := url.ParseRequestURI(target)
+	address, err := p.parseTarget(target)
 	p.request = http.Request{Method: method, RequestURI: target, URL: address, Proto: version, ProtoMajor: 1, ProtoMinor: 1, Header: p.header}
 	return err == nil
+}
+
+// parseTarget leaves all to package url that could have or need an escape.
+func (p *plainRequest) parseTarget(target string) (*url.URL, error) {
+	isSpecial := func(c rune) bool {
+		return (c < 'a' || c > 'z') && (c < '-' || c > '9') && (c < 'A' || c > 'Z') && c != '_'
+	}
+	path, query, asks := strings.Cut(target, "?")
+	if asks && query == "" || strings.ContainsFunc(path, isSpecial) || strings.ContainsFunc(query, isSpecial) {
+		return url.ParseRequestURI(target)
+	}
+	p.address = url.URL{Path: path, RawQuery: query}
+	return &p.address, nil
 }
 
 func (p *plainRequest) parseFields(lines string) bool {
