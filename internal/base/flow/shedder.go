@@ -67,14 +67,6 @@ func (s *Shedder) Sheds(key Key) bool {
 	return refused
 }
 
-// Behind reports whether requests are being shed, or so many wait for their answers that they fill a quarter of the Limit.
-func (s *Shedder) Behind() bool {
-	usage, now := s.Limit.Usage(), s.Limit.rt.Elapsed()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return usage.Held > usage.Capacity/4 || s.overload.limit > 0 && now-s.overload.refusedAt <= liftAfter
-}
-
 // refuses spares a key that has no more than an equal share, so that the excess is taken from those who cause it.
 func (s *Shedder) refuses(key Key, now time.Duration) bool {
 	o := &s.overload

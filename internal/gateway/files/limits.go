@@ -44,7 +44,6 @@ func (s *Service) setLimits() {
 	s.smallWrites = flow.NewShedder(s.rt, flow.Config{Capacity: appends.QueueBytes, Queue: mostWaiting, Wait: turnWait})
 	s.committer.stranded = limit(appends.QueueBytes/4, 0)
 	s.fetcher.fetches = flow.NewSemaphore(s.rt, 1024)
-	s.fetcher.smallWrites, s.fetcher.scattered = s.smallWrites, flow.NewSemaphore(s.rt, 1)
 	s.follows = limit(12<<10, 0) // Each may have a call waiting at a meta node, which takes 16,384 from a gateway.
 	for range s.meta.Shards() + 1 {
 		s.finder.lookups = append(s.finder.lookups, limit(256, turnWait))

@@ -37,9 +37,6 @@ type fetcher struct {
 	throttle *readThrottle
 	// fetches counts the windows that are being fetched. No read depends on readAheadMemory.
 	fetches, readAheadMemory *flow.Limit
-	// While smallWrites are behind, the windows of many extents take turns at scattered.
-	smallWrites *flow.Shedder
-	scattered   *flow.Limit
 }
 
 // Reader reads one version of a file, whatever becomes of the file meanwhile. It

@@ -66,22 +66,3 @@ func TestAReadDoesNotGrowWhileItWaitsForItsLayoutAndNeverMixesVersions(t *testin
 		})
 	}
 }
-
-func TestScatteredReadsYieldToABacklogOfWritesAndOthersDoNot(t *testing.T) {
-	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
-		const readers = 100
-		c.Scatter("default/many", 200)
-		c.Scatter("default/few", 20)
-		timed := func(name string) time.Duration {
-			began := c.Runtime.Elapsed()
-			task.Each(c.Runtime, readers, readers, func(int) { c.Read(name) })
-			return c.Runtime.Elapsed() - began
-		}
-		usual := timed("default/many")
-		backlog := occupy(c, "small_writes")
-		many, few := timed("default/many"), timed("default/few")
-		backlog.Release()
-		after := timed("default/many")
-		c.Check(many > 3*max(usual, few, after), "usually %v; beside a backlog %v, and %v for few extents; then %v", usual, many, few, after)
-	})
-}

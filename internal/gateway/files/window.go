@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -69,29 +68,12 @@ func (f *fetcher) fetch(ctx context.Context, parts []chunks.Part, bytes int, wai
 	if wait > 0 && !task.Sleep(ctx, f.rt, wait) {
 		return ctx.Err()
 	}
-	turn, err := f.yieldToBacklog(ctx, len(parts))
-	if err != nil {
-		return err
-	}
-	defer turn.Release()
 	permit, err := f.fetches.Acquire(ctx, flowKeyOf(ctx), fetchWeight(len(parts), bytes))
 	if err != nil {
 		return err
 	}
 	defer permit.Release()
 	return f.chunks.Read(ctx, parts)
-}
-
-// yieldToBacklog lets only one window of many extents be fetched at a time while small writes are behind. Each
-// extent costs the cluster a good part of an append, and readers of busy logs want the most just after a stall.
-func (f *fetcher) yieldToBacklog(ctx context.Context, extents int) (turn flow.Claim, err error) {
-	const manyExtents = 64
-	if extents >= manyExtents && f.smallWrites.Behind() {
-		if turn, err = f.scattered.Acquire(ctx, flowKeyOf(ctx), 1); !f.smallWrites.Behind() {
-			turn.Release()
-		}
-	}
-	return turn, err
 }
 
 // nextWindow returns the start of a buffer with its holes cleared, and the parts that fill the rest.
