@@ -38,6 +38,11 @@ func FuzzAPlainHeadMeansWhatItDoesToNetHTTP(f *testing.F) {
 	for _, field := range []string{"A: b", "A:", "Connection: a, Close", "Pragma: no-cache", "Trailer: A", "content-length: 4", "Host:", " folded", "A: b\nB: c", "A: \xff"} {
 		f.Add(strings.Replace(plainAppend, "\r\n\r\n", "\r\n"+field+"\r\n\r\n", 1))
 	}
+	for c := range 256 {
+		for _, target := range []string{"/X", "/a/../Xb", "/a?X"} {
+			f.Add("GET " + strings.Replace(target, "X", string([]byte{byte(c)}), 1) + " HTTP/1.1\r\nHost: h\r\n\r\n")
+		}
+	}
 	f.Fuzz(func(t *testing.T, sent string) {
 		in := buffered(sent)
 		plain := readPlain(in)
