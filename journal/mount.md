@@ -20,6 +20,8 @@ On s3fs and `rclone mount`, a `>>` of two bytes uploaded the whole file, and era
 - That comparison found that a folder could not be renamed over an empty one, whose marker was in the way.
 - **Every failed read looked like the end of the file,** so `cp` succeeded with a short copy. The library drops an errno that comes with a result, even an empty one.
   No test had let a read fail. It showed as an empty file in a test that expected `ESTALE`.
+- In one fault run of seven, two mounts created one log during an outage, and the loser's `open` got `EIO`. The Go client hides the code of a refusal that follows an attempt in doubt.
+  A creation needs only that the name exists, and now goes on. An append to a file that was renamed meanwhile still fails, as sending it to the new name could store it twice.
 
 ## Where a call ends
 

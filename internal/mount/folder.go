@@ -204,7 +204,7 @@ func (d *folder) mark() error {
 	if d.replaced() {
 		return syscall.ENOENT
 	}
-	if err := d.m.createMarker(marker); err != nil && !errors.Is(err, client.ErrPreconditionFailed) {
+	if err := d.m.createMarker(marker); err != nil && !isTaken(err) {
 		return err
 	}
 	d.marked.Store(true)

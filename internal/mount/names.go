@@ -18,28 +18,42 @@ const (
 	renamesAtOnce   = 32
 )
 
-// Create opens the other host's file if two create a name at once.
 func (d *folder) Create(ctx context.Context, name string, flags, _ uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
 	d.m.retries.take(threadOf(ctx))
 	key, errno := d.keyFor(name)
-	for errno == 0 {
-		info, err := d.m.create(key)
-		if errors.Is(err, client.ErrPreconditionFailed) && flags&syscall.O_EXCL == 0 {
-			if flags&syscall.O_TRUNC != 0 {
-				info, err = d.m.file(key).Truncate(d.m.ctx, 0)
-			} else {
-				info, err = d.m.file(key).Stat(d.m.ctx)
-			}
-			if errors.Is(err, client.ErrNotFound) {
-				continue
-			}
+	if errno != 0 {
+		return nil, nil, 0, errno
+	}
+	info, err := d.m.createOrJoin(key, flags)
+	if err != nil {
+		return nil, nil, 0, d.m.errno(err)
+	}
+	opened := d.m.newHandle(opening{key: key, info: info}, flags)
+	return d.newFile(name, info, out), opened, opened.kernelFlags(), 0
+}
+
+// createOrJoin takes the other host's file if two create a name at once.
+func (m *Mount) createOrJoin(key string, flags uint32) (client.Info, error) {
+	for {
+		info, err := m.create(key)
+		if !isTaken(err) || flags&syscall.O_EXCL != 0 {
+			return info, err
 		}
-		if errno = d.m.errno(err); errno == 0 {
-			opened := d.m.newHandle(opening{key: key, info: info}, flags)
-			return d.newFile(name, info, out), opened, opened.kernelFlags(), 0
+		if flags&syscall.O_TRUNC != 0 {
+			info, err = m.file(key).Truncate(m.ctx, 0)
+		} else {
+			info, err = m.file(key).Stat(m.ctx)
+		}
+		if !errors.Is(err, client.ErrNotFound) {
+			return info, err
 		}
 	}
-	return nil, nil, 0, errno
+}
+
+// isTaken is for a caller that only needs the name to exist. It also sees a refusal after an attempt in doubt, which errors.Is does not.
+func isTaken(err error) bool {
+	refusal, refused := errors.AsType[*client.Error](err)
+	return refused && refusal.Code == client.ErrPreconditionFailed
 }
 
 func (d *folder) Mkdir(_ context.Context, name string, _ uint32, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {

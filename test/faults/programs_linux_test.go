@@ -36,7 +36,10 @@ func startPrograms(ctx context.Context, n *nemesis, load *workload.Workload) (fi
 func (n *nemesis) mount() string {
 	folder := n.t.TempDir()
 	mount := testcluster.Invoke(n.t, "--cluster", n.cluster.Dir, "mount", "default/mounted", folder)
-	n.t.Cleanup(func() { mount.Terminate(n.t) })
+	n.t.Cleanup(func() {
+		mount.Terminate(n.t)
+		n.t.Log("a mount has said:", mount.Output())
+	})
 	testcluster.Eventually(n.t, testcluster.Timeout, func() error {
 		switch said := mount.Output(); {
 		case strings.Contains(said, "needs /dev/fuse"):
