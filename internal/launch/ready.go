@@ -132,7 +132,10 @@ func untilHealthy(ctx context.Context, prober *client.Client) error {
 	poll(ctx, func() bool {
 		status, err := prober.Status(ctx)
 		if err == nil {
-			why = fmt.Errorf("not healthy: %+v", status.Problems)
+			why = errors.New("not healthy")
+			for _, problem := range status.Problems {
+				why = fmt.Errorf("%w\n  %s", why, problem.What)
+			}
 		} else if why == nil || ctx.Err() == nil {
 			why = err
 		}

@@ -60,18 +60,30 @@ func (c *Client) GiveMetaAddresses(mux rpc.Mux, role config.Role) {
 	})
 }
 
+// metaAddressesIn returns what a node tells others. Before its first roster it keeps back the removals and revivals that its identity
+// names. It could hand out no roster that has them, and polls would take it for a node that has missed a recovery, and not count it.
 func metaAddressesIn(known *roster.Roster) *MetaAddresses {
-	metaAddresses := &MetaAddresses{Version: known.Version}
-	for _, n := range known.WithRole(config.Meta) {
-		metaAddresses.Targets = append(metaAddresses.Targets, n.Target())
+	said := &MetaAddresses{Version: known.Version}
+	if known.Version == 0 {
+		for _, n := range known.WithRole(config.Meta) {
+			said.Targets = append(said.Targets, rpc.Target{Role: n.Role, Name: n.Name, Address: n.Address}.String())
+		}
+		return said
 	}
-	// What an identity says is for its own node, as no roster can be handed out that has it.
+	said.Targets = metaTargets(known)
 	for _, n := range known.Removed {
-		if n.Role == string(config.Meta) && known.Version > 0 {
-			metaAddresses.Removed = append(metaAddresses.Removed, n.Name)
+		if n.Role == string(config.Meta) {
+			said.Removed = append(said.Removed, n.Name)
 		}
 	}
-	return metaAddresses
+	return said
+}
+
+func metaTargets(known *roster.Roster) (targets []string) {
+	for _, n := range known.WithRole(config.Meta) {
+		targets = append(targets, n.Target())
+	}
+	return targets
 }
 
 // Discovery finds a node's cluster as long as one of its contacts, or any one node

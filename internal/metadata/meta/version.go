@@ -15,7 +15,7 @@ import (
 func AskIfSpoken(ctx context.Context, rt task.Runtime, network rpc.Network, known *roster.Roster, contacts []string) error {
 	ctx, cancel := rt.WithTimeout(ctx, seekTimeout)
 	defer cancel()
-	targets := slices.Concat(metaAddressesIn(known).Targets, contacts)
+	targets := slices.Concat(metaTargets(known), contacts)
 	refusals, taken := make([]error, len(targets)), make([]bool, len(targets))
 	task.Each(rt, len(targets), len(targets), func(i int) {
 		if known.Ends(targets[i]) {

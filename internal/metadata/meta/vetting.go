@@ -177,7 +177,7 @@ func (v *vetting) survey(ctx context.Context, lead string) bool {
 		replicas = append(replicas, known.NodeByID(id).Target())
 	}
 	targets := slices.Clone(replicas)
-	all := slices.Concat(v.contacts, metaAddressesIn(known).Targets, []string{lead})
+	all := slices.Concat(v.contacts, metaTargets(known), []string{lead})
 	// The replicas that it knows may all have left while this node was away, and a single one has no peer to say so.
 	doubtful := v.overdue() || known.Corroboration() == 1
 	if doubtful {

@@ -52,11 +52,7 @@ func TestWhichRosterAPollLeaves(t *testing.T) {
 		"the only replica was moved, and removed": {1, []version{plain, {101, one}}, 101},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := config.Cluster{Shards: 1, Replicas: c.replicas}
-			for i := range c.metas {
-				name := fmt.Sprint("meta-", i+1)
-				cluster.Founders = append(cluster.Founders, config.Founder{ID: uint64(i + 1), Name: name, Role: config.Meta, Rack: name, Address: name})
-			}
+			cluster := foundedBy(len(c.metas), c.replicas)
 			rosterOf := func(v version) *roster.Roster {
 				r := roster.Founding(cluster)
 				r.Version = v.number
@@ -84,4 +80,37 @@ func TestWhichRosterAPollLeaves(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Until a poll passes, revived nodes get no roster, and so cannot vote for a survivor that has joined after the founding.
+func TestRevivedNodesCountInAPollBeforeTheirFirstRoster(t *testing.T) {
+	cluster := foundedBy(3, 3)
+	survivors := roster.Founding(cluster)
+	survivors.Version = 100
+	revived := []config.NodeRecord{{Name: "meta-2", Address: "new-2", RevivedAt: 1}, {Name: "meta-3", Address: "new-3", RevivedAt: 2}}
+	network := metaRosters{byName: map[string]*roster.Roster{
+		"meta-1": survivors,
+		"meta-2": roster.Founding(cluster).Knowing(revived[:1]),
+		"meta-3": roster.Founding(cluster).Knowing(revived),
+	}}
+	if err := sim.NewWorld(1).Run(func(p *sim.Process) {
+		for known := range len(revived) + 1 {
+			client := NewClient(p, network, cluster)
+			client.VetMetaNodes(config.Node{FormerMetaNodes: revived[:known]})
+			if err := client.Vetted(context.Background()); err != nil {
+				t.Errorf("a node that knows of %d revivals: %v", known, err)
+			}
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func foundedBy(metas, replicas int) config.Cluster {
+	cluster := config.Cluster{Shards: 1, Replicas: replicas}
+	for i := range metas {
+		name := fmt.Sprint("meta-", i+1)
+		cluster.Founders = append(cluster.Founders, config.Founder{ID: uint64(i + 1), Name: name, Role: config.Meta, Rack: name, Address: name})
+	}
+	return cluster
 }
