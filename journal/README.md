@@ -92,6 +92,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [the stall at each checkpoint](the-stall-at-each-checkpoint.md)
 - [the stall at 210 seconds](the-stall-at-210-seconds.md)
 - [what bounds the rate on one machine](what-bounds-the-rate.md)
+- [what grows over minutes of appends](minutes-of-appends.md)
 - [a meta node's room for garbage, and a lead handed back too soon](a-meta-nodes-room.md)
 - [the stall of new connections, and other convoys](the-stall-of-new-connections.md)
 - [coming back from a stall](coming-back-from-a-stall.md)
