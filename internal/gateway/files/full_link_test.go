@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -38,5 +40,26 @@ func TestLargeTransfersWasteLittleOfAGatewaysFullLink(t *testing.T) {
 		get(0)
 		took := c.Runtime.Elapsed() - began
 		c.Check(took < 2*time.Second, "a read took %v to go around a frozen store", took)
+	})
+}
+
+// Each hedge opens a slab, which every shard must fence, and which costs each repack of its files another read.
+func TestAGatewayThatFindsAllStoresSlowKeepsToItsSlabs(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 24, Shards: 2}, func(c *rig.Cluster) {
+		gateway, slabs := c.Processes["gateway-1"], map[uint64]bool{}
+		c.Carry = func(ctx context.Context, _ string, message rpc.Message) error {
+			if write, isWrite := message.(*store.AppendRequest); isWrite {
+				slabs[write.Id.Slab] = true
+				task.Sleep(ctx, gateway, time.Duration(gateway.Random()%60)*time.Millisecond)
+			}
+			return ctx.Err()
+		}
+		c.Must(c.Repacker.Pause(context.Background()))
+		for i := range 200 {
+			if c.Must(c.Append("default/log", []byte("line\n"))); i == 100 {
+				clear(slabs)
+			}
+		}
+		c.Check(len(slabs) <= 3, "100 appends went to %d slabs", len(slabs))
 	})
 }

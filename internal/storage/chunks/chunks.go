@@ -63,6 +63,7 @@ type Client struct {
 	logger                *slog.Logger
 	buffers               *rpc.BufferPool
 	up, down              *link
+	requestsAtOnce        int
 
 	places *lru.Cache[uint64, []*catalog.Copy]
 	// suspected holds when each slab was last reported to repair.
@@ -86,8 +87,8 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
 		picker: picker, stagingPicker: picker.ForStaging(), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
-		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce), buffers: &rpc.BufferPool{}, up: &link{rt: rt}, down: &link{rt: rt},
-		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone,
+		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce), buffers: &rpc.BufferPool{}, up: newLink(rt), down: newLink(rt),
+		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone, requestsAtOnce: requestsAtOnce,
 	}
 }
 
@@ -95,6 +96,7 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 func (c *Client) ForBulk() *Client {
 	bulk := *c
 	bulk.up, bulk.down = newPatientLink(c.rt), newPatientLink(c.rt)
+	bulk.requestsAtOnce = bulkRequestsAtOnce
 	return &bulk
 }
 

@@ -19,12 +19,15 @@ const (
 	guessedBytes, guessedSeconds = 128 << 10, 0.125
 	// Where users wait, the link excuses only calls of longCallBytes or more, and only if one has succeeded within freshSpeed.
 	longCallBytes, freshSpeed = 512 << 10, 2 * time.Second
+	// A busy process finds all stores slow. So no call is hedged before usualCalls times the median one, up to longestUsualWait.
+	usualCalls, longestUsualWait = 6, 250 * time.Millisecond
 )
 
 // link is one direction of the way to the stores. A patient one puts off timeouts too, and not only hedges.
 type link struct {
 	rt      task.Runtime
 	patient bool
+	median  *task.Quantile
 
 	mu                sync.Mutex
 	calls, bytesOnWay int
@@ -35,8 +38,14 @@ type link struct {
 	measuredAt     time.Duration
 }
 
+func newLink(rt task.Runtime) *link {
+	return &link{rt: rt, median: task.NewQuantile(2, time.Millisecond)}
+}
+
 func newPatientLink(rt task.Runtime) *link {
-	return &link{rt: rt, patient: true, bytes: guessedBytes, seconds: guessedSeconds}
+	l := newLink(rt)
+	l.patient, l.bytes, l.seconds = true, guessedBytes, guessedSeconds
+	return l
 }
 
 func (l *link) covers(bytes int) bool { return l.patient || bytes >= longCallBytes }
@@ -55,7 +64,12 @@ func (l *link) now() time.Duration {
 }
 
 // carry makes a call that moves so many bytes.
-func (l *link) carry(bytes int, call func() error) error {
+func (l *link) carry(bytes int, call func() error) (err error) {
+	defer func(began time.Duration) {
+		if err == nil {
+			l.median.Note(min(l.rt.Elapsed()-began, longestUsualWait/usualCalls))
+		}
+	}(l.rt.Elapsed())
 	if !l.covers(bytes) {
 		return call()
 	}
@@ -63,7 +77,7 @@ func (l *link) carry(bytes int, call func() error) error {
 	began := l.advance()
 	l.calls, l.bytesOnWay = l.calls+1, l.bytesOnWay+bytes
 	l.mu.Unlock()
-	err := call()
+	err = call()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	took := l.advance() - began
@@ -95,6 +109,9 @@ func (l *link) doubt() {
 
 // wait is Runtime.Wait for a call of so many bytes that has just begun.
 func (l *link) wait(ctx context.Context, ready <-chan struct{}, timeout time.Duration, bytes int) bool {
+	if timeout != task.Forever {
+		timeout = max(timeout, usualCalls*l.median.Value())
+	}
 	if !l.covers(bytes) {
 		return l.rt.Wait(ctx, ready, timeout)
 	}

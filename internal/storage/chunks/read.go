@@ -19,6 +19,8 @@ const (
 	requestBytes   = 1 << 20
 	requestParts   = 1024
 	requestsAtOnce = 8
+	// A repack's round gathers small pieces from hundreds of staging slabs, so its time goes into round trips.
+	bulkRequestsAtOnce = 32
 	// fetchedBlockBytes bounds the stored blocks that one read has in memory. A few
 	// bytes of a file can need a whole block.
 	fetchedBlockBytes = 4 << 20
@@ -192,7 +194,7 @@ func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadErro
 	isFrame := map[*entry.Extent]bool{}
 	for requests, tries := requestsFor(parts), 1; len(requests) > 0; tries++ {
 		errs := make([]error, len(requests))
-		task.Each(c.rt, len(requests), requestsAtOnce, func(i int) { requests[i], errs[i] = c.readSlab(ctx, requests[i]) })
+		task.Each(c.rt, len(requests), c.requestsAtOnce, func(i int) { requests[i], errs[i] = c.readSlab(ctx, requests[i]) })
 		hopeful := func(err error) bool { return err != nil && !errors.Is(err, ErrGone) }
 		again := slices.ContainsFunc(errs, hopeful) && backoff.Sleep(ctx, c.rt)
 		var repeated, singly [][]Part
