@@ -106,7 +106,7 @@ func plantedBugs() []plantedBug {
 			{"node/policy/rules.go", `"store.Delete": allow(&store.CopyList{}, metas`, `"store.Delete": allow(&store.CopyList{}, metas|gateways`},
 			{"storage/store/witness.go", "seen != nil && seen.Timeline != timelineID", "seen != nil && timelineID != 0 && seen.Timeline != timelineID"},
 			{"storage/chunks/open.go", "import (", `import ("fernhill.example/quarry/internal/storage/store"`},
-			{"gateway/files/change.go", "info, err := s.committer.commit(ctx, &w)", `info, err := s.committer.commit(ctx, &w)
+			{"gateway/files/change.go", "info, err := s.committer.commit(ctx, w)", `info, err := s.committer.commit(ctx, w)
 				for _, chunk := range w.body.written { if err != nil && w.uncertain { s.receiver.chunks.CleanUp(chunk) } }`},
 		}},
 		{"leases forgotten at failover", `lost its data`, []edit{
