@@ -96,6 +96,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [a meta node's room for garbage, and a lead handed back too soon](a-meta-nodes-room.md)
 - [the stall of new connections, and other convoys](the-stall-of-new-connections.md)
 - [coming back from a stall](coming-back-from-a-stall.md)
+- [the gateway's collections](the-gateways-collections.md)
 - [reused staging files](reused-staging-files.md)
 - [large records and the disk](large-records-and-the-disk.md)
 - [the stores' and the repacker's CPU](stores-and-repacker-cpu.md)

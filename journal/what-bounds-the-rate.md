@@ -38,8 +38,8 @@ At 120,000 a second the gateway took 10 cores, the meta nodes 5.1, the stores 2.
 ## Next
 
 1. Write fewer bytes: compress a whole batch, which needs extents that share a chunk. One record of 1 KiB compresses badly by itself.
-2. After the disk's stall, reads piled up in the gateway to 1.3 GB of live memory, and it stayed behind when fsyncs were quick again. Find out why.
-3. A gateway allocates 5 kB an append. At 70,000 a second, about every third second had a p99 of 45 ms and the others of 25, which fits its collections.
+2. After the disk's stall, reads piled up in the gateway to 1.3 GB of live memory, and it stayed behind when fsyncs were quick again. [They grew while they waited](coming-back-from-a-stall.md).
+3. A gateway allocates 5 kB an append. At 70,000 a second, about every third second had a p99 of 45 ms and the others of 25, which fits [its collections](the-gateways-collections.md).
 
 ## Five minutes
 
