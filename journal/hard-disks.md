@@ -39,3 +39,19 @@ On real processes the mixed cluster was quicker than nine SSDs. It has a panel o
 
 - Rebalancing spread what the SSDs had to give over all hard disks. That was under half a slab for each, so none took any. Any hard disk may now take it.
 - The first baseline ran six SSD stores under `strace` without a delay. That could only flatter the mixed cluster, whose appends avoid those stores, so it was run again without.
+
+## The backlog on capped disks
+
+In [a rehearsal](large-run.md), ten disks of 100 operations a second left repacks 7 and then 16 s overdue. A repacker allows itself one write at a time, two once it is 3 s late, and twelve at 15 s.
+**The question for 23 machines,** as only those have capped disks: does the delay stop at 15 s, and does it go if twelve writes are always allowed, or are the disks themselves full?
+
+*Both guesses were wrong, as the backlog does not grow.* The load makes all its files at the start, and they come due together. With 27,000, that wave was 33 s overdue in second 50, and gone ten seconds later.
+The rehearsal's 110 s were too few to tell. In one load of 8,000 appends a second, the repacker was exchanged after 210 s:
+
+| writes at a time | overdue by | writes to the ten disks, a second | their mean fsync |
+|---|---|--:|--:|
+| **one, two or twelve, by the delay** | 4 to 8 s | 55 | 61 ms |
+| [always twelve](twelve-writes.patch) | 1 to 3 s | 101 | 155 ms |
+
+Twelve only made the rounds smaller, and filled the disks that readers need. It was not kept.
+**Left:** the status once called four of the ten disks slow, at 68 to 143 ms. A probe that waits behind a repack's write takes over four times as long as one on an idle disk.

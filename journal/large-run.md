@@ -13,7 +13,7 @@ About 40 machines are the fewest that have two cells, with panels of their own, 
 
 The first trial raised a fifth, as the median was 32 ms: which of the commit path's timers and bounds cost latency where a round trip takes 2 ms and machines lose time to their hosts?
 
-There were three clusters, of 29, 47 and 52 machines, for 118 core-hours. [docs/scaling.md](../docs/scaling.md) has the last one's figures.
+There were three clusters, of 29, 47 and 52 machines, for 118 core-hours. [The last one's figures](#the-last-clusters-figures) are below.
 
 ## 400 stores could not be founded
 
@@ -64,6 +64,56 @@ which was below the usual median. Judged by the usual mean, they refused under 0
 unless it has no source to spare. In the next run the copying took 22 s, not 16, and p99 rose from about 95 to 114 ms. That is one run each, the hosts' load differed, and shards moved at the same time.
 
 **Left.** In that run one driver had a median of 1.2 s for three seconds after the cut, and an append of 4.7 s. Perhaps it was opening connections, one for each request that waits; that is what the first seconds of every load look like.
-A client needs 1.5 s to give up a silent gateway, which leaves little of the 2 s. Why repacking lagged on the capped disks was not traced.
+A client needs 1.5 s to give up a silent gateway, which leaves little of the 2 s. The lag on the capped disks was [the first wave of repacks](hard-disks.md#the-backlog-on-capped-disks).
 
 The runs on 42 machines were of commit c68999ac or its near neighbours. Their gateways had a lock that 634c97c5 has replaced.
+
+## The last cluster's figures
+
+There were 10 meta nodes of six cores in two cells, 20 stores of one or two cores in five racks, and six gateways, two repackers and four drivers of four cores.
+They ran with 32 shards, five replicas, TLS and otherwise the default settings. No driver is left out of any figure.
+Those builds had a lock, since replaced, that cost a busy gateway CPU and time.
+
+**The machines were virtual, and their hosts were busy.** Some lost half of their CPU time. All traffic went through tunnels on the machines' own cores, and a round trip took 3 to 4 ms.
+An append needs four round trips. On such machines even 100 appends a second had a p99 of 41 ms.
+
+The load is `archive`: files take turns to get 300 appends of about 1 KiB within 20 s. A third of them have an expiry. For 1,000 appends there are ten reads and an overwrite.
+Each run read back all that it wrote, and every byte was right.
+
+| | single appends, two runs | batches of 256 |
+|---|---|---|
+| appends a second; open files | 60,000; 200,000 | 160,000; 100,000 |
+| judged | 2 minutes, from second 40 | 100 s, from second 25 |
+| failed | none | none |
+| append p99, ms | **94, 101** | 569 |
+| CPU an append, µs | 376, 373: meta nodes 173, gateways 93, stores 88, repackers 18 | 218: 116, 35, 52 and 14 |
+| files repacked from 200 extents or more, a minute | 11,000 | 25,000 |
+| backlog | flat, 2 to 3 s overdue | flat, 31 to 36 s overdue |
+
+The median of single appends was 36 ms. In a load's first ten seconds p99 was 3 s, while the drivers opened thousands of connections.
+
+**Slow machines.** For 35 s of those two minutes, a meta node, a gateway and two stores stood still for a quarter of the time. That raised p99 from 93 to 101 ms, and from 89 to 114.
+
+### A power cut
+
+Under the 60,000 appends a second, a rack's four stores, two meta nodes and repacker lost power, together with another meta node and a gateway.
+
+| | aim | first run | second run, in which repair rests on busy stores |
+|---|---|---|---|
+| wrong answers | none | none | none |
+| the slowest append | 2 s | 1.9 s | **4.8 s** |
+| appends that got 429, of 8 and 10 million | none | **1,297** | **4,094** |
+| three copies again | | after 82 s, of which a minute is deliberate | after 92 s |
+| p99 from that minute until then | 100 ms | **463 ms** | **3.5 s**; 114 ms in the 22 s of copying |
+| no orphan, after the machines' return | 10 minutes | within 4 minutes | not checked |
+
+In the second run one driver's machine stood still for 4.2 s, just after the first minute. Another driver had an append of 4.7 s at the cut itself, for a reason not known. The other two had none over 1.6 s.
+
+### Hard disks
+
+Two clusters took 8,000 appends a second each for 110 s, at the same time and partly on the same machines. The capped disks did 100 operations a second, and a synced write took about nine.
+
+| stores | p50; p99, ms | the oldest file was overdue for its repack by |
+|---|---|---|
+| 20 SSDs | 22.9; 70 | 1 s |
+| 10 SSDs, and 10 capped disks of the class `hdd` | 23.2; 69 | **7 s in the first half, and 16 s in the second** |

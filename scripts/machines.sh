@@ -16,7 +16,7 @@
 #   machines.sh stutter DATA PERCENT SECONDS
 #       makes the machine a slow one: its nodes stand still for that share of the time, 15 ms at a go
 #   machines.sh weather                   prints the share of its busy time that this machine's host withholds
-#                                         for 5 s, and the median round trip of its connections
+#                                         for 5 s, and its connections' median round trip, delayed ACKs included
 #   machines.sh bench DIR ARGUMENTS       waits until the cluster is healthy, and runs "quarry bench"
 #   machines.sh drive DIR HOST REPORTS LOAD ...
 #       runs one driver's share of a load, and leaves HOST.json and HOST.log in the folder REPORTS.
