@@ -286,7 +286,8 @@ func (s *site) judge(suspects []suspect, strangers []aws.Credentials) {
 		}
 		for _, key := range wrong {
 			status, body := s.try(key, a)
-			refusesEach := a.route == "delete_many" && strings.Count(body, "AccessDenied") == strings.Count(a.body, "<Key>")
+			hasPrefix := slices.ContainsFunc(suspects, func(other suspect) bool { return other.Credentials == key && other.prefix != "" })
+			refusesEach := hasPrefix && a.route == "delete_many" && strings.Count(body, "AccessDenied") == strings.Count(a.body, "<Key>")
 			if status != http.StatusForbidden && !refusesEach {
 				t.Errorf("%+v with the wrong key %s: %d %s", a, key.AccessKeyID, status, body)
 			}
