@@ -1318,3 +1318,29 @@ These were found by hand, and mended:
 - Ingest answered 200 and rejected every record, if a template such as `{date}/{service}` could never reach the key's prefix. Only the text before the first brace had been judged.
 - A full bucket could be grown without end: by linking an empty file into it that then grew elsewhere, and by puts through a link from another bucket, which filled its trash. Renaming such a link within it was refused.
 - A key that only creates could not list the parts of its own upload under a public prefix.
+
+## The outside check with limited keys and quotas in the program
+
+Someone who wrote none of that code ran it once on 46916c33, with the new seed 192711, at a load of 90 to 470. **Every promise held in all eleven parts.**
+The 14 cases that replay faults which users have met were all right too. The check sets no quota, prefix or tag, and uses no mount.
+
+## The paths of a heavy load, forced on
+
+No fault test is busy enough for deletes to join batches, or for short records to be staged compressed. So the same reviewer lowered those thresholds in a copy, and ran each of these once.
+
+| on | run | result |
+|---|---|---|
+| fdba06f5, compressing from 512 bytes | the outside check for two minutes, seed 193401 | held: 23 faults, 182,956 appends saved |
+| e103b932, from 32 bytes, built with `-race` | the same, seed 194501 | 43 faults, 66,255 saved, none lost, and no race. **One promise failed:** see below |
+| a9872d8f, from 32 bytes | 150 seeds of the simulation, from 2002000 on | passed |
+| the same | `TestPromisesHoldUnderFaults` | passed |
+
+The check demands that an append whose client has left is carried out, if it came four seconds before the first fault and no 429 had been seen. Of 101 such appends 14 were not, and none of those had been acknowledged.
+They came in the last 2.5 s of that window. The cluster was overloaded though it shed nothing yet: other writes took up to 3.8 s, and some got 503.
+So they were probably still waiting when the network was split. That was not proven, and the run was not repeated.
+In a trial without faults, the same program on two cores carried out all of 1,059 such appends, but the last only 14 to 18 s after the load had ended, while kept connections waited under 2 s.
+
+One more run of `TestPromisesHoldUnderFaults`, on 5deeaa08 with the usual thresholds, failed because its four paused nodes never came back. The shell that had started it in the background had ended during the pause.
+A stopped `sleep` that was started in the same way vanished too.
+
+`TestUsageIsARecountAndAFullBucketNeverGrows` failed at its 209th case on fdba06f5: a put could grow a full bucket's trash through a link. Commit cc36cc06 mends that, and 30,000 cases then passed.

@@ -1320,3 +1320,17 @@ The allowance is a little wider than its reason. Like any fault it excuses delay
 
 `TestACopyThatVouchedForAKeptOneIsKeptInItsTurn/compared` failed on 909e9600, because the copy that it meant to forge again was gone. A gateway's rescue, which comes every ten seconds during a drain,
 had met the slab while a store was down, and rightly moved the file out. The script now loses rescues' questions until its last forgery, so that the story always takes place. Its steps and checks are the same.
+
+## A second reading of the changes from 34f6e228 to a9872d8f
+
+| changed | as strict as before? |
+|---|---|
+| The story of a vouching copy, above | Yes. With `LastUnconfirmed` left unset in `releaseCopy`, both of its cases still fail with lost bytes |
+| The checkers `lines kept` and `lines once`, split up for mounts and backups | Yes: the same demands and the same counts |
+| `TestPromisesHoldUnderFaults`; the simulation's last checks; the tests of upgrades and of a following backup | Stricter. They keep their faults, seeds and limits, and judge more |
+| The planted bugs of the trash's gate and of the cleanup after an unknown commit | Yes. Their patterns follow the code. The first now opens the gate for quotas too |
+| The slow link of the repacker's tests | Yes. It has only moved |
+| The catalog's rows | Yes. They also draw compressed chunks now, and decode the rows of both versions |
+| S3's `TestEachKeyCanDoWhatItMayAndNothingElse` | **It was not:** any wrong key could get 200 for a batch delete, with each name refused. Now only one with a prefix may |
+| That test of the HTTP API | Yes. It accepts 400 only from two new requests. Its put through `..` now also sets a TTL |
+| Comparisons of a bucket's settings; refusals of S3's tags | Yes. They leave out only the new usage, and what is now supported |
