@@ -44,7 +44,7 @@ A review found two faults in the way through the page cache, and showed both on 
 
 - The kernel lets go of the file's lock between the write and its fsync. A rename or a truncation took it there, and waited 30 s for that fsync. Now nobody waits for such a call, as it has not returned.
 - The cache kept the bytes where the kernel took the file to end, and `sendfile` gave them in place of another host's. Now the fsync drops the cache.
-  While the call lasts they are still there. Dropping them with each piece would wait for a page that the writer has locked.
+  While the call lasts they are still there. Dropping them with each piece would wait for a page that the writer has locked. That stays open, as `synced-append-misleads-sendfile`.
 
 ## A name that keeps changing
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"fernhill.example/quarry/test/knownbug"
 )
 
 // These changes take the kernel's lock between a write and its fsync. If each waited for that fsync, the test would time out.
@@ -44,4 +46,33 @@ func TestASyncedAppendLeavesNoBytesInThePlaceOfAnotherHosts(t *testing.T) {
 	_, err := unix.Sendfile(int(local.open("copy", os.O_WRONLY|os.O_CREATE).Fd()), int(reader.Fd()), nil, length)
 	check(t, err)
 	local.want("cat copy", theirs)
+}
+
+// The cache is wrong from when the kernel lengthens the file until the call's fsync. So sendfile waits at the end for that moment.
+func TestSendfileFindsAnotherHostsBytesDuringASyncedAppend(t *testing.T) {
+	knownbug.Open(t, "synced-append-misleads-sendfile")
+	const length, rounds = 64 << 10, 50
+	cluster := shared.Get(t)
+	h, local := mount(t, cluster), host{t: t, dir: t.TempDir()}
+	copied, found := local.open("copy", os.O_RDWR|os.O_CREATE), []byte{0}
+	for round := range rounds {
+		name := strconv.Itoa(round)
+		log, reader := h.open(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_SYNC), h.open(name, os.O_RDONLY)
+		cluster.File(t, t.Name()+"/"+name).Append([]byte(strings.Repeat("b", length)))
+		written := make(chan error, 1)
+		go func() {
+			_, err := log.WriteString(strings.Repeat("a", 16*length))
+			written <- err
+		}()
+		for done := false; !done; {
+			returned := len(written) > 0
+			sent, err := unix.Sendfile(int(copied.Fd()), int(reader.Fd()), nil, 1)
+			check(t, err)
+			done = sent > 0 || returned
+		}
+		check(t, <-written)
+		if _, err := copied.ReadAt(found, int64(round)); err != nil || found[0] != 'b' {
+			t.Fatalf("in round %d, sendfile finds %q where the other host has written b: %v", round, found, err)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/test/knownbug"
 )
 
 const (
@@ -146,6 +147,19 @@ func TestASurgeIsShedQuicklyAndLeavesNoQueue(t *testing.T) {
 	}
 	if after := m.between(2*warmUp+time.Second, time.Hour, ""); after.refused > 0 || after.slowest > 10*time.Millisecond {
 		t.Errorf("a second after it: %+v", after)
+	}
+}
+
+func TestASurgeIsShedThoughTheGatewayWasSaturatedBefore(t *testing.T) {
+	knownbug.Open(t, "saturated-gateway-sheds-no-surge")
+	const rate = int(time.Second/serveCost) * 97 / 100
+	m := runModel(t, func(m *model) {
+		m.offer("busy", slices.Concat(steady(rate, 4), steady(2*rate, 1), steady(rate, 2))...)
+		m.sleep(warmUp)
+		m.compute(600 * time.Millisecond) // All connections are still busy when the surge begins.
+	})
+	if after := m.between(4*time.Second, 7*time.Second, ""); after.refused == 0 {
+		t.Errorf("since the surge began: %+v", after)
 	}
 }
 
