@@ -53,9 +53,10 @@ func (a *app) keyCreateCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				warnOfBucketInPrefix(cmd, key.Scope)
 				return a.print(cmd, key, func(w io.Writer) {
 					fmt.Fprintf(w, "id\t%s\nright\t%s\nbuckets\t%s\n", key.ID, key.Right, formatBuckets(key.Buckets))
-					fmt.Fprintf(w, "prefix\t%s\nexpires\t%s\n", formatKeyPrefix(key.Prefix), formatKeyExpiry(key.Expires))
+					fmt.Fprintf(w, "prefix\t%s\nreaches\t%s\nexpires\t%s\n", formatKeyPrefix(key.Prefix), formatKeyReach(key.Scope), formatKeyExpiry(key.Expires))
 					fmt.Fprintf(w, "token\t%s\nS3 access key\t%s\nS3 secret key\t%s\n", key.Token, key.ID, key.Secret)
 				})
 			})

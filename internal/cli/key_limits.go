@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 	"fernhill.example/quarry/internal/base/input"
 )
 
-// keyLimitFlags say where in its buckets a new key works, and until when.
+// keyLimitFlags say where in its buckets a new key works, and until when. They bound the harm of a key that leaks.
+// They are off by default, as only its maker knows what a key needs: set them for one that you hand out (journal/limited-keys.md).
 type keyLimitFlags struct{ prefix, life, until string }
 
 func (f *keyLimitFlags) register(cmd *cobra.Command) {
@@ -56,4 +58,20 @@ func formatKeyPrefix(prefix string) string {
 		return "(none)"
 	}
 	return printableName(prefix)
+}
+
+func formatKeyReach(scope client.Scope) string {
+	within := "/" + printableName(scope.Prefix) + "*"
+	if len(scope.Buckets) == 0 {
+		return "BUCKET" + within + ", in every bucket"
+	}
+	return strings.Join(scope.Buckets, within+", ") + within
+}
+
+// warnOfBucketInPrefix refuses nothing, because a folder may be named like its bucket.
+func warnOfBucketInPrefix(cmd *cobra.Command, scope client.Scope) {
+	if bucket, _, found := strings.Cut(scope.Prefix, "/"); found && slices.Contains(scope.Buckets, bucket) {
+		warnf(cmd, "the prefix comes after the bucket, so this key reaches the names that begin with %q. If you meant %q, revoke it, and leave %q out of --prefix",
+			bucket+"/"+scope.Prefix, scope.Prefix, bucket+"/")
+	}
 }
