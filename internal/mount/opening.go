@@ -2,10 +2,7 @@ package mount
 
 import (
 	"io"
-	"maps"
-	"sync"
 	"syscall"
-	"time"
 
 	"fernhill.example/quarry/client"
 )
@@ -21,7 +18,7 @@ type opening struct {
 	content []byte
 }
 
-// look takes a guess at the file's size.
+// look asks what a name leads to. If the file was small when last seen, a reader gets its content in the same request.
 func (m *Mount) look(key string, size int64, flags uint32) (found opening, err error) {
 	found.key = key
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || size > keptBytes {
@@ -38,52 +35,4 @@ func (m *Mount) look(key string, size int64, flags uint32) (found opening, err e
 		found.content = content
 	}
 	return found, nil
-}
-
-// secondTries has the threads whose open has met a name that was out of date. The kernel then looks the name up and opens
-// again, but only once. So that open gets what its lookup has found, even if the name has passed on meanwhile.
-type secondTries struct {
-	mu       sync.Mutex
-	byThread map[uint32]secondTry
-}
-
-// secondTryTime is when one is forgotten that has come to no open, as its name was gone.
-const secondTryTime = time.Minute
-
-type secondTry struct {
-	flags uint32
-	found opening
-	noted time.Time
-}
-
-func (s *secondTries) expect(thread uint32, try secondTry) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.byThread == nil {
-		s.byThread = map[uint32]secondTry{}
-	}
-	maps.DeleteFunc(s.byThread, func(_ uint32, old secondTry) bool { return time.Since(old.noted) > secondTryTime })
-	if try.noted = time.Now(); thread != 0 {
-		s.byThread[thread] = try
-	}
-}
-
-// haveFound reports whether the kernel must not keep a file's name, as an open that had no lookup of its own could then pass for a second try.
-func (s *secondTries) haveFound(id string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, try := range s.byThread {
-		if try.found.info.FileID == id {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *secondTries) take(thread uint32) (secondTry, bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	try, expected := s.byThread[thread]
-	delete(s.byThread, thread)
-	return try, expected
 }

@@ -1,52 +1,22 @@
 package mount
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"fernhill.example/quarry/client"
 )
 
 const (
-	// atEnd is the offset of an append. The kernel's own is stale as soon as another host appends.
-	atEnd = math.MaxInt64
-
 	// A writer waits once a file has this much that is not yet on its way.
 	queuedBytes, queuedRuns = 32 << 20, 128
 	// gatherWait is how long a run waits for more after a long piece.
 	gatherWait = 200 * time.Millisecond
-	// A call that appends more than wholeBytes is sent in parts, which end with lines.
-	wholeBytes = 16 << 20
-	// watchInterval is the time between two looks at a call that may go on.
-	watchInterval = time.Millisecond
 )
-
-// appendMarker goes by each write's flags, as fcntl can set O_APPEND at any time.
-type appendMarker struct{ fuse.RawFileSystem }
-
-func markAppend(in *fuse.WriteIn) *fuse.WriteIn {
-	if in.Flags&syscall.O_APPEND != 0 {
-		in.Offset = atEnd
-	}
-	return in
-}
-
-func (a appendMarker) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	return a.RawFileSystem.Write(cancel, markAppend(in), data)
-}
-
-func (a appendMarker) Writev(cancel <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
-	return a.RawFileSystem.Writev(cancel, markAppend(in), data)
-}
 
 // run is adjacent writes, which take one request.
 type run struct {
@@ -155,27 +125,6 @@ func (q *writeQueue) release(length int64) {
 	q.file.m.unsent.Release(length - repaid)
 }
 
-func (q *writeQueue) endCall() { q.ready, q.waited = q.taken, 0 }
-
-// boundCall takes the bytes that are not ready. If their call is not known, they may be of many, and none of those may be cut.
-func (q *writeQueue) boundCall(held []byte) {
-	if len(held) <= wholeBytes {
-		return
-	}
-	if lines := bytes.LastIndexByte(held, '\n') + 1; lines > 0 && q.call != (call{}) {
-		q.ready, q.waited = q.ready+int64(lines), 0
-	} else {
-		q.endCall()
-	}
-}
-
-// inCall reports whether the next piece may belong to the last one's call.
-func (q *writeQueue) inCall() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.ready < q.taken
-}
-
 func (q *writeQueue) full() bool { return q.taken-q.sent >= queuedBytes || len(q.runs) >= queuedRuns }
 
 // settle waits until the writes taken so far are durable or have failed, and returns how many bytes those are.
@@ -194,13 +143,6 @@ func (q *writeQueue) settle() int64 {
 	return taken
 }
 
-// noteNoCall is for one who knows that no call is under way.
-func (q *writeQueue) noteNoCall() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.endCall()
-}
-
 // settleFor is settle for a thread, whose own last call is therefore over.
 func (q *writeQueue) settleFor(thread uint32) {
 	q.mu.Lock()
@@ -209,17 +151,6 @@ func (q *writeQueue) settleFor(thread uint32) {
 	}
 	q.mu.Unlock()
 	q.settle()
-}
-
-// patience is how long the rest of the call is waited for.
-func (q *writeQueue) patience() time.Duration {
-	switch {
-	case q.call != call{}:
-		return stallWait
-	case q.awaited > q.sent:
-		return awaitedWait
-	}
-	return lineWait
 }
 
 // awaitChange returns how long it has waited. A pause of the mount does not count, as no writer could go on meanwhile.
@@ -232,18 +163,6 @@ func (q *writeQueue) awaitChange(limit time.Duration) time.Duration {
 	}).Stop()
 	q.changed.Wait()
 	return min(time.Since(began), limit)
-}
-
-// watch looks once whether a call has returned.
-func (q *writeQueue) watch(c call) {
-	present := q.file.m.threads.presentCall(c.thread)
-	present.endsInFsync = c.endsInFsync
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.watching = false; present != c && q.call == c {
-		q.endCall()
-		q.changed.Broadcast()
-	}
 }
 
 // nextRun takes from the queue what is ready of its first run, as soon as there is any.

@@ -132,8 +132,8 @@ func (o *overload) judge(now time.Duration, keys int) {
 	}
 }
 
-// carryOver settles what came before a sample without a queue. That sample does not end a backlog, which waits
-// outside once the clients' connections are full. But clients that send no more than usual have none, so it is then forgotten.
+// carryOver updates overdue at a sample without a queue. Such a sample does not prove that a backlog has ended, because
+// that waits in the clients once their connections are full. While they send no more than usual they have none, so overdue fades.
 func (o *overload) carryOver() {
 	const keptShare = 0.9
 	usual := o.calm.usual()

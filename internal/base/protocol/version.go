@@ -22,11 +22,17 @@ const (
 	Oldest = First
 )
 
-// ObjectTags lets files have S3's tags.
-const ObjectTags = Trash
-
-// CompressedRows lets appends be rows of one command although they are compressed differently.
-const CompressedRows = Trash
+// Other features have come with the version Trash. Each is asked for by its own name.
+const (
+	// LimitedKeys lets a key have a prefix, an expiry, or the right to create.
+	LimitedKeys = Trash
+	// Quotas has shards count what each bucket has, and refuse to add to one that is full.
+	Quotas = Trash
+	// ObjectTags lets files have S3's tags.
+	ObjectTags = Trash
+	// CompressedRows lets appends be rows of one command although they are compressed differently.
+	CompressedRows = Trash
+)
 
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.
 var raisingTheFormat = []uint32{Trash}

@@ -37,7 +37,7 @@ type pacer struct {
 	inFlight atomic.Int64
 	// crowd is about the most that were in flight since crowdSince, and lastCrowd in the paceMemory before.
 	crowd, lastCrowd atomic.Int64
-	// crowdedUntil is a duration.
+	// crowdedUntil is the Runtime.Elapsed until which the load counts as crowdedLoad or more.
 	crowdedUntil atomic.Int64
 
 	// The rest belongs to the batcher that calls pace.

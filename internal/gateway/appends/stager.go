@@ -157,7 +157,8 @@ type request struct {
 	unanswered          atomic.Int32
 	done                task.Signal
 	gate                Gate
-	// leastNotice is the first that may date its notes. With a gate, it is that of the batch with which it could not commit.
+	// leastNotice is the earliest notice whose check of the time may stamp these writes, if they leave as notes.
+	// If the gate has held them back, it is that of the batch which stored their bytes.
 	leastNotice meta.Notice
 	// single spares most requests a slice of their own.
 	single [1]planned

@@ -29,7 +29,8 @@ func (s *Service) compressIfHeavy(w *write) {
 	now := s.rt.Elapsed()
 	// Before CompressedRows, each short record would be a command of its own.
 	pays := paysUnder(s.allRecords.add(now, length), length) && s.meta.Roster().Allows(protocol.CompressedRows)
-	if length >= longRecordBytes && s.longRecords.add(now, length) > heavyBytes || pays {
+	paysAsLong := length >= longRecordBytes && s.longRecords.add(now, length) > heavyBytes
+	if pays || paysAsLong {
 		w.body.compress()
 	}
 }

@@ -162,7 +162,7 @@ func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalo
 }
 
 // scan visits the pages of a layout. If its read has found a version and then waited, that version stands, as long as the file has its bytes.
-// Or a read of a busy log's end would grow while it waits, and so make the next wait longer still (journal/coming-back-from-a-stall.md).
+// Otherwise a read of a busy log's end would grow while it waits, and so make the next wait longer still (journal/coming-back-from-a-stall.md).
 func (f *finder) scan(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, found *catalog.Answer, visit func(*catalog.Answer) error) error {
 	if found == nil || fileQuery.Detail || fileQuery.Period != nil {
 		return f.meta.Scan(ctx, shard, fileQuery, visit)

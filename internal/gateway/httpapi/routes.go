@@ -77,7 +77,7 @@ var routes = map[string][]route{
 	"/v1/buckets/": {
 		{"create_bucket", "PUT", "", nil, runsTheBucket, (*exchange).putBucket},
 		{"get_bucket", "GET", "", nil, runsTheBucket, (*exchange).getBucket},
-		{"head_bucket", "HEAD", "", nil, usesTheBucket, (*exchange).headBucket},
+		{"head_bucket", "HEAD", "", nil, (*keyring.Key).AllowAnything, (*exchange).headBucket},
 	},
 	"/v1/status":        {{"status", "GET", "", nil, runsTheCluster, (*exchange).status}},
 	"/v1/fsck":          {{"fsck", "POST", "", []string{"after"}, runsTheCluster, whileAwaited((*exchange).fsck)}},
@@ -147,10 +147,6 @@ func readsTheFile(caller *keyring.Key, name string) error {
 
 func appendsSomewhere(caller *keyring.Key, _ string) error {
 	return caller.AllowSomewhere(keyring.Append)
-}
-
-func usesTheBucket(caller *keyring.Key, name string) error {
-	return caller.AllowAnything(name)
 }
 
 func runsTheBucket(caller *keyring.Key, name string) error { return caller.Allow(keyring.Admin, name) }

@@ -40,7 +40,7 @@ type heardUsage struct {
 	at time.Duration
 }
 
-// enter returns how long a term has lasted.
+// enter drops the reports of any other term, and returns how long this one has lasted.
 func (r *usageReports) enter(term uint64, now time.Duration) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -85,7 +85,7 @@ func (r *usageReports) sum(shards int, now time.Duration) (totals map[string]*ca
 	return r.totals, r.whole
 }
 
-// leadsRootFor returns the error that names the root group's leader, if that is another node.
+// leadsRootFor returns how long this node has led the root group. If another node leads it, the error names that one.
 func (s *Server) leadsRootFor() (time.Duration, error) {
 	view, err := s.host.Peek(roster.RootGroup)
 	if err != nil {
