@@ -65,5 +65,23 @@ The first second of a run has a p99 of 0.7 to 1 s, from [new connections](the-st
 
 ## The host
 
-On each of four fresh machines the host withheld 3 to 11 cores at first, and fewer after one to four minutes. Touching 40 GB of memory beforehand did not prevent that.
+On four of seven fresh machines the host withheld 3 to 11 cores at first, and fewer after one to four minutes. Touching 40 GB of memory beforehand did not prevent that.
 No run of 60,000 a second or more kept its p99 while it lacked three cores. Read `steal` in `/proc/stat` beside a run.
+
+## Five minutes
+
+These runs had no `--quick`, and had [the gateway's rarer collections](the-gateways-collections.md). All but the first were of a9872d8f. The last release was not run beside them.
+
+| machine | appends a second | p50, p99, ms | verdict |
+|---|---|---|---|
+| first | 70,000 | 17, 138 | missed only by the p99. A quick run of 70 s at 60,000 before it had 18, 98 |
+| second, after a minute at 50,000 | 70,000 | | stopped at 160 s, after three stretches of ten seconds with a p99 over 100 ms, the first aside |
+| | 60,000 | 15, 105 | missed only by the p99 |
+| | 60,000 | | stopped at 180 s, after four such stretches |
+| third | 50,000 | 14, 34 | settled |
+| | 60,000 | 15, 38 | settled |
+
+No host withheld as much as a core on average. On the first, a bystander's fsyncs took 15 to 73 ms for up to six seconds in every 36, and those seconds had a p99 of 100 to 350 ms. Most others had 25 to 30.
+The second's bad stretches came about as often. That is the period at which Linux writes dirty pages back, so it is probably the host emptying its cache. The third had one stall in each run, with an fsync of 160 to 170 ms.
+
+Next: find why an fsync of 40 ms costs an append 200, beginning with the three staging lanes and the hedge at 40 ms; compress from a lower load on while the stores are slow; and try 70,000 on a disk like the third.

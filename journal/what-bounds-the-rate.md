@@ -43,8 +43,20 @@ At 120,000 a second the gateway took 10 cores, the meta nodes 5.1, the stores 2.
 
 ## Five minutes
 
-[The performance page](../docs/performance.md#settled-appends-a-second) has the runs. Those of five minutes, and those at 5,000 a second, were of 4455ed40. The pairs at 50,000, the kill, the production shape at 35,000 and ingest were of 3cfb18c7.
-The plan was to begin at 60,000 and go down by 10,000 after a failure. The first run failed while the host withheld four cores, so 60,000 has not been tried on a quiet host. Its p99 by ten seconds went from 36 ms to 2 s at second 30,
+| | 50,000 a second, three runs | 60,000, one run |
+|---|---|---|
+| verdict | all settled | **not settled** |
+| append p50, ms | 13.9, 14.2, 15.0 | |
+| append p99, ms | 36, 29, 32 | **10,289** |
+| the slowest append, ms | **1,139**, 83, 75 | |
+| a read's first byte, p99, ms | 20, 17, 18 | **11,403** |
+| failed requests | none | **4.9 %** |
+| server CPU an append, repacking included, µs | 257, 261, 269 | 288 |
+| peak memory of all nodes, GB | 5.1, 4.9, 5.0 | 6.1 |
+| core-seconds that the host withheld | 9, 25, 74 | 1,366 |
+
+The runs of five minutes, and those at 5,000 a second, were of 4455ed40. The pairs at 50,000, the kill, the production shape at 35,000 and ingest were of 3cfb18c7.
+The plan was to begin at 60,000 and go down by 10,000 after a failure. The first run failed while the host withheld four cores, so 60,000 was tried on a quiet host [only later](minutes-of-appends.md#five-minutes). Its p99 by ten seconds went from 36 ms to 2 s at second 30,
 stood at 10 s from second 80 to 170, and was 64 ms at second 200. No answer was wrong.
 
 At 50,000, an append cost 185 µs over 45 s and 261 over five minutes: the meta nodes 110, the gateway 88, the stores 41 and the repacker 22. [Commit b6c3093](earlier-figures.md#appends-a-second), which had no panels,
