@@ -1344,3 +1344,14 @@ One more run of `TestPromisesHoldUnderFaults`, on 5deeaa08 with the usual thresh
 A stopped `sleep` that was started in the same way vanished too.
 
 `TestUsageIsARecountAndAFullBucketNeverGrows` failed at its 209th case on fdba06f5: a put could grow a full bucket's trash through a link. Commit cc36cc06 mends that, and 30,000 cases then passed.
+
+## The outside check on 9bb0ce35
+
+Someone who wrote none of the code ran it once, with the new seed 203707, on sixteen cores beside other work, at a load of about 55. **Every promise held in all eleven parts.**
+The check sets no trash, quota, prefix or tag, and uses no mount. The thresholds were the usual ones, so this run does not settle the failure on e103b932 above.
+
+| parts | faults | appends saved | result |
+|---|--:|--:|---|
+| three replicas, five replicas, long faults, disks in turn | 244 | 5,538,172 | none lost, and no file unreadable |
+| six with old meta nodes | | 237,695 | each stopped until the right folders were back, and lost nothing |
+| three stores emptied at once, which is beyond the fault model | | 69,062 | 162 files unreadable, and both the status and `fsck` showed harm |
