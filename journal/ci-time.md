@@ -23,3 +23,4 @@ The first whole run shared its 32 cores with other work, and got about a third o
 failed for that. So the race detector and the floods now run alone, and a run takes 23 minutes. The longest stages are the fault tests (8 minutes) and the race detector (8).
 
 With the mount, the trash, cells and the package, a run of 82c908ce passed in 25 minutes. The outside check shared the machine for the first six.
+With quotas, limited keys, and mounts in the main fault run, one of f4d3a4d9 passed in 24 minutes.

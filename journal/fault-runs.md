@@ -1355,3 +1355,8 @@ The check sets no trash, quota, prefix or tag, and uses no mount. The thresholds
 | three replicas, five replicas, long faults, disks in turn | 244 | 5,538,172 | none lost, and no file unreadable |
 | six with old meta nodes | | 237,695 | each stopped until the right folders were back, and lost nothing |
 | three stores emptied at once, which is beyond the fault model | | 69,062 | 162 files unreadable, and both the status and `fsck` showed harm |
+
+## New seeds, and repeats under load
+
+On 18c3dba3, eight of the simulation's tests each passed 96 new seeds: 16 from each thousand of 8,101,000 to 8,106,000. `TestWrongMetadata`, `TestLastMoment` and `TestGivenUpHistory` had only their fixed ones.
+After [the failure of a full store's restart](bugs/full-node-cannot-finish-its-mark.md), all of `test/faults` ran four times at a load of 170 to 320, on commits from c02210e1 to 3d0cfe3b, and passed.

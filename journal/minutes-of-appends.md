@@ -85,3 +85,20 @@ No host withheld as much as a core on average. On the first, a bystander's fsync
 The second's bad stretches came about as often. That is the period at which Linux writes dirty pages back, so it is probably the host emptying its cache. The third had one stall in each run, with an fsync of 160 to 170 ms.
 
 Next: find why an fsync of 40 ms costs an append 200, beginning with the three staging lanes and the hedge at 40 ms; compress from a lower load on while the stores are slow; and try 70,000 on a disk like the third.
+
+## Fifteen minutes
+
+**Neither run settled.** They were of 9bb0ce35, with `DRIVER_CORES=8`, on one more machine of 32 cores, and missed only by the p99 of appends. No request failed, the backlog was flat, and all bytes were read back right.
+
+| appends a second | 60,000 | 50,000 |
+|---|--:|--:|
+| p50, p99 and the slowest, ms | 12.5, **1,188**, 2,621 | 11.1, **57**, 1,319 |
+| of 90 stretches of ten seconds, those with a p99 of at most 50 ms | 69 | 72 |
+| those with over 200 ms | 11 | 6 |
+| of these, those in which a bystander's fsync took 140 to 344 ms | 9 | 5 |
+| a bystander's fsync: p50, p99, ms | 0.8, 19 | 0.8, 9 |
+| µs an append | 216 | 230 |
+| memory of all nodes in the second quarter; in the last, GB | 5.5; 6.4 | 5.2; 5.8 |
+
+Each of the other three bad stretches directly followed such a stall. The cluster came back by itself every time, at worst after 50 s in which the disk stalled again and again.
+Memory was still rising at the end. Receipts begin to expire only after twelve minutes, but no longer run of this code shows that it levels off.
