@@ -395,3 +395,66 @@ One that found no change in 200,000 files checked 49,000 to 66,000 a second.
 `scripts/backup-bench.sh follow` ran twice, for 55 s of 50,000 appends a second to 100,000 files, with `UP_FLAGS='--meta 5 --replicas 5 --shards 64 --gateways 4'`. The longest lag was 42 and 57 s.
 The backup sent 0.20 bytes for each byte of text that it read, of which its indexes were 0.006. **That load is not settled,** and the backup makes it worse: the appends' p99 was 102 ms
 in one run of 40 s without it, and 334 and 864 ms with it, when 0.14 and 0.21 % of them failed.
+
+## Shortly before 9bb0ce35
+
+Runs of 9bb0ce35 replaced these figures. They were made on other machines, so a difference may show the machine as much as the code.
+Batches, the production shape's median, the medians and CPU at 50,000 a second, restores into a folder and searches of 20 GB came out worse in the new runs. The cause was not looked for.
+
+### Appends
+
+The runs at 5,000 a second were of 4455ed40, and those at 50,000 of 3cfb18c7.
+
+| appends a second | | 01c5657 | then | aim |
+|---|---|---|---|---|
+| 5,000 ¹ | p50, ms | 10.7, 9.4, 10.0 | 6.4, 7.2 | 55 %: **missed** |
+| | p99, ms | 19, 14, 15 | 10, 11 | |
+| | server CPU an append, µs | 1,224, 1,010, 1,105 | 796, 913 | 55 %: **missed** |
+| 5,000, production shape ¹ | p50, ms | 26.9, 25.9, 26.8 | 9.3, 12.2 | 8 ms: **missed** |
+| | p99, ms | 43, 39, 41 | 17, 20 | |
+| | server CPU an append, µs | 1,687, 1,542, 1,649 | **1,832, 1,724** | |
+| 50,000 | p50, ms | 938 ², 18.9, 17.9 | 14.0, 12.7, 12.9 | half: **missed** |
+| | p99, ms | 8,225 ², 40, 37 | 27, 24, 24 | |
+| | server CPU an append, µs | 313 ², 252, 246 | 195, 184, 185 | half: **missed** |
+
+¹ The output of a third run of the newer code was lost. ² The host withheld five cores from this run, and 15 % of its appends failed.
+
+| `scripts/bench.sh appends --quick`, once each | aim | p50, ms | p99, ms |
+|---|---|---|---|
+| `--rate 35000 --duration 60s`, in the production shape with `DRIVER_CORES=6` | 80,000, settled | 23 | **55** |
+| `--rate 150000 --batch 256 --duration 20s` | 300,000, with a p99 of 50 ms | 30 | **244** |
+| `--rate 15000 --size long --pulse 1s --connections 1000 --duration 50s`, which is 150 MB/s in bursts | settled | 24 | **156** |
+
+Of two surges of 10 s, from 72,000 and 62,000 a second, 138 and 188 % of the rate got through. Their 429s had a p99 of 76 and 406 ms, and all was normal after 1 s.
+
+### Ingest
+
+In one run of 25 s, a million NDJSON records a second had a median of 20 ms and a p99 of 41, at 31 MB a CPU second. None failed. [The other protocols](ingest-speed.md#the-pace-and-all-protocols-on-32-cores) had a p99 of 56 to 108 ms at 500,000.
+
+### Backups
+
+`scripts/backup-bench.sh large`, `small` and `follow`, on 32 cores of an AMD EPYC with one disk for the clusters and the backup. Each range is that of three runs.
+
+| | one file of 2 GiB, MB/s | 200,000 files of 1 KiB, files a second |
+|---|---|---|
+| `quarry put` | 381 to 541 | |
+| the first backup | 584 to 840 | 18,000 to 23,000 |
+| verifying | 2,400 to 3,400 | 86,000 to 123,000 |
+| a restore into a new cluster | 228 to 381 | 44,000 to 60,000 |
+| a restore into a folder, with an fsync for each file | 242 to 403 | 7,500 (two runs; the third was stopped) |
+
+The large restore ran at 42, 57 and 100 % of its put's speed, on a disk that had just taken 8 GiB. With all data in memory, on three cores, it ran at 82 and 87 %.
+
+The table predates [the change feed](change-feed.md#speed). With it, a backup that finds no change in 200,000 files takes 0.7 s on three busy cores.
+
+### Searches
+
+These figures are for one gateway and 20 GB of repacked logs, with the stores' folders in memory. The cluster had 22 virtual cores of an AMD EPYC, and so had `rg -z`, on the same text in `.zst` files.
+Each is the median of three runs, with their range.
+
+| pattern | Quarry, GB/s | `rg -z`, GB/s |
+|---|---|---|
+| a rare literal | 7.8 (7.6 to 7.9); the aim is 8 | 5.8 (5.0 to 6.3) |
+| `(?i)error\|timeout` | 4.7 (4.6 to 4.7) | 3.7 (3.1 to 4.1) |
+
+Beside 25,000 appends a second, for 15 s on a real disk, searches ran at 1.0 GB/s and the appends had a p99 of 29 to 43 ms.
