@@ -102,3 +102,15 @@ Next: find why an fsync of 40 ms costs an append 200, beginning with the three s
 
 Each of the other three bad stretches directly followed such a stall. The cluster came back by itself every time, at worst after 50 s in which the disk stalled again and again.
 Memory was still rising at the end. Receipts begin to expire only after twelve minutes, but no longer run of this code shows that it levels off.
+
+## Batches
+
+One run of `--rate 150000 --batch 256 --duration 20s` had a p99 of 1,483 ms, where an earlier build had had 244 on another machine. *Wrong guess:* that compressing short records had made it worse.
+Run alternately on one machine, both builds fell behind, and the present one cost less. Every run had an fsync of 57 to 177 ms.
+
+| | 34f6e228 | 993f5b22 |
+|---|---|---|
+| p50, ms | 2,245, 117, 50 | 120, 54, 31 |
+| p99, ms | 3,916, 2,966, 3,408 | 3,867, 3,277, 373 |
+| refused, of three million | 627,712, 41,472, 208,128 | 228,608, 36,352, 0 |
+| µs an append | 276, 158, 167 | 118, 116, 109 |
