@@ -102,3 +102,8 @@ d166aaf3, with 22 cores for the cluster, 40 files of 500 MB and the stores in me
 | 680912a6, 25,000 appends a second for 15 s beside searches: p50; p99 in ms | 18.8, 15.8, 15.2; 43, 30, 29 |
 
 The rare literal misses 8 GB/s by 2 %. It keeps 19 of the 22 cores busy, so only less CPU for each byte would help. The run beside appends is too short to show that the backlog stays flat.
+
+## Half a character
+
+`TestLinesAgreeWithRegexp` once drew `^\x{d800}` and a line that began with U+FFFD. Package regexp matches that, as it writes the surrogate into its literal prefix as U+FFFD, and the DFA does not.
+Both engines serve searches, so a pattern with a surrogate in a literal is now refused. The test is unchanged.

@@ -5,10 +5,13 @@ package match
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"regexp"
 	"regexp/syntax"
+	"slices"
+	"unicode/utf16"
 )
 
 // These bound the work for each byte of text.
@@ -37,6 +40,9 @@ func Compile(pattern string) (*Pattern, error) {
 	if instructions(parsed) > maxInstructions {
 		return nil, fmt.Errorf("a pattern has at most %d parts once its repetitions are written out", maxInstructions)
 	}
+	if needsSurrogate(parsed) {
+		return nil, errors.New(`\x{d800} to \x{dfff} are halves of a character, which no UTF-8 text has: write the whole one, such as \x{1f600}`)
+	}
 	p, simplified := &Pattern{}, parsed.Simplify()
 	if r := requiredBy(simplified); r.filters() {
 		p.required = r
@@ -60,6 +66,11 @@ func instructions(re *syntax.Regexp) (count int) {
 		count += instructions(sub)
 	}
 	return 1 + count*max(1, re.Min, re.Max)
+}
+
+// needsSurrogate reports whether a literal has one. Package regexp takes it for U+FFFD in some places, and for nothing in others.
+func needsSurrogate(re *syntax.Regexp) bool {
+	return re.Op == syntax.OpLiteral && slices.ContainsFunc(re.Rune, utf16.IsSurrogate) || slices.ContainsFunc(re.Sub, needsSurrogate)
 }
 
 // Line is a line of a text.

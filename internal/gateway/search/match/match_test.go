@@ -67,6 +67,14 @@ func TestLinesAgreeWithRegexp(t *testing.T) {
 	})
 }
 
+func TestHalfACharacterIsRefused(t *testing.T) {
+	for pattern, refused := range map[string]bool{`^\x{d800}`: true, `(a\x{d83d}\x{de00})+`: true, `^[\x{dfff}]`: true, `[^a]\x{1f600}`: false} {
+		if _, err := Compile(pattern); (err != nil) != refused {
+			t.Errorf("%q gives %v", pattern, err)
+		}
+	}
+}
+
 func TestUsualPatternsHaveFilters(t *testing.T) {
 	for pattern, want := range map[string]string{
 		`needle`:                "exact needle",
