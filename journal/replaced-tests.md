@@ -1334,3 +1334,12 @@ had met the slab while a store was down, and rightly moved the file out. The scr
 | S3's `TestEachKeyCanDoWhatItMayAndNothingElse` | **It was not:** any wrong key could get 200 for a batch delete, with each name refused. Now only one with a prefix may |
 | That test of the HTTP API | Yes. It accepts 400 only from two new requests. Its put through `..` now also sets a TTL |
 | Comparisons of a bucket's settings; refusals of S3's tags | Yes. They leave out only the new usage, and what is now supported |
+
+## A playlist can come before its newest segment
+
+`TestALiveRecordingPlaysAndSeeksFromAnotherOriginWhileItIsRepacked` failed on b65d3a67 at a load of about 200. The video played to its end, but the player had reported one `fragLoadError`. The test did not keep its status, so **the cause is inferred.**
+ffmpeg sends a segment and then the playlist on two connections, and waits for neither. Quarry promises an order only among the writes to one name. By hand, a reader that polled the playlist
+got 404 for the last listed segment in two recordings of six, and 200 afterwards.
+
+So the test demanded more than is promised. It now accepts a 404 that is not fatal, for a segment from the eleventh on that the player has never had. Any other status or failure still fails it, now with its details.
+It also demands that all twenty segments exist at the end.
