@@ -1343,3 +1343,4 @@ got 404 for the last listed segment in two recordings of six, and 200 afterwards
 
 So the test demanded more than is promised. It now accepts a 404 that is not fatal, for a segment from the eleventh on that the player has never had. Any other status or failure still fails it, now with its details.
 It also demands that all twenty segments exist at the end.
+A second reader accepts this, and notes that the excuse has no bound in time: a late segment that vanished briefly before its first read would go unnoticed here.
