@@ -160,12 +160,15 @@ func (a *app) remove(cmd *cobra.Command, c *client.Client, name string, way remo
 	if err != nil || !launch.HoldsAuthority(filepath.Dir(path)) {
 		return err
 	}
-	_, err = launch.ChangeFolder(ctx, filepath.Dir(path), func(f *launch.Folder) error {
+	folder, err := launch.ChangeFolder(ctx, filepath.Dir(path), func(f *launch.Folder) error {
 		if member := f.Member(name); member != nil {
 			member.Removed = true
 		}
 		return nil
 	})
+	if err == nil && strings.HasPrefix(name, "gateway-") && folder.HasCA() {
+		adviseOnCA(cmd, name, folder.GatewaysWithoutHTTPSCertificate(nil))
+	}
 	return err
 }
 

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/config"
@@ -43,3 +46,12 @@ func (a *app) revokeIfNeverJoined(ctx context.Context, c *client.Client, list *c
 const afterGatewayRemoval = `%s knew the secret of every key. If its identity or its disk may fall into other hands, run
 "quarry key rotate token admin_token s3", and replace each key in "quarry key list".
 `
+
+func adviseOnCA(cmd *cobra.Command, removed string, earlier []string) {
+	if len(earlier) == 0 {
+		cmd.PrintErrf("Give clients the new %s, and curl and S3 tools its ca: with the old ones they trust %s.\n", launch.ClientsFile, removed)
+		return
+	}
+	cmd.PrintErrf("curl and S3 tools trust %s until you have replaced the gateways that an earlier release added (%s), and given out the ca of %s anew.\n",
+		removed, strings.Join(earlier, ", "), launch.ClientsFile)
+}

@@ -27,7 +27,8 @@ func Describe(authority *config.Authority) client.Cluster { return describeWitho
 
 // describeWithout is Describe for an authority that may not know yet that some gateways were removed.
 func describeWithout(authority *config.Authority, removed []string) client.Cluster {
-	cluster := client.Cluster{Format: client.ClusterFormat}
+	cluster := client.Cluster{Format: client.ClusterFormat, RemovedGateways: removedGateways(authority, removed)}
+	ca, _ := authority.PublicCA(cluster.RemovedGateways) // rewriteDescription reports the error.
 	for name, token := range keyring.FoundingTokens(authority.Secrets) {
 		setToken(&cluster, name, token)
 	}
@@ -41,10 +42,9 @@ func describeWithout(authority *config.Authority, removed []string) client.Clust
 		}
 		cluster.S3.Endpoint = cmp.Or(cluster.S3.Endpoint, member.S3URL())
 		if member.PublicTLS {
-			cluster.CA = authority.CA
+			cluster.CA = ca
 		}
 	}
-	cluster.RemovedGateways = removedGateways(authority, removed)
 	return cluster
 }
 
@@ -79,7 +79,17 @@ func rewriteDescription(path string, authority *config.Authority, next client.Cl
 	lastForClients, _ := client.LoadCluster(filepath.Join(filepath.Dir(path), ClientsFile))
 	change := changeBetween(authority, last, next)
 	next = change.keepEdits(last, next)
-	return writeBoth(path, next, change.keepEdits(lastForClients, forClients(next)))
+	clients := change.keepEdits(lastForClients, forClients(next))
+	if authority != nil {
+		authority.LearnFromCA(last.CA)
+		for _, file := range []*client.Cluster{&next, &clients} {
+			var err error
+			if file.CA, err = authority.RenewCA(file.CA, next.RemovedGateways); err != nil {
+				return err
+			}
+		}
+	}
+	return writeBoth(path, next, clients)
 }
 
 func writeBoth(path string, cluster, clients client.Cluster) error {

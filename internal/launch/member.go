@@ -136,6 +136,9 @@ func (f *Folder) Local() bool {
 	return len(f.description.Nodes) > 0 && len(f.description.Nodes[0].Argv) > 0
 }
 
+// HasCA reports whether clients check the gateways against a CA in the description.
+func (f *Folder) HasCA() bool { return f.description.CA != "" }
+
 // HasEditedGateways reports whether the operator has changed a gateway's URL in cluster.json.
 func (f *Folder) HasEditedGateways() bool { return isEdited(f.description, generatedURLs(f.Authority)) }
 

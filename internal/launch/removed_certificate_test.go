@@ -38,8 +38,12 @@ func trusts(t *testing.T, trust *tls.Config, dir, gateway string) bool {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return trustsServer(trust, identity.PublicTLSConfig())
+}
+
+func trustsServer(trust, served *tls.Config) bool {
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
-	server.TLS, server.Config.ErrorLog = identity.PublicTLSConfig(), log.New(io.Discard, "", 0)
+	server.TLS, server.Config.ErrorLog = served, log.New(io.Discard, "", 0)
 	server.StartTLS()
 	defer server.Close()
 	trust.ServerName = "10.0.0.1"
@@ -72,7 +76,6 @@ func TestClientsRefuseARemovedGatewaysCertificate(t *testing.T) {
 
 // That is all that curl and S3 tools are given.
 func TestAClientWithOnlyTheCARefusesARemovedGatewaysCertificate(t *testing.T) {
-	knownbug.Open(t, "removed-gateway-passes-for-its-host")
 	dir, authority := afterRemovalOfGateway2(t)
 	trust, err := client.Cluster{CA: Describe(authority).CA}.TLSConfig()
 	if err != nil {
@@ -80,5 +83,13 @@ func TestAClientWithOnlyTheCARefusesARemovedGatewaysCertificate(t *testing.T) {
 	}
 	if trusts(t, trust, dir, "gateway-2") {
 		t.Error("a client with the newest CA takes the thief for the cluster")
+	}
+}
+
+func TestAClientWithOlderFilesRefusesARemovedGatewaysCertificate(t *testing.T) {
+	knownbug.Open(t, "older-files-trust-a-removed-gateway")
+	dir, authority := afterRemovalOfGateway2(t)
+	if trusts(t, trustOnly(t, authority.CA), dir, "gateway-2") {
+		t.Error("a client with the first CA takes the thief for the cluster")
 	}
 }

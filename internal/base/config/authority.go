@@ -129,11 +129,11 @@ func (a *Authority) Save(dir string) ([]Member, error) {
 			return nil, fmt.Errorf("%s is not in %s: put that file back, or remove the identity if it never ran: %w",
 				member.Name, filepath.Join(dir, AuthorityFile), fs.ErrExist)
 		}
-		own, err := a.ca().issue(member, a.PublicNames, a.Cluster)
+		files, err := a.ca().issue(member, a.PublicNames, a.Cluster)
 		if err != nil {
 			return nil, err
 		}
-		if err := writeIdentity(IdentityDir(dir, draftMark+member.Name), a.node(member), own, a.ca().certificate); err != nil {
+		if err := writeIdentity(IdentityDir(dir, draftMark+member.Name), a.node(member), files); err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -40,30 +42,47 @@ func newCA(clusterID string) (credentials, error) {
 	}, nil)
 }
 
-// issue makes a node's certificate. Only a gateway's names its host, so that
-// no other node can pose as one to a client.
-func (ca credentials) issue(member Member, public PublicNames, cluster Cluster) (credentials, error) {
+func (ca credentials) issuer() (*tls.Certificate, error) {
 	issuer, err := tls.X509KeyPair(ca.certificate, ca.key)
 	if err != nil {
-		return credentials{}, fmt.Errorf("read the cluster's authority: %w", err)
+		return nil, fmt.Errorf("read the cluster's authority: %w", err)
 	}
+	return &issuer, nil
+}
+
+// issue makes a node's certificates, and returns them as the files of its identity. Only a gateway's
+// name its host, so that no other node can pose as one to a client.
+func (ca credentials) issue(member Member, public PublicNames, cluster Cluster) (map[string][]byte, error) {
+	issuer, err := ca.issuer()
+	if err != nil {
+		return nil, err
+	}
+	files := map[string][]byte{caFile: ca.certificate}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: member.Name, OrganizationalUnit: []string{cluster.fixedSettings()}},
-		DNSNames:    []string{peerName},
-		URIs:        []*url.URL{member.identity().URI()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
 	if member.Role == Gateway {
-		for _, name := range public.certified(member.Host) {
+		for _, name := range append(public.certified(member.Host), gatewayName(member.Name)) {
 			if ip := net.ParseIP(name); ip != nil {
 				template.IPAddresses = append(template.IPAddresses, ip)
 			} else {
-				template.DNSNames = append(template.DNSNames, name)
+				template.DNSNames = append(template.DNSNames, strings.TrimSuffix(name, "."))
 			}
 		}
+		https, err := certify(template, issuer)
+		if err != nil {
+			return nil, err
+		}
+		files[httpsCertificateFile], files[httpsKeyFile] = https.certificate, https.key
 	}
-	return certify(template, &issuer)
+	template.DNSNames = slices.Insert(template.DNSNames, 0, peerName)
+	template.URIs = []*url.URL{member.identity().URI()}
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
+	own, err := certify(template, issuer)
+	files[certificateFile], files[keyFile] = own.certificate, own.key
+	return files, err
 }
 
 // certify makes a key and its certificate, which is self-signed if issuer is nil.

@@ -21,6 +21,9 @@ const (
 	certificateFile = "node.crt"
 	keyFile         = "node.key"
 	foundingFile    = "founding"
+	// Only a gateway has these two, and none whose identity is from a release before version 10.
+	httpsCertificateFile = "https.crt"
+	httpsKeyFile         = "https.key"
 )
 
 // Identity is who a node is, and its proof. It outlives the node's data, which
@@ -32,6 +35,8 @@ type Identity struct {
 	certificate tls.Certificate
 	ca          *x509.CertPool
 	founding    bool
+	// https is what clients are shown under the cluster's CA.
+	https tls.Certificate
 	// operators is set by ServeCertificate.
 	operators *operatorCertificate
 }
@@ -55,17 +60,19 @@ func (i *Identity) read() error {
 	if err := readJSON(i.path(nodeFile), nodeKind, &nodeSettings{Node: &i.Node}); err != nil {
 		return err
 	}
-	ca, caErr := input.ReadText(i.path(caFile))
-	certificate, certificateErr := input.ReadText(i.path(certificateFile))
-	key, keyErr := input.ReadText(i.path(keyFile))
-	err := errors.Join(caErr, certificateErr, keyErr)
+	ca, err := input.ReadText(i.path(caFile))
 	if err != nil {
 		return err
 	}
 	if !i.ca.AppendCertsFromPEM(ca) {
 		return fmt.Errorf("%s holds no certificate", caFile)
 	}
-	if i.certificate, err = tls.X509KeyPair(certificate, key); err != nil {
+	if i.certificate, err = i.readPair(certificateFile, keyFile); err != nil {
+		return err
+	}
+	if _, err := os.Stat(i.path(httpsCertificateFile)); errors.Is(err, fs.ErrNotExist) {
+		i.https = i.certificate
+	} else if i.https, err = i.readPair(httpsCertificateFile, httpsKeyFile); err != nil {
 		return err
 	}
 	if certified, err := rpc.IdentityIn(i.certificate.Leaf); err != nil {
@@ -84,6 +91,15 @@ func (i *Identity) read() error {
 	}
 	i.founding = err == nil
 	return err
+}
+
+func (i *Identity) readPair(certificateName, keyName string) (tls.Certificate, error) {
+	certificate, certificateErr := input.ReadText(i.path(certificateName))
+	key, keyErr := input.ReadText(i.path(keyName))
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 // Dir is the directory that the identity was loaded from.
@@ -107,7 +123,7 @@ func (i *Identity) PeerTLS() *tls.Config {
 // instead of certificates. It sends no session ticket: that would lie unread in the socket of a client
 // that only writes, whose kernel would then reset the connection at its close and drop the unsent bytes.
 func (i *Identity) PublicTLSConfig() *tls.Config {
-	config := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{i.certificate}, SessionTicketsDisabled: true}
+	config := &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{i.https}, SessionTicketsDisabled: true}
 	if i.operators != nil {
 		config.Certificates, config.GetCertificate = nil, i.publicCertificate
 	}
@@ -129,11 +145,10 @@ func (i *Identity) Founded() error {
 }
 
 // writeIdentity makes an identity directory, which must not exist.
-func writeIdentity(dir string, node Node, own credentials, ca []byte) error {
+func writeIdentity(dir string, node Node, files map[string][]byte) error {
 	if err := os.Mkdir(dir, privateDir); err != nil {
 		return err
 	}
-	files := map[string][]byte{caFile: ca, certificateFile: own.certificate, keyFile: own.key}
 	if node.Role == Meta && node.IsFounder() && node.RevivedAt == 0 {
 		files[foundingFile] = nil
 	}

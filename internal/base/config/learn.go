@@ -2,6 +2,7 @@ package config
 
 import (
 	"net"
+	"slices"
 	"strconv"
 )
 
@@ -76,6 +77,8 @@ func (a *Authority) memberFrom(record NodeRecord) Member {
 	m.Bind, m.HTTPPort = splitPort(record.HTTPListen)
 	if m.Role == Gateway {
 		m.S3Port, m.PublicTLS = m.HTTPPort+1, !a.insecureHTTP() && !IsLoopback(m.Bind)
+		// No release that issues none can read an authority that has issued one.
+		m.HTTPSCertificate = slices.ContainsFunc(a.Members, func(earlier Member) bool { return earlier.HTTPSCertificate && earlier.ID < m.ID })
 	}
 	return m
 }

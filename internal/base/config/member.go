@@ -31,6 +31,8 @@ type Member struct {
 	// S3Port is a gateway's, just above its HTTPPort.
 	S3Port    int  `json:"s3_port,omitempty"`
 	PublicTLS bool `json:"public_tls,omitempty"`
+	// HTTPSCertificate says that a gateway's identity has a second certificate, for clients.
+	HTTPSCertificate bool `json:"https_certificate,omitempty"`
 	// Serial is random, and zero for a founder. Two copies of the authority may each give
 	// out the same name and id. The cluster takes the first to join, and tells them apart by this.
 	Serial uint64 `json:"serial,string,omitempty"`
@@ -131,6 +133,7 @@ func (p Plan) place(members []Member) ([]Member, error) {
 				Bind:      host.bind(),
 				PublicTLS: role == Gateway && !p.InsecureHTTP && !IsLoopback(host.bind()),
 			}
+			member.HTTPSCertificate = role == Gateway
 			if known > 0 {
 				member.Rack = cmp.Or(host.Rack, rackOnHost(members, member), host.Host)
 				member.Serial = rand.Uint64()

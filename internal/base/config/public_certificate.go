@@ -44,15 +44,15 @@ func (i *Identity) ServeCertificate(chainPath, keyPath string, logger *slog.Logg
 // publicCertificate keeps the cluster's own certificate for the cluster's own clients, and for names that only it has.
 func (i *Identity) publicCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	if slices.Contains(hello.SupportedProtos, clusterProtocol) {
-		return &i.certificate, nil
+		return &i.https, nil
 	}
 	name := hello.ServerName
 	if name == "" { // A client names no IP address.
 		name, _, _ = net.SplitHostPort(hello.Conn.LocalAddr().String())
 	}
 	operators := i.operators.latest()
-	if operators.Leaf.VerifyHostname(name) != nil && i.certificate.Leaf.VerifyHostname(name) == nil {
-		return &i.certificate, nil
+	if operators.Leaf.VerifyHostname(name) != nil && i.https.Leaf.VerifyHostname(name) == nil {
+		return &i.https, nil
 	}
 	return operators, nil
 }

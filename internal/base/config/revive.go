@@ -28,12 +28,12 @@ func (a *Authority) Revive(dir, name, host string) (Member, error) {
 		}
 	}
 	lost.RevivedAt = max(time.Now().UnixMilli(), lost.RevivedAt+1)
-	own, err := a.ca().issue(*lost, a.PublicNames, a.Cluster)
+	files, err := a.ca().issue(*lost, a.PublicNames, a.Cluster)
 	if err != nil {
 		return Member{}, err
 	}
 	if err := os.RemoveAll(IdentityDir(dir, name)); err != nil {
 		return Member{}, err
 	}
-	return *lost, writeIdentity(IdentityDir(dir, name), a.node(*lost), own, a.ca().certificate)
+	return *lost, writeIdentity(IdentityDir(dir, name), a.node(*lost), files)
 }
