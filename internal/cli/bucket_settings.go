@@ -29,7 +29,7 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			var changes client.BucketSettings
-			if template := input.Name(ingestKey); template == "default" {
+			if template := input.Name(ingestKey); template == "default" || template == "none" {
 				changes.IngestKey = new("")
 			} else if template != "" {
 				changes.IngestKey = &template
@@ -65,7 +65,7 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 			})
 		}),
 	}
-	cmd.Flags().StringVar(&ingestKey, "ingest-key", "", "the `template` that names the file of each ingested log record, or default for "+ingest.DefaultTemplate)
+	cmd.Flags().StringVar(&ingestKey, "ingest-key", "", "the `template` that names the file of each ingested log record, or default or none for "+ingest.DefaultTemplate)
 	// These four are off by default: client.BucketSettings says what each gains, and when to set it (journal/media.md,
 	// journal/trash.md, journal/quotas.md).
 	cmd.Flags().StringArrayVar(&prefixes, "public-prefix", nil, "let anyone read the keys that begin with this `prefix`, or with '*' all. Repeat it to give the whole list, or say none")

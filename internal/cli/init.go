@@ -85,9 +85,20 @@ func foundCluster(_ *cobra.Command, plan config.Plan, dir string) ([]config.Memb
 
 // growCluster works without the cluster too, which may not have been started yet.
 func growCluster(cmd *cobra.Command, plan config.Plan, dir string) ([]config.Member, error) {
-	folder, err := launch.ChangeFolder(cmd.Context(), dir, func(f *launch.Folder) error { return f.Grow(plan) })
+	var withOldNames []string
+	folder, err := launch.ChangeFolder(cmd.Context(), dir, func(f *launch.Folder) error {
+		for _, m := range f.Present() {
+			if m.Role == config.Gateway && !f.SameNames(plan.PublicNames) {
+				withOldNames = append(withOldNames, m.Name)
+			}
+		}
+		return f.Grow(plan)
+	})
 	if err != nil {
 		return nil, err
+	}
+	if len(withOldNames) > 0 {
+		cmd.PrintErrf("The plan changes aliases or s3_domain, which only new gateways get. Run \"quarry node replace\" for each of %s.\n", strings.Join(withOldNames, ", "))
 	}
 	if tellLearned(cmd, folder); folder.Unchecked != nil {
 		cmd.PrintErrf("The files in %s could not be compared with the running cluster (%v).\n"+

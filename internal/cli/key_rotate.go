@@ -28,7 +28,7 @@ type rotated struct {
 }
 
 func (a *app) keyRotateCommand() *cobra.Command {
-	var keepOld, finish bool
+	var keepOld, finish, endNewest bool
 	var spared []string
 	cmd := &cobra.Command{
 		Use:   "rotate token|admin_token|s3...",
@@ -69,7 +69,7 @@ The command fails until every gateway has confirmed, or has been removed.`,
 					return err
 				}
 			}
-			if keepOld {
+			if rotation.MayEndNewest = endNewest; keepOld {
 				if err := rotation.CheckRoom(cmd.Context(), names); err != nil {
 					return err
 				}
@@ -100,9 +100,12 @@ The command fails until every gateway has confirmed, or has been removed.`,
 	}
 	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "leave the old secrets valid beside the new ones")
 	cmd.Flags().BoolVar(&finish, "finish", false, "make no new secrets, and end all but the newest, which cluster.json must have")
+	// Off, as only the operator knows whether another copy of the file has that secret (journal/bugs/keep-old-ends-another-copys-secret.md).
+	cmd.Flags().BoolVar(&endNewest, "end-newest", false, "with --keep-old and eight secrets, end the newest if cluster.json lacks it")
 	cmd.Flags().StringSliceVar(&spared, "spare", nil, "keep the unfinished version of token or s3 that has this `ID`")
 	cmd.MarkFlagsMutuallyExclusive("keep-old", "finish")
 	cmd.MarkFlagsMutuallyExclusive("keep-old", "spare")
+	cmd.MarkFlagsMutuallyExclusive("end-newest", "finish")
 	return cmd
 }
 

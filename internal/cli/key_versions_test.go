@@ -6,6 +6,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/launch"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -61,11 +62,25 @@ func TestKeepOldIsRefusedIfAnOldSecretWouldHaveToEnd(t *testing.T) {
 		if len(saved) == roster.MaxClusterKeyVersions-1 { // The last place goes to a version that nobody saves.
 			cluster.Admin(0).Do(t, "POST", "/v1/rotations/token?begin", nil).Want(t, 200)
 		}
-		start(t, cluster.Dir, "key", "rotate", "token", "--keep-old").exits(0)
+		start(t, cluster.Dir, "key", "rotate", "token", "--keep-old", "--end-newest").exits(0)
 		saved = append(saved, load(t, cluster.Dir, "cluster.json"))
 	}
 	start(t, cluster.Dir, "key", "rotate", "token", "--keep-old").exits(1, "cannot keep more", "--finish")
 	for _, keys := range saved {
 		wantKeys(t, cluster, keys, 200)
 	}
+}
+
+func TestKeepOldEndsNoSecretOfAnotherCopy(t *testing.T) {
+	t.Parallel()
+	cluster, older := testcluster.Start(t, testcluster.Options{Shards: 1, Gateways: 1}), t.TempDir()
+	if err := launch.WriteDescription(older, load(t, cluster.Dir, "cluster.json")); err != nil {
+		t.Fatal(err)
+	}
+	for range roster.MaxClusterKeyVersions - 1 {
+		start(t, cluster.Dir, "key", "rotate", "token", "--keep-old").exits(0)
+	}
+	start(t, older, "key", "rotate", "token", "--keep-old").exits(1, "lacks the newest", "--end-newest")
+	start(t, cluster.Dir, "key", "rotate", "token", "--keep-old", "--end-newest").exits(1, "--finish")
+	wantKeys(t, cluster, load(t, cluster.Dir, "cluster.json"), 200)
 }

@@ -28,6 +28,10 @@ const (
 var errDisputed = errors.New("the gateways call each other removed, so one may be in a thief's hands: " +
 	`use the newest ` + config.AuthorityFile + `, or add "removed": true to the stolen one's entry in this`)
 
+// errOtherAuthority follows the URL of a gateway that refuses the authority's token.
+var errOtherAuthority = errors.New("belongs to another cluster than this " + config.AuthorityFile + ", or has another authority_token in its node.json: " +
+	"use the newest " + config.AuthorityFile + ", or change the authority_token once more, as docs/operations.md says")
+
 // authorityTransport puts a gateway's own token in the place of the authority's. An address
 // that is no gateway's, such as a proxy's, may lead to any of them, and so gets the authority's.
 type authorityTransport struct {
@@ -62,14 +66,21 @@ func AsAuthority(path string, options client.Options) (*client.Client, error) {
 }
 
 func (t authorityTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	for _, m := range slices.Backward(t.authority.Members) {
-		if m.Role == config.Gateway && !m.Void && hostAndPort(m.URL()) == request.URL.Host {
-			request = request.Clone(request.Context())
-			request.Header.Set("Authorization", "Bearer "+t.authority.AuthorityTokenFor(m.Name))
-			break
-		}
+	if name := gatewayAt(t.authority, request.URL.Host); name != "" {
+		request = request.Clone(request.Context())
+		request.Header.Set("Authorization", "Bearer "+t.authority.AuthorityTokenFor(name))
 	}
 	return t.next.RoundTrip(request)
+}
+
+// gatewayAt returns the name of the gateway to which the authority has last given a host and port, if any.
+func gatewayAt(authority *config.Authority, address string) string {
+	for _, m := range slices.Backward(gatewaysOf(authority)) {
+		if !m.Void && hostAndPort(m.URL()) == address {
+			return m.Name
+		}
+	}
+	return ""
 }
 
 // askRecords asks all gateways at once, in the authority's name. It returns the records of
@@ -90,8 +101,8 @@ func askRecords(ctx context.Context, authority *config.Authority, cluster client
 	asking.Wait()
 	var disputed error
 	for i, one := range all {
-		if slices.ContainsFunc(all, func(other answer) bool { return other.removes(one.certified) }) {
-			errs[i] = fmt.Errorf("%s has the certificate of %s, which is said to be removed", gateways[i], one.certified)
+		if slices.ContainsFunc(all, func(other answer) bool { return other.removes(one.gateway) }) {
+			errs[i] = fmt.Errorf("%s answers as %s, which is said to be removed", gateways[i], one.gateway)
 			disputed = errDisputed
 		} else if errs[i] == nil {
 			answers = append(answers, one.Records)
@@ -103,10 +114,10 @@ func askRecords(ctx context.Context, authority *config.Authority, cluster client
 	return answers, nil
 }
 
-// answer is a gateway's records, and the name in its certificate if it has shown one.
+// answer is a gateway's records, and its name: that in its certificate, or over plain HTTP that of its address.
 type answer struct {
 	config.Records
-	certified string
+	gateway string
 }
 
 func (a answer) removes(name string) bool {
@@ -117,6 +128,10 @@ func (a answer) removes(name string) bool {
 func askGateway(ctx context.Context, authority *config.Authority, cluster client.Cluster, gateway string) (records answer, err error) {
 	if slices.Contains(generatedURLs(authority), gateway) {
 		cluster.CA = authority.CA
+	}
+	name := gatewayAt(authority, hostAndPort(gateway))
+	if isPlain(gateway) && slices.Contains(removedGateways(authority, cluster.RemovedGateways), name) {
+		return records, fmt.Errorf("%s is the address of %s, which was removed", gateway, name)
 	}
 	transport, err := newAuthorityTransport(authority, cluster.CA, cluster.RemovedGateways)
 	if err != nil {
@@ -133,15 +148,15 @@ func askGateway(ctx context.Context, authority *config.Authority, cluster client
 		return records, err
 	}
 	defer response.Body.Close()
-	if response.TLS != nil {
-		records.certified = response.TLS.PeerCertificates[0].Subject.CommonName
+	if records.gateway = name; response.TLS != nil {
+		records.gateway = response.TLS.PeerCertificates[0].Subject.CommonName
 	}
 	switch response.StatusCode {
 	case http.StatusOK:
 		err = json.NewDecoder(response.Body).Decode(&records.Records)
 		return records, err
 	case http.StatusUnauthorized:
-		return records, fmt.Errorf("%s belongs to another cluster than this %s", gateway, config.AuthorityFile)
+		return records, fmt.Errorf("%s %w", gateway, errOtherAuthority)
 	default:
 		return records, errors.New(gateway + " answered " + response.Status)
 	}

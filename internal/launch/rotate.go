@@ -21,6 +21,8 @@ type Rotation struct {
 	Lagging map[string]error
 	// Spared has the ids of unfinished versions that are to outlive a rotation of admin_token, beside those in the file.
 	Spared []string
+	// MayEndNewest is the operator's word that no other file has a key's newest version, if this one lacks it.
+	MayEndNewest bool
 
 	path    string
 	cluster client.Cluster
@@ -75,7 +77,7 @@ func (r *Rotation) forgetRemoved(ctx context.Context) error {
 		return err
 	}
 	answers, err := askRecords(ctx, r.authority, r.cluster)
-	if errors.Is(err, errDisputed) {
+	if errors.Is(err, errDisputed) || errors.Is(err, errOtherAuthority) {
 		return err
 	}
 	for _, records := range answers {

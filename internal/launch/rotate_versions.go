@@ -20,13 +20,20 @@ func (r *Rotation) Versions(ctx context.Context) (versions []client.KeyVersion, 
 	return versions, err
 }
 
-// CheckRoom fails if a new version of one of the keys would end another that has been saved.
+// CheckRoom fails if a new version of one of the keys would end another that some cluster.json may have.
 func (r *Rotation) CheckRoom(ctx context.Context, names []string) error {
 	versions, err := r.Versions(ctx)
 	counts := map[string]int{}
 	for _, v := range versions {
-		if counts[v.Key]++; counts[v.Key] == roster.MaxClusterKeyVersions && slices.Contains(names, v.Key) && v.ID == r.versionInFile(v.Key) {
+		switch counts[v.Key]++; {
+		case counts[v.Key] != roster.MaxClusterKeyVersions || !slices.Contains(names, v.Key):
+		case v.ID == r.versionInFile(v.Key):
 			return fmt.Errorf(`%s cannot keep more than %d secrets: first run "quarry key rotate %[1]s --finish"`, v.Key, roster.MaxClusterKeyVersions)
+		case slices.Contains(r.Outdated(versions), v.Key): // The gateway would end another than the newest.
+			return fmt.Errorf(`%s cannot keep more than %d secrets, and %s has none of them: use a newer copy, or leave out --keep-old`, v.Key, roster.MaxClusterKeyVersions, r.path)
+		case !r.MayEndNewest:
+			return fmt.Errorf(`%s cannot keep more than %d secrets, and %s lacks the newest. If another copy has it, first run "quarry key rotate %[1]s --finish" with that. `+
+				`If none has, as after an interrupted rotation, add --end-newest`, v.Key, roster.MaxClusterKeyVersions, r.path)
 		}
 	}
 	return err

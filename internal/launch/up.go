@@ -56,6 +56,8 @@ func (c *Cluster) start(ctx context.Context, dir string, options Options) error 
 	authority, err := config.LoadAuthority(dir)
 	if c.Founded = errors.Is(err, fs.ErrNotExist); c.Founded {
 		authority, err = found(dir, options)
+	} else if err == nil {
+		err = authority.LearnFromIdentities(dir) // It may be an old copy, and no node runs yet that could be asked.
 	}
 	if err != nil {
 		return err

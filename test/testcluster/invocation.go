@@ -43,8 +43,10 @@ func (i *Invocation) Succeeds() bool { return i.EndsWithin(Timeout) && i.process
 // Must fails the test unless the command succeeds.
 func (i *Invocation) Must(t testing.TB) {
 	t.Helper()
-	if !i.Succeeds() {
-		t.Fatalf("the command did not succeed: %s", i.Output())
+	if !i.EndsWithin(Timeout) {
+		t.Fatalf("the command has not ended: %s", i.Output())
+	} else if i.process.exit != nil {
+		t.Fatalf("the command did not succeed (%v): %s", i.process.exit, i.Output())
 	}
 }
 

@@ -1,9 +1,12 @@
 package config
 
 import (
+	"cmp"
 	"net"
+	"os"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // Records are what a gateway tells the authority of the running cluster, so that an
@@ -69,6 +72,34 @@ func (a *Authority) Learn(records []NodeRecord) (unknown []string) {
 		}
 	}
 	return unknown
+}
+
+// LearnFromIdentities is Learn from the identities of this cluster that lie in dir.
+func (a *Authority) LearnFromIdentities(dir string) error {
+	entries, err := os.ReadDir(IdentityDir(dir, ""))
+	if err != nil {
+		return err
+	}
+	var records []NodeRecord
+	for _, entry := range entries {
+		path := IdentityDir(dir, entry.Name())
+		if !entry.IsDir() || !IsIdentity(path) || strings.HasPrefix(entry.Name(), draftMark) || a.Member(entry.Name()) != nil {
+			continue
+		}
+		n, err := Load(path)
+		if err != nil {
+			return err
+		}
+		issuedTwice := slices.ContainsFunc(a.Members, func(m Member) bool { return m.ID == n.ID }) // Only the cluster knows which has joined.
+		if n.Cluster.ID == a.Cluster.ID && n.Name == entry.Name() && !issuedTwice {
+			records = append(records, NodeRecord{
+				ID: n.ID, Name: n.Name, Role: n.Role, Rack: n.Rack, Class: n.Class, Address: n.Address, HTTPListen: n.HTTPListen, Serial: n.Serial, RevivedAt: n.RevivedAt,
+			})
+		}
+	}
+	slices.SortFunc(records, func(x, y NodeRecord) int { return cmp.Compare(x.ID, y.ID) })
+	a.Learn(records)
+	return nil
 }
 
 func (a *Authority) memberFrom(record NodeRecord) Member {

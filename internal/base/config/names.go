@@ -48,6 +48,11 @@ func (n PublicNames) checkNames(members []Member) error {
 	return nil
 }
 
+// SameNames reports whether two sets of names differ at most in their order.
+func (n PublicNames) SameNames(other PublicNames) bool {
+	return n.S3Domain == other.S3Domain && slices.Equal(slices.Sorted(slices.Values(n.Aliases)), slices.Sorted(slices.Values(other.Aliases)))
+}
+
 // certified returns the names that a gateway on a host has in its certificate.
 func (n PublicNames) certified(host string) []string {
 	names := append([]string{host}, n.Aliases...)

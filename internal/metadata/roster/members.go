@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/config"
 )
@@ -31,8 +32,8 @@ func (r *Roster) CheckDrain(name string) error {
 	case node.Draining():
 		return nil
 	case len(left) < needed:
-		return fmt.Errorf("%w: without %s, %d %s nodes would be up and in service, and %d are needed: add one first",
-			ErrRefused, name, len(left), role, needed)
+		return fmt.Errorf("%w: without %s, %d %s nodes would be up and in service, and %d are needed: add one first%s",
+			ErrRefused, name, len(left), role, needed, r.adviceOnOthersDown(node))
 	case Racks(left) < min(Racks(before), needed, config.MinStores):
 		return fmt.Errorf("%w: %s is the last %s node of rack %s, and the %d racks left could not each be lost without harm: add one there first",
 			ErrRefused, name, role, node.Rack, Racks(left))
@@ -41,6 +42,20 @@ func (r *Roster) CheckDrain(name string) error {
 			ErrRefused, name, needed, node.Rack)
 	}
 	return nil
+}
+
+// adviceOnOthersDown is for an operator who has just added the node's successor, and has more nodes to replace.
+func (r *Roster) adviceOnOthersDown(node *Node) string {
+	var down []string
+	for _, other := range r.WithRole(config.Role(node.Role)) {
+		if other != node && other.Down && !other.Draining() {
+			down = append(down, other.Name)
+		}
+	}
+	if len(down) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", or start or replace those that are down too (%s), and then run this again", strings.Join(down, ", "))
 }
 
 // outliveARack reports whether so many replicas fit on some nodes with no majority in one rack.

@@ -3,6 +3,7 @@ package roster_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -97,5 +98,17 @@ func TestANameOrIDBelongsToOneIdentity(t *testing.T) {
 	revived.RevivedAt, revived.Address = 1, "revived"
 	if address := beat(beat(r, revived), first).Node(first.Name).Address; address != revived.Address {
 		t.Errorf("a revived node is at %q", address)
+	}
+}
+
+func TestARefusedDrainNamesTheOtherNodesToReplace(t *testing.T) {
+	r := founded(3, "abc", "abca")
+	for _, name := range []string{"store-1", "store-2"} {
+		down := r.Node(name).CloneVT()
+		down.Down = true
+		r = beat(r, down)
+	}
+	if err := r.CheckDrain("store-1"); !errors.Is(err, roster.ErrRefused) || !strings.Contains(err.Error(), "down too (store-2)") {
+		t.Errorf("the drain got: %v", err)
 	}
 }
