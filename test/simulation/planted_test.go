@@ -66,7 +66,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/catalog/rulechanges.go", "s.coverExpiry(e)", "s.rules.follow(e); s.coverExpiry(e)"},
 		}},
 		{"a longer rule brings an expired file back", wrongAnswer, []edit{
-			{"base/entry/follow.go", " || e.ExpiresAt() <= changes[first].At", ""},
+			{"base/entry/follow.go", " || e.ExpiresAt() <= at", ""},
 		}},
 		{"a shard skips the rules that it has missed", wrongAnswer, []edit{
 			{"metadata/catalog/rulechanges.go", "change.Revision > t.current().Revision", "change.Revision == next.Unannounced[len(next.Unannounced)-1].Revision && change.Revision > t.current().Revision"},

@@ -1342,10 +1342,10 @@ type Entry struct {
 	SlidesAs string `protobuf:"bytes,1000,opt,name=slides_as,json=slidesAs,proto3" json:"slides_as,omitempty"`
 	// If only guests are left: its last name in its own bucket, whose trash still takes this content. It needs protocol.Safeguards.
 	TrashAs string `protobuf:"bytes,1001,opt,name=trash_as,json=trashAs,proto3" json:"trash_as,omitempty"`
-	// When the file last gained or lost a name. It needs protocol.Safeguards.
-	NamesChangedAt int64 `protobuf:"varint,1002,opt,name=names_changed_at,json=namesChangedAt,proto3" json:"names_changed_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It needs protocol.Safeguards.
+	FormerNames   *FormerNames `protobuf:"bytes,1002,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -1693,9 +1693,64 @@ func (x *Entry) GetTrashAs() string {
 	return ""
 }
 
-func (x *Entry) GetNamesChangedAt() int64 {
+func (x *Entry) GetFormerNames() *FormerNames {
 	if x != nil {
-		return x.NamesChangedAt
+		return x.FormerNames
+	}
+	return nil
+}
+
+// FormerNames are those that a file had when it lost one while the root group was out of reach. The root group
+// may have stored a change of rules by then that the file's shard lacked.
+type FormerNames struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A question mark stands for names that are not known.
+	Names         []string `protobuf:"bytes,1000,rep,name=names,proto3" json:"names,omitempty"`
+	Until         int64    `protobuf:"varint,1001,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerNames) Reset() {
+	*x = FormerNames{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerNames) ProtoMessage() {}
+
+func (x *FormerNames) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerNames.ProtoReflect.Descriptor instead.
+func (*FormerNames) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FormerNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *FormerNames) GetUntil() int64 {
+	if x != nil {
+		return x.Until
 	}
 	return 0
 }
@@ -1716,7 +1771,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1783,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1796,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Arrivals) GetLatest() int64 {
@@ -1793,7 +1848,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1860,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1873,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rule) GetBucket() string {
@@ -1891,7 +1946,7 @@ type BucketSettings struct {
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1958,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1971,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BucketSettings) GetBucket() string {
@@ -1971,7 +2026,7 @@ type Texts struct {
 
 func (x *Texts) Reset() {
 	*x = Texts{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2038,7 @@ func (x *Texts) String() string {
 func (*Texts) ProtoMessage() {}
 
 func (x *Texts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2051,7 @@ func (x *Texts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Texts.ProtoReflect.Descriptor instead.
 func (*Texts) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Texts) GetItems() []string {
@@ -2025,7 +2080,7 @@ type RuleSet struct {
 
 func (x *RuleSet) Reset() {
 	*x = RuleSet{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2092,7 @@ func (x *RuleSet) String() string {
 func (*RuleSet) ProtoMessage() {}
 
 func (x *RuleSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2105,7 @@ func (x *RuleSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
 func (*RuleSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RuleSet) GetRevision() uint64 {
@@ -2105,7 +2160,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2172,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2185,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RuleChange) GetRevision() uint64 {
@@ -2182,16 +2237,14 @@ type LifetimeChange struct {
 	Number uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	At     int64  `protobuf:"varint,6,opt,name=at,proto3" json:"at,omitempty"`
 	// The version that the shard had adopted by then, from protocol.Safeguards on. A file follows the change as that version did.
-	Version uint32 `protobuf:"varint,1000,opt,name=version,proto3" json:"version,omitempty"`
-	// The shard heard of it long after it was stored, or only with a later change of its bucket. It needs protocol.Safeguards.
-	Missed        bool `protobuf:"varint,1001,opt,name=missed,proto3" json:"missed,omitempty"`
+	Version       uint32 `protobuf:"varint,1000,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LifetimeChange) Reset() {
 	*x = LifetimeChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2256,7 @@ func (x *LifetimeChange) String() string {
 func (*LifetimeChange) ProtoMessage() {}
 
 func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2269,7 @@ func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
 func (*LifetimeChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LifetimeChange) GetPrefix() string {
@@ -2268,13 +2321,6 @@ func (x *LifetimeChange) GetVersion() uint32 {
 	return 0
 }
 
-func (x *LifetimeChange) GetMissed() bool {
-	if x != nil {
-		return x.Missed
-	}
-	return false
-}
-
 // Past is what a file takes along into another cluster, beside what any put can set.
 type Past struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2298,7 +2344,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2356,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2369,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Past) GetCreatedAt() int64 {
@@ -2412,7 +2458,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2470,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2483,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Description) GetNames() []string {
@@ -2580,7 +2626,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12 \n" +
 	"\vother_names\x18\xe8\a \x03(\tR\n" +
-	"otherNames\"\xd3\x0e\n" +
+	"otherNames\"\xe7\x0e\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -2635,9 +2681,12 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"notedSince\x12\x18\n" +
 	"\acopy_of\x18\xfc\a \x01(\tR\x06copyOf\x12\x1c\n" +
 	"\tslides_as\x18\xe8\a \x01(\tR\bslidesAs\x12\x1a\n" +
-	"\btrash_as\x18\xe9\a \x01(\tR\atrashAs\x12)\n" +
-	"\x10names_changed_at\x18\xea\a \x01(\x03R\x0enamesChangedAtB\x0e\n" +
-	"\f_edit_source\"l\n" +
+	"\btrash_as\x18\xe9\a \x01(\tR\atrashAs\x12=\n" +
+	"\fformer_names\x18\xea\a \x01(\v2\x19.quarry.entry.FormerNamesR\vformerNamesB\x0e\n" +
+	"\f_edit_source\";\n" +
+	"\vFormerNames\x12\x15\n" +
+	"\x05names\x18\xe8\a \x03(\tR\x05names\x12\x15\n" +
+	"\x05until\x18\xe9\a \x01(\x03R\x05until\"l\n" +
 	"\bArrivals\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x10R\x06latest\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x16\n" +
@@ -2680,7 +2729,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12(\n" +
 	"\x05rules\x18\x03 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
 	"\bexisting\x18\x04 \x03(\tR\bexisting\x12\x1c\n" +
-	"\tstored_at\x18\xe8\a \x01(\x03R\bstoredAt\"\xfa\x01\n" +
+	"\tstored_at\x18\xe8\a \x01(\x03R\bstoredAt\"\xe1\x01\n" +
 	"\x0eLifetimeChange\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12,\n" +
 	"\x06before\x18\x02 \x01(\v2\x14.quarry.entry.ExpiryR\x06before\x12*\n" +
@@ -2688,8 +2737,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\bexisting\x18\x04 \x01(\bR\bexisting\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02at\x18\x06 \x01(\x03R\x02at\x12\x19\n" +
-	"\aversion\x18\xe8\a \x01(\rR\aversion\x12\x17\n" +
-	"\x06missed\x18\xe9\a \x01(\bR\x06missed\"\xa5\x02\n" +
+	"\aversion\x18\xe8\a \x01(\rR\aversion\"\xa5\x02\n" +
 	"\x04Past\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x01 \x01(\x03R\tcreatedAt\x12\x1f\n" +
@@ -2742,7 +2790,7 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),              // 0: quarry.entry.Code
 	(Anchor)(0),            // 1: quarry.entry.Anchor
@@ -2762,15 +2810,16 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(*Content)(nil),        // 15: quarry.entry.Content
 	(*Trashed)(nil),        // 16: quarry.entry.Trashed
 	(*Entry)(nil),          // 17: quarry.entry.Entry
-	(*Arrivals)(nil),       // 18: quarry.entry.Arrivals
-	(*Rule)(nil),           // 19: quarry.entry.Rule
-	(*BucketSettings)(nil), // 20: quarry.entry.BucketSettings
-	(*Texts)(nil),          // 21: quarry.entry.Texts
-	(*RuleSet)(nil),        // 22: quarry.entry.RuleSet
-	(*RuleChange)(nil),     // 23: quarry.entry.RuleChange
-	(*LifetimeChange)(nil), // 24: quarry.entry.LifetimeChange
-	(*Past)(nil),           // 25: quarry.entry.Past
-	(*Description)(nil),    // 26: quarry.entry.Description
+	(*FormerNames)(nil),    // 18: quarry.entry.FormerNames
+	(*Arrivals)(nil),       // 19: quarry.entry.Arrivals
+	(*Rule)(nil),           // 20: quarry.entry.Rule
+	(*BucketSettings)(nil), // 21: quarry.entry.BucketSettings
+	(*Texts)(nil),          // 22: quarry.entry.Texts
+	(*RuleSet)(nil),        // 23: quarry.entry.RuleSet
+	(*RuleChange)(nil),     // 24: quarry.entry.RuleChange
+	(*LifetimeChange)(nil), // 25: quarry.entry.LifetimeChange
+	(*Past)(nil),           // 26: quarry.entry.Past
+	(*Description)(nil),    // 27: quarry.entry.Description
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -2792,30 +2841,31 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	16, // 16: quarry.entry.Entry.trashed:type_name -> quarry.entry.Trashed
 	2,  // 17: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
 	15, // 18: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
-	18, // 19: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
-	18, // 20: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
-	18, // 21: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
-	18, // 22: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
-	18, // 23: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
-	18, // 24: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
-	8,  // 25: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	21, // 26: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
-	21, // 27: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
-	19, // 28: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	23, // 29: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
-	20, // 30: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
-	19, // 31: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	8,  // 32: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	8,  // 33: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	25, // 34: quarry.entry.Description.past:type_name -> quarry.entry.Past
-	8,  // 35: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
-	3,  // 36: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
-	13, // 37: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	19, // 19: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
+	19, // 20: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
+	19, // 21: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
+	19, // 22: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
+	19, // 23: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
+	19, // 24: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
+	18, // 25: quarry.entry.Entry.former_names:type_name -> quarry.entry.FormerNames
+	8,  // 26: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	22, // 27: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
+	22, // 28: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
+	20, // 29: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	24, // 30: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	21, // 31: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
+	20, // 32: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	8,  // 33: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	8,  // 34: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	26, // 35: quarry.entry.Description.past:type_name -> quarry.entry.Past
+	8,  // 36: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
+	3,  // 37: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
+	13, // 38: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -2824,14 +2874,14 @@ func file_internal_base_entry_entry_proto_init() {
 		return
 	}
 	file_internal_base_entry_entry_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_base_entry_entry_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,7 +69,7 @@ func (c *LifetimeChange) matters() bool {
 
 // RuledNames are the names whose rules may keep a file. A link from another bucket gives that bucket no say.
 type RuledNames struct {
-	// All begins with those that the file has, and may end with former ones whose rules gave its expiry.
+	// All begins with those that the file has, and may end with former ones.
 	All []string
 	own int
 }
@@ -81,7 +81,7 @@ func (e *Entry) RuledNames() RuledNames {
 	}
 	all := e.ownNames()
 	own := len(all)
-	for _, name := range [...]string{e.RuledAs, e.SlidesAs} {
+	for _, name := range append([]string{e.RuledAs, e.SlidesAs}, e.FormerNames.GetNames()...) {
 		if name != "" && !slices.Contains(all, name) {
 			all = append(all, name)
 		}
@@ -110,22 +110,23 @@ func (e *Entry) SetExpiry(expiry *Expiry, source ExpirySource) {
 // The entry must be settled, and as it was when the change was made. Then the result is the same whenever it is worked out.
 // It may clear some of the changes.
 func (e *Entry) Follow(names RuledNames, changes []*LifetimeChange) bool {
+	at := cmp.Or(changes...).GetAt()
+	counted := e.countedAt(names, at)
+	shortens := len(counted) > 0 && !slices.ContainsFunc(counted, func(i int) bool { return !changes[i].GetExisting() })
 	for i := names.own; i < len(changes); i++ {
-		if !e.owesExpiryTo(names.All[i]) { // An earlier change has ended that name's say.
+		if (shortens || !e.owesExpiryTo(names.All[i])) && !slices.Contains(counted, i) { // That name's say has ended.
 			changes[i] = nil
 		}
 	}
 	first := slices.IndexFunc(changes, (*LifetimeChange).matters)
-	if first < 0 || e.ExpirySource == ExpirySource_EXPIRY_SOURCE_REQUEST || e.ExpiresAt() <= changes[first].At {
+	if first < 0 || e.ExpirySource == ExpirySource_EXPIRY_SOURCE_REQUEST || e.ExpiresAt() <= at {
 		return false
 	}
 	version := changes[first].Version
-	renamedSince := changes[first].Missed && e.NamesChangedAt > changes[first].At // Nobody knows whether Existing covered it then.
-	if own := changes[:names.own]; len(own) > 0 && !renamedSince && !slices.ContainsFunc(own, func(c *LifetimeChange) bool { return !c.GetExisting() }) {
-		changes = own
-		e.SetExpiry(own[0].After.forFile(), ExpirySource_EXPIRY_SOURCE_RULES)
-		if version >= protocol.Safeguards && len(e.Links)+len(e.Trashed.GetOtherNames()) > 1 { // The name may go.
-			e.rememberRule(names.All[0])
+	if shortens {
+		e.SetExpiry(changes[counted[0]].After.forFile(), ExpirySource_EXPIRY_SOURCE_RULES)
+		if version >= protocol.Safeguards && (len(e.Links)+len(e.Trashed.GetOtherNames()) > 1 || len(counted) > names.own) { // The name may go.
+			e.rememberRule(names.All[counted[0]])
 		}
 	}
 	var applied []*LifetimeChange // Hundreds of names may share one.

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -81,8 +82,10 @@ func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result
 		}
 	case catalog.Outcome_OUTCOME_STALE_RULES:
 		adopt := &catalog.Command{Kind: &catalog.Command_AdoptRules{AdoptRules: ro.meta.Roster().RuleSet}}
-		_, err := ro.meta.Do(ctx, ro.shardOf(r.target), adopt)
+		_, err := ro.meta.Do(ctx, cmp.Or(result.UnconfirmedShard, ro.shardOf(r.target)), adopt)
 		return err
+	case catalog.Outcome_OUTCOME_CHECK_RULES:
+		next = r.target.CloneVT()
 	case catalog.Outcome_OUTCOME_RULES_UNCONFIRMED:
 		return ro.meta.ConfirmRules(ctx, result.UnconfirmedShard, result.Time)
 	case catalog.Outcome_OUTCOME_BUSY, catalog.Outcome_OUTCOME_TIMES_WANTED:

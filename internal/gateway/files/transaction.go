@@ -22,6 +22,9 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 	if !w.goesOn(ctx, begun) {
 		return begun, nil
 	}
+	if !t.KeepsSource && w.request.assembly == nil { // The decision would ask for it.
+		w.checkRules(ctx)
+	}
 	w.term.Refresh(ctx)
 	home := entry.ShardOfName(t.Destination, c.meta.Shards())
 	times := w.term.Times(home)
@@ -37,9 +40,10 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 	decide := &catalog.Decide{Transaction: t.Id, MayReplace: t.MayReplace(), Displaced: locked.Pointer.GetGeneration(), Assembly: w.request.assembly}
 	decide.FollowsRules, decide.DatesFile, decide.StandsIn = true, true, w.route.lost != nil
 	decide.Restores = w.request.Past != nil
+	decide.Rules, decide.RulesCheck = w.knownRules()
 	var replaced *catalog.Info
 	if held.Pointer = locked.Pointer; held.Pointer != nil {
-		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination, FollowsRules: true}
+		freeze := &catalog.Freeze{Transaction: t.Id, Pointer: held.Pointer, Name: t.Destination, FollowsRules: true, Rules: decide.Rules, RulesCheck: decide.RulesCheck}
 		times = w.term.Times(entry.ShardOf(held.Pointer.File))
 		freeze.BeganAt, freeze.AwaitedAt, freeze.HeardAt, freeze.Age, freeze.Timing = times.BeganAt, times.AwaitedAt, times.HeardAt, times.Age, times.Timing
 		if !t.MayReplace() {

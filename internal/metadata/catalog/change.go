@@ -71,6 +71,11 @@ func (s *Shard) change(c *Change) *Result {
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
 		return s.transactions.begin(c, e, link).despite(superseded)
 	}
+	if c.deletesOneOfMany(e) {
+		if lacking := s.lacksRules(c.Target.Rules, c.RulesCheck); lacking != nil {
+			return s.receipts.issueRefusal(c, lacking.Outcome)
+		}
+	}
 	if e.EditPending() && (c.editsLayout() || s.changeTrashes(c, e, link)) {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_EDIT_PENDING).about(e)
 	}
@@ -96,6 +101,9 @@ func (s *Shard) change(c *Change) *Result {
 	} else if c.Verb == Verb_VERB_APPEND && c.Attributes != nil && s.summary.Allows(protocol.Safeguards) {
 		c = c.CloneVT()
 		c.Attributes = nil // Only the append that creates a file gives it any.
+	}
+	if c.deletesOneOfMany(e) {
+		s.prepareLossOfName(e, c.RulesCheck)
 	}
 	s.noteChange(e, c)
 	offset := s.alter(e, c, times)
@@ -160,6 +168,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset 
 	case Verb_VERB_PUT:
 		s.layouts.empty(e)
 		e.CreatedAt, e.CreatedDoubt, e.Horizon, e.Ingested = s.summary.Now, s.doubt(), 0, false
+		e.FormerNames = nil
 		e.ReplaceExpiry(c.Target.Name, s.rules.expiryOf(c, c.Target.Name), c.expirySource())
 		if c.FollowsRules {
 			e.ComeUnder(s.rules.current(), s.summary.ClusterVersion)

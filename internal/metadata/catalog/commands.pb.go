@@ -168,6 +168,8 @@ const (
 	Outcome_OUTCOME_SUPERSEDED Outcome = 71
 	// A rule may have ended the file: confirm the shard's rules, and ask again. It needs protocol.Safeguards.
 	Outcome_OUTCOME_RULES_UNCONFIRMED Outcome = 1010
+	// A file would go on without one of its names: ask the root group for the rules, and try again. Only RULES_CHECK_UNTRIED gets it.
+	Outcome_OUTCOME_CHECK_RULES Outcome = 1011
 )
 
 // Enum value maps for Outcome.
@@ -211,6 +213,7 @@ var (
 		70:   "OUTCOME_TOO_LATE",
 		71:   "OUTCOME_SUPERSEDED",
 		1010: "OUTCOME_RULES_UNCONFIRMED",
+		1011: "OUTCOME_CHECK_RULES",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_DONE":                  0,
@@ -251,6 +254,7 @@ var (
 		"OUTCOME_TOO_LATE":              70,
 		"OUTCOME_SUPERSEDED":            71,
 		"OUTCOME_RULES_UNCONFIRMED":     1010,
+		"OUTCOME_CHECK_RULES":           1011,
 	}
 )
 
@@ -279,6 +283,57 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{1}
+}
+
+// RulesCheck says whether a gateway has asked the root group for the rules since a request began. It needs protocol.Safeguards.
+type RulesCheck int32
+
+const (
+	// The root group was out of reach, or the sender does not ask.
+	RulesCheck_RULES_CHECK_FAILED  RulesCheck = 0
+	RulesCheck_RULES_CHECK_UNTRIED RulesCheck = 1
+	RulesCheck_RULES_CHECK_MADE    RulesCheck = 2
+)
+
+// Enum value maps for RulesCheck.
+var (
+	RulesCheck_name = map[int32]string{
+		0: "RULES_CHECK_FAILED",
+		1: "RULES_CHECK_UNTRIED",
+		2: "RULES_CHECK_MADE",
+	}
+	RulesCheck_value = map[string]int32{
+		"RULES_CHECK_FAILED":  0,
+		"RULES_CHECK_UNTRIED": 1,
+		"RULES_CHECK_MADE":    2,
+	}
+)
+
+func (x RulesCheck) Enum() *RulesCheck {
+	p := new(RulesCheck)
+	*p = x
+	return p
+}
+
+func (x RulesCheck) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RulesCheck) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_metadata_catalog_commands_proto_enumTypes[2].Descriptor()
+}
+
+func (RulesCheck) Type() protoreflect.EnumType {
+	return &file_internal_metadata_catalog_commands_proto_enumTypes[2]
+}
+
+func (x RulesCheck) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RulesCheck.Descriptor instead.
+func (RulesCheck) EnumDescriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{2}
 }
 
 // Batch is one entry of a shard's log. An empty one only brings the time.
@@ -1481,6 +1536,8 @@ type Change struct {
 	Confined bool `protobuf:"varint,14,opt,name=confined,proto3" json:"confined,omitempty"`
 	// The sender could purge the trash, so its link or rename may lead to a bucket with a shorter one, or none.
 	MayLeaveTrash bool `protobuf:"varint,920,opt,name=may_leave_trash,json=mayLeaveTrash,proto3" json:"may_leave_trash,omitempty"`
+	// For a deletion: how sure the sender is of the target's rules.
+	RulesCheck RulesCheck `protobuf:"varint,1050,opt,name=rules_check,json=rulesCheck,proto3,enum=quarry.catalog.RulesCheck" json:"rules_check,omitempty"`
 	// Deleting a name that is free is a success too, with a receipt but no Info.
 	MayBeMissing bool `protobuf:"varint,15,opt,name=may_be_missing,json=mayBeMissing,proto3" json:"may_be_missing,omitempty"`
 	// For a put, or an append that creates the file, if the change has no attributes.
@@ -1656,6 +1713,13 @@ func (x *Change) GetMayLeaveTrash() bool {
 		return x.MayLeaveTrash
 	}
 	return false
+}
+
+func (x *Change) GetRulesCheck() RulesCheck {
+	if x != nil {
+		return x.RulesCheck
+	}
+	return RulesCheck_RULES_CHECK_FAILED
 }
 
 func (x *Change) GetMayBeMissing() bool {
@@ -2448,10 +2512,13 @@ type Freeze struct {
 	BeganAt   int64  `protobuf:"varint,73,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	Age       int64  `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
 	// A link that does not meet these is not frozen, as the transaction will fail. Confined is as in a Change.
-	Conditions    *Conditions `protobuf:"bytes,170,opt,name=conditions,proto3" json:"conditions,omitempty"`
-	Confined      bool        `protobuf:"varint,171,opt,name=confined,proto3" json:"confined,omitempty"`
-	HeardAt       int64       `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
-	Timing        *Timing     `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
+	Conditions *Conditions `protobuf:"bytes,170,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	Confined   bool        `protobuf:"varint,171,opt,name=confined,proto3" json:"confined,omitempty"`
+	HeardAt    int64       `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Timing     *Timing     `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
+	// As in a Target and a Change.
+	Rules         uint64     `protobuf:"varint,1051,opt,name=rules,proto3" json:"rules,omitempty"`
+	RulesCheck    RulesCheck `protobuf:"varint,1050,opt,name=rules_check,json=rulesCheck,proto3,enum=quarry.catalog.RulesCheck" json:"rules_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2563,6 +2630,20 @@ func (x *Freeze) GetTiming() *Timing {
 	return nil
 }
 
+func (x *Freeze) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *Freeze) GetRulesCheck() RulesCheck {
+	if x != nil {
+		return x.RulesCheck
+	}
+	return RulesCheck_RULES_CHECK_FAILED
+}
+
 // Decide commits a transaction if it can, and otherwise aborts it.
 type Decide struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2585,12 +2666,15 @@ type Decide struct {
 	// The file comes under the rule of its new name, and stays under the old one's. Commands from before protocol 7 lack this.
 	FollowsRules bool `protobuf:"varint,30,opt,name=follows_rules,json=followsRules,proto3" json:"follows_rules,omitempty"`
 	// As in a Change.
-	Deadline      int64   `protobuf:"varint,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	BeganAt       int64   `protobuf:"varint,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
-	AwaitedAt     int64   `protobuf:"varint,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
-	HeardAt       int64   `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
-	Age           int64   `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
-	Timing        *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
+	Deadline  int64   `protobuf:"varint,70,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	BeganAt   int64   `protobuf:"varint,71,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	AwaitedAt int64   `protobuf:"varint,72,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	HeardAt   int64   `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Age       int64   `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
+	Timing    *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
+	// As in a Target and a Change.
+	Rules         uint64     `protobuf:"varint,1051,opt,name=rules,proto3" json:"rules,omitempty"`
+	RulesCheck    RulesCheck `protobuf:"varint,1050,opt,name=rules_check,json=rulesCheck,proto3,enum=quarry.catalog.RulesCheck" json:"rules_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2737,6 +2821,20 @@ func (x *Decide) GetTiming() *Timing {
 	return nil
 }
 
+func (x *Decide) GetRules() uint64 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *Decide) GetRulesCheck() RulesCheck {
+	if x != nil {
+		return x.RulesCheck
+	}
+	return RulesCheck_RULES_CHECK_FAILED
+}
+
 // Assembly says what file an upload becomes.
 type Assembly struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2856,9 +2954,10 @@ type Lifespan struct {
 	// The revision of the rules that the file has followed.
 	FollowedRevision uint64 `protobuf:"varint,32,opt,name=followed_revision,json=followedRevision,proto3" json:"followed_revision,omitempty"`
 	// As in an Entry. They need protocol.Safeguards.
-	Ingested       bool   `protobuf:"varint,1000,opt,name=ingested,proto3" json:"ingested,omitempty"`
-	SlidesAs       string `protobuf:"bytes,1001,opt,name=slides_as,json=slidesAs,proto3" json:"slides_as,omitempty"`
-	ContentVersion uint64 `protobuf:"varint,1002,opt,name=content_version,json=contentVersion,proto3" json:"content_version,omitempty"`
+	Ingested       bool               `protobuf:"varint,1000,opt,name=ingested,proto3" json:"ingested,omitempty"`
+	SlidesAs       string             `protobuf:"bytes,1001,opt,name=slides_as,json=slidesAs,proto3" json:"slides_as,omitempty"`
+	ContentVersion uint64             `protobuf:"varint,1002,opt,name=content_version,json=contentVersion,proto3" json:"content_version,omitempty"`
+	FormerNames    *entry.FormerNames `protobuf:"bytes,1003,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2996,6 +3095,13 @@ func (x *Lifespan) GetContentVersion() uint64 {
 		return x.ContentVersion
 	}
 	return 0
+}
+
+func (x *Lifespan) GetFormerNames() *entry.FormerNames {
+	if x != nil {
+		return x.FormerNames
+	}
+	return nil
 }
 
 type ChosenPart struct {
@@ -4556,6 +4662,7 @@ type Result struct {
 	// To new_cursor.
 	FeedCursor uint64 `protobuf:"varint,220,opt,name=feed_cursor,json=feedCursor,proto3" json:"feed_cursor,omitempty"`
 	// With OUTCOME_RULES_UNCONFIRMED: the shard whose rules must be confirmed as of the time.
+	// With OUTCOME_STALE_RULES: the shard that lacks them, unless it is the target's.
 	UnconfirmedShard uint32 `protobuf:"varint,1010,opt,name=unconfirmed_shard,json=unconfirmedShard,proto3" json:"unconfirmed_shard,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -5062,7 +5169,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xf7\t\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xb5\n" +
+	"\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -5083,7 +5191,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"attributes\x18\r \x01(\v2\x18.quarry.entry.AttributesR\n" +
 	"attributes\x12\x1a\n" +
 	"\bconfined\x18\x0e \x01(\bR\bconfined\x12'\n" +
-	"\x0fmay_leave_trash\x18\x98\a \x01(\bR\rmayLeaveTrash\x12$\n" +
+	"\x0fmay_leave_trash\x18\x98\a \x01(\bR\rmayLeaveTrash\x12<\n" +
+	"\vrules_check\x18\x9a\b \x01(\x0e2\x1a.quarry.catalog.RulesCheckR\n" +
+	"rulesCheck\x12$\n" +
 	"\x0emay_be_missing\x18\x0f \x01(\bR\fmayBeMissing\x12+\n" +
 	"\x06fields\x18\x10 \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x18\n" +
 	"\adecoded\x18\x11 \x01(\bR\adecoded\x12\x1d\n" +
@@ -5162,7 +5272,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x10\n" +
 	"\x03age\x18y \x01(\x03R\x03age\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x87\x03\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xdc\x03\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12#\n" +
@@ -5177,7 +5287,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"conditions\x12\x1b\n" +
 	"\bconfined\x18\xab\x01 \x01(\bR\bconfined\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x9b\x04\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x15\n" +
+	"\x05rules\x18\x9b\b \x01(\x04R\x05rules\x12<\n" +
+	"\vrules_check\x18\x9a\b \x01(\x0e2\x1a.quarry.catalog.RulesCheckR\n" +
+	"rulesCheck\"\xf0\x04\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -5197,7 +5310,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"awaited_at\x18H \x01(\x03R\tawaitedAt\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12\x10\n" +
 	"\x03age\x18y \x01(\x03R\x03age\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xbb\x02\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x15\n" +
+	"\x05rules\x18\x9b\b \x01(\x04R\x05rules\x12<\n" +
+	"\vrules_check\x18\x9a\b \x01(\x0e2\x1a.quarry.catalog.RulesCheckR\n" +
+	"rulesCheck\"\xbb\x02\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x128\n" +
 	"\n" +
@@ -5207,7 +5323,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\tinherited\x18\x04 \x01(\v2\x18.quarry.catalog.LifespanR\tinherited\x12\x1a\n" +
 	"\bverbatim\x18\x05 \x01(\bR\bverbatim\x12(\n" +
 	"\x04kept\x18\x06 \x01(\v2\x14.quarry.catalog.InfoR\x04kept\x12,\n" +
-	"\x05times\x18\xe6\x01 \x01(\v2\x15.quarry.catalog.TimesR\x05times\"\x9f\x04\n" +
+	"\x05times\x18\xe6\x01 \x01(\v2\x15.quarry.catalog.TimesR\x05times\"\xde\x04\n" +
 	"\bLifespan\x12,\n" +
 	"\x06expiry\x18\x01 \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12\x1d\n" +
 	"\n" +
@@ -5225,7 +5341,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x11followed_revision\x18  \x01(\x04R\x10followedRevision\x12\x1b\n" +
 	"\bingested\x18\xe8\a \x01(\bR\bingested\x12\x1c\n" +
 	"\tslides_as\x18\xe9\a \x01(\tR\bslidesAs\x12(\n" +
-	"\x0fcontent_version\x18\xea\a \x01(\x04R\x0econtentVersion\"6\n" +
+	"\x0fcontent_version\x18\xea\a \x01(\x04R\x0econtentVersion\x12=\n" +
+	"\fformer_names\x18\xeb\a \x01(\v2\x19.quarry.entry.FormerNamesR\vformerNames\"6\n" +
 	"\n" +
 	"ChosenPart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x10\n" +
@@ -5401,7 +5518,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
 	"\x12\x11\n" +
-	"\rVERB_SET_TAGS\x10\v*\xba\a\n" +
+	"\rVERB_SET_TAGS\x10\v*\xd4\a\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -5441,7 +5558,13 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x14OUTCOME_EDIT_PENDING\x10\x1f\x12\x14\n" +
 	"\x10OUTCOME_TOO_LATE\x10F\x12\x16\n" +
 	"\x12OUTCOME_SUPERSEDED\x10G\x12\x1e\n" +
-	"\x19OUTCOME_RULES_UNCONFIRMED\x10\xf2\aB3Z1fernhill.example/quarry/internal/metadata/catalogb\x06proto3"
+	"\x19OUTCOME_RULES_UNCONFIRMED\x10\xf2\a\x12\x18\n" +
+	"\x13OUTCOME_CHECK_RULES\x10\xf3\a*S\n" +
+	"\n" +
+	"RulesCheck\x12\x16\n" +
+	"\x12RULES_CHECK_FAILED\x10\x00\x12\x17\n" +
+	"\x13RULES_CHECK_UNTRIED\x10\x01\x12\x14\n" +
+	"\x10RULES_CHECK_MADE\x10\x02B3Z1fernhill.example/quarry/internal/metadata/catalogb\x06proto3"
 
 var (
 	file_internal_metadata_catalog_commands_proto_rawDescOnce sync.Once
@@ -5455,176 +5578,182 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_catalog_commands_proto_rawDescData
 }
 
-var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
-	(Verb)(0),                // 0: quarry.catalog.Verb
-	(Outcome)(0),             // 1: quarry.catalog.Outcome
-	(*Batch)(nil),            // 2: quarry.catalog.Batch
-	(*Command)(nil),          // 3: quarry.catalog.Command
-	(*NoteBackup)(nil),       // 4: quarry.catalog.NoteBackup
-	(*Target)(nil),           // 5: quarry.catalog.Target
-	(*Change)(nil),           // 6: quarry.catalog.Change
-	(*Appends)(nil),          // 7: quarry.catalog.Appends
-	(*Timing)(nil),           // 8: quarry.catalog.Timing
-	(*SteadyName)(nil),       // 9: quarry.catalog.SteadyName
-	(*Replay)(nil),           // 10: quarry.catalog.Replay
-	(*Remember)(nil),         // 11: quarry.catalog.Remember
-	(*Recall)(nil),           // 12: quarry.catalog.Recall
-	(*SwitchRepack)(nil),     // 13: quarry.catalog.SwitchRepack
-	(*Lock)(nil),             // 14: quarry.catalog.Lock
-	(*Freeze)(nil),           // 15: quarry.catalog.Freeze
-	(*Decide)(nil),           // 16: quarry.catalog.Decide
-	(*Assembly)(nil),         // 17: quarry.catalog.Assembly
-	(*Lifespan)(nil),         // 18: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),       // 19: quarry.catalog.ChosenPart
-	(*Resolve)(nil),          // 20: quarry.catalog.Resolve
-	(*Thaw)(nil),             // 21: quarry.catalog.Thaw
-	(*Unlock)(nil),           // 22: quarry.catalog.Unlock
-	(*Unbind)(nil),           // 23: quarry.catalog.Unbind
-	(*Swap)(nil),             // 24: quarry.catalog.Swap
-	(*RepackReport)(nil),     // 25: quarry.catalog.RepackReport
-	(*Renew)(nil),            // 26: quarry.catalog.Renew
-	(*ExpireLease)(nil),      // 27: quarry.catalog.ExpireLease
-	(*Fence)(nil),            // 28: quarry.catalog.Fence
-	(*DemandCheck)(nil),      // 29: quarry.catalog.DemandCheck
-	(*LeaveSlab)(nil),        // 30: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),        // 31: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),       // 32: quarry.catalog.MarkSealed
-	(*Released)(nil),         // 33: quarry.catalog.Released
-	(*ReserveCopy)(nil),      // 34: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),      // 35: quarry.catalog.ReplaceCopy
-	(*KeptCopy)(nil),         // 36: quarry.catalog.KeptCopy
-	(*AbandonCopy)(nil),      // 37: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),            // 38: quarry.catalog.Sweep
-	(*RecheckRules)(nil),     // 39: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),    // 40: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),          // 41: quarry.catalog.Blocker
-	(*Result)(nil),           // 42: quarry.catalog.Result
-	(*Rival)(nil),            // 43: quarry.catalog.Rival
-	(*Times)(nil),            // 44: quarry.catalog.Times
-	(*ConfirmRules)(nil),     // 45: quarry.catalog.ConfirmRules
-	(entry.Code)(0),          // 46: quarry.entry.Code
-	(*Slab)(nil),             // 47: quarry.catalog.Slab
-	(*CordonedStores)(nil),   // 48: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),    // 49: quarry.entry.RuleSet
-	(*FullBuckets)(nil),      // 50: quarry.catalog.FullBuckets
-	(*Pointer)(nil),          // 51: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),   // 52: quarry.entry.Arrivals
-	(*Conditions)(nil),       // 53: quarry.catalog.Conditions
-	(*NewChunk)(nil),         // 54: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),     // 55: quarry.entry.Expiry
-	(entry.Tier)(0),          // 56: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 57: quarry.entry.Attributes
-	(*entry.Field)(nil),      // 58: quarry.entry.Field
-	(*entry.Past)(nil),       // 59: quarry.entry.Past
-	(*Info)(nil),             // 60: quarry.catalog.Info
-	(entry.ExpirySource)(0),  // 61: quarry.entry.ExpirySource
-	(*Relabel)(nil),          // 62: quarry.catalog.Relabel
-	(*Lease)(nil),            // 63: quarry.catalog.Lease
-	(*Binding)(nil),          // 64: quarry.catalog.Binding
-	(*Transaction)(nil),      // 65: quarry.catalog.Transaction
-	(*Hold)(nil),             // 66: quarry.catalog.Hold
-	(*Receipt)(nil),          // 67: quarry.catalog.Receipt
+	(Verb)(0),                 // 0: quarry.catalog.Verb
+	(Outcome)(0),              // 1: quarry.catalog.Outcome
+	(RulesCheck)(0),           // 2: quarry.catalog.RulesCheck
+	(*Batch)(nil),             // 3: quarry.catalog.Batch
+	(*Command)(nil),           // 4: quarry.catalog.Command
+	(*NoteBackup)(nil),        // 5: quarry.catalog.NoteBackup
+	(*Target)(nil),            // 6: quarry.catalog.Target
+	(*Change)(nil),            // 7: quarry.catalog.Change
+	(*Appends)(nil),           // 8: quarry.catalog.Appends
+	(*Timing)(nil),            // 9: quarry.catalog.Timing
+	(*SteadyName)(nil),        // 10: quarry.catalog.SteadyName
+	(*Replay)(nil),            // 11: quarry.catalog.Replay
+	(*Remember)(nil),          // 12: quarry.catalog.Remember
+	(*Recall)(nil),            // 13: quarry.catalog.Recall
+	(*SwitchRepack)(nil),      // 14: quarry.catalog.SwitchRepack
+	(*Lock)(nil),              // 15: quarry.catalog.Lock
+	(*Freeze)(nil),            // 16: quarry.catalog.Freeze
+	(*Decide)(nil),            // 17: quarry.catalog.Decide
+	(*Assembly)(nil),          // 18: quarry.catalog.Assembly
+	(*Lifespan)(nil),          // 19: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),        // 20: quarry.catalog.ChosenPart
+	(*Resolve)(nil),           // 21: quarry.catalog.Resolve
+	(*Thaw)(nil),              // 22: quarry.catalog.Thaw
+	(*Unlock)(nil),            // 23: quarry.catalog.Unlock
+	(*Unbind)(nil),            // 24: quarry.catalog.Unbind
+	(*Swap)(nil),              // 25: quarry.catalog.Swap
+	(*RepackReport)(nil),      // 26: quarry.catalog.RepackReport
+	(*Renew)(nil),             // 27: quarry.catalog.Renew
+	(*ExpireLease)(nil),       // 28: quarry.catalog.ExpireLease
+	(*Fence)(nil),             // 29: quarry.catalog.Fence
+	(*DemandCheck)(nil),       // 30: quarry.catalog.DemandCheck
+	(*LeaveSlab)(nil),         // 31: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),         // 32: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),        // 33: quarry.catalog.MarkSealed
+	(*Released)(nil),          // 34: quarry.catalog.Released
+	(*ReserveCopy)(nil),       // 35: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),       // 36: quarry.catalog.ReplaceCopy
+	(*KeptCopy)(nil),          // 37: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),       // 38: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),             // 39: quarry.catalog.Sweep
+	(*RecheckRules)(nil),      // 40: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),     // 41: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),           // 42: quarry.catalog.Blocker
+	(*Result)(nil),            // 43: quarry.catalog.Result
+	(*Rival)(nil),             // 44: quarry.catalog.Rival
+	(*Times)(nil),             // 45: quarry.catalog.Times
+	(*ConfirmRules)(nil),      // 46: quarry.catalog.ConfirmRules
+	(entry.Code)(0),           // 47: quarry.entry.Code
+	(*Slab)(nil),              // 48: quarry.catalog.Slab
+	(*CordonedStores)(nil),    // 49: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),     // 50: quarry.entry.RuleSet
+	(*FullBuckets)(nil),       // 51: quarry.catalog.FullBuckets
+	(*Pointer)(nil),           // 52: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),    // 53: quarry.entry.Arrivals
+	(*Conditions)(nil),        // 54: quarry.catalog.Conditions
+	(*NewChunk)(nil),          // 55: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),      // 56: quarry.entry.Expiry
+	(entry.Tier)(0),           // 57: quarry.entry.Tier
+	(*entry.Attributes)(nil),  // 58: quarry.entry.Attributes
+	(*entry.Field)(nil),       // 59: quarry.entry.Field
+	(*entry.Past)(nil),        // 60: quarry.entry.Past
+	(*Info)(nil),              // 61: quarry.catalog.Info
+	(entry.ExpirySource)(0),   // 62: quarry.entry.ExpirySource
+	(*entry.FormerNames)(nil), // 63: quarry.entry.FormerNames
+	(*Relabel)(nil),           // 64: quarry.catalog.Relabel
+	(*Lease)(nil),             // 65: quarry.catalog.Lease
+	(*Binding)(nil),           // 66: quarry.catalog.Binding
+	(*Transaction)(nil),       // 67: quarry.catalog.Transaction
+	(*Hold)(nil),              // 68: quarry.catalog.Hold
+	(*Receipt)(nil),           // 69: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
-	3,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
-	6,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
-	7,  // 2: quarry.catalog.Command.appends:type_name -> quarry.catalog.Appends
-	10, // 3: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
-	11, // 4: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
-	12, // 5: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
-	8,  // 6: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
-	9,  // 7: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
-	14, // 8: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	15, // 9: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	16, // 10: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	20, // 11: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	21, // 12: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	22, // 13: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	23, // 14: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	24, // 15: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	25, // 16: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	46, // 17: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	13, // 18: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	26, // 19: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	27, // 20: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	28, // 21: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	29, // 22: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	47, // 23: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	30, // 24: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	31, // 25: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	32, // 26: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	33, // 27: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	34, // 28: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	35, // 29: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	37, // 30: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	36, // 31: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	36, // 32: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	36, // 33: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	48, // 34: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	38, // 35: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	49, // 36: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	39, // 37: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	4,  // 38: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
-	45, // 39: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
-	50, // 40: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
-	51, // 41: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	52, // 42: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	4,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
+	7,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
+	8,  // 2: quarry.catalog.Command.appends:type_name -> quarry.catalog.Appends
+	11, // 3: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
+	12, // 4: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
+	13, // 5: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
+	9,  // 6: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
+	10, // 7: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
+	15, // 8: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	16, // 9: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	17, // 10: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	21, // 11: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	22, // 12: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	23, // 13: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	24, // 14: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	25, // 15: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	26, // 16: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	47, // 17: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	14, // 18: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	27, // 19: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	28, // 20: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	29, // 21: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	30, // 22: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	48, // 23: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	31, // 24: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	32, // 25: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	33, // 26: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	34, // 27: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	35, // 28: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	36, // 29: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	38, // 30: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	37, // 31: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	37, // 32: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	37, // 33: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	49, // 34: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	39, // 35: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	50, // 36: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	40, // 37: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	5,  // 38: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
+	46, // 39: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
+	51, // 40: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
+	52, // 41: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	53, // 42: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
 	0,  // 43: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	5,  // 44: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	53, // 45: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	54, // 46: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	55, // 47: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	56, // 48: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	57, // 49: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	58, // 50: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	8,  // 51: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	59, // 52: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	44, // 53: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
-	6,  // 54: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
-	8,  // 55: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	8,  // 56: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	8,  // 57: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	51, // 58: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	53, // 59: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	8,  // 60: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	51, // 61: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	17, // 62: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	8,  // 63: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	19, // 64: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	57, // 65: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	18, // 66: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	60, // 67: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	44, // 68: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	55, // 69: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	61, // 70: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	51, // 71: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	62, // 72: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	52, // 73: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	54, // 74: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	46, // 75: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	63, // 76: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	47, // 77: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	3,  // 78: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	51, // 79: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 80: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	60, // 81: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	51, // 82: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	41, // 83: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	64, // 84: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	65, // 85: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	47, // 86: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	66, // 87: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	18, // 88: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	67, // 89: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	52, // 90: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	43, // 91: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	6,  // 44: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	54, // 45: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	55, // 46: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	56, // 47: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	57, // 48: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	58, // 49: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	2,  // 50: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
+	59, // 51: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	9,  // 52: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	60, // 53: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	45, // 54: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
+	7,  // 55: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
+	9,  // 56: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	9,  // 57: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	9,  // 58: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	52, // 59: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	54, // 60: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	9,  // 61: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	2,  // 62: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
+	52, // 63: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	18, // 64: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	9,  // 65: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,  // 66: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	20, // 67: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	58, // 68: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	19, // 69: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	61, // 70: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	45, // 71: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	56, // 72: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	62, // 73: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	63, // 74: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	52, // 75: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	64, // 76: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	53, // 77: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	55, // 78: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	47, // 79: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	65, // 80: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	48, // 81: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,  // 82: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	52, // 83: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 84: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	61, // 85: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	52, // 86: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	42, // 87: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	66, // 88: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	67, // 89: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	48, // 90: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	68, // 91: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	19, // 92: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	69, // 93: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	53, // 94: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	44, // 95: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -5697,7 +5826,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -632,6 +632,7 @@ func (m *Change) CloneVT() *Change {
 	r.Attempt = m.Attempt
 	r.Confined = m.Confined
 	r.MayLeaveTrash = m.MayLeaveTrash
+	r.RulesCheck = m.RulesCheck
 	r.MayBeMissing = m.MayBeMissing
 	r.Decoded = m.Decoded
 	r.SizedEtag = m.SizedEtag
@@ -922,6 +923,8 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.Confined = m.Confined
 	r.HeardAt = m.HeardAt
 	r.Timing = m.Timing.CloneVT()
+	r.Rules = m.Rules
+	r.RulesCheck = m.RulesCheck
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -954,6 +957,8 @@ func (m *Decide) CloneVT() *Decide {
 	r.HeardAt = m.HeardAt
 	r.Age = m.Age
 	r.Timing = m.Timing.CloneVT()
+	r.Rules = m.Rules
+	r.RulesCheck = m.RulesCheck
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1024,6 +1029,13 @@ func (m *Lifespan) CloneVT() *Lifespan {
 			r.Expiry = vtpb.CloneVT()
 		} else {
 			r.Expiry = proto.Clone(rhs).(*entry.Expiry)
+		}
+	}
+	if rhs := m.FormerNames; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.FormerNames }); ok {
+			r.FormerNames = vtpb.CloneVT()
+		} else {
+			r.FormerNames = proto.Clone(rhs).(*entry.FormerNames)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -3175,6 +3187,9 @@ func (this *Change) EqualVT(that *Change) bool {
 	if this.Imports != that.Imports {
 		return false
 	}
+	if this.RulesCheck != that.RulesCheck {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3472,6 +3487,12 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 	if this.Confined != that.Confined {
 		return false
 	}
+	if this.RulesCheck != that.RulesCheck {
+		return false
+	}
+	if this.Rules != that.Rules {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3534,6 +3555,12 @@ func (this *Decide) EqualVT(that *Decide) bool {
 		return false
 	}
 	if this.Restores != that.Restores {
+		return false
+	}
+	if this.RulesCheck != that.RulesCheck {
+		return false
+	}
+	if this.Rules != that.Rules {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3654,6 +3681,13 @@ func (this *Lifespan) EqualVT(that *Lifespan) bool {
 		return false
 	}
 	if this.ContentVersion != that.ContentVersion {
+		return false
+	}
+	if equal, ok := interface{}(this.FormerNames).(interface{ EqualVT(*entry.FormerNames) bool }); ok {
+		if !equal.EqualVT(that.FormerNames) {
+			return false
+		}
+	} else if !proto.Equal(this.FormerNames, that.FormerNames) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6009,6 +6043,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RulesCheck != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesCheck))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Imports {
 		i--
 		if m.Imports {
@@ -6970,6 +7011,20 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rules != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rules))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.RulesCheck != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesCheck))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Confined {
 		i--
 		if m.Confined {
@@ -7103,6 +7158,20 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rules != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rules))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.RulesCheck != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesCheck))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Restores {
 		i--
@@ -7396,6 +7465,30 @@ func (m *Lifespan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormerNames != nil {
+		if vtmsg, ok := interface{}(m.FormerNames).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.FormerNames)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.ContentVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentVersion))
@@ -10275,6 +10368,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.Imports {
 		n += 3
 	}
+	if m.RulesCheck != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesCheck))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10536,6 +10632,12 @@ func (m *Freeze) SizeVT() (n int) {
 	if m.Confined {
 		n += 3
 	}
+	if m.RulesCheck != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesCheck))
+	}
+	if m.Rules != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rules))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10596,6 +10698,12 @@ func (m *Decide) SizeVT() (n int) {
 	}
 	if m.Restores {
 		n += 3
+	}
+	if m.RulesCheck != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesCheck))
+	}
+	if m.Rules != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rules))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10704,6 +10812,16 @@ func (m *Lifespan) SizeVT() (n int) {
 	}
 	if m.ContentVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContentVersion))
+	}
+	if m.FormerNames != nil {
+		if size, ok := interface{}(m.FormerNames).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.FormerNames)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14803,6 +14921,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Imports = bool(v != 0)
+		case 1050:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesCheck", wireType)
+			}
+			m.RulesCheck = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesCheck |= RulesCheck(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16448,6 +16585,44 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Confined = bool(v != 0)
+		case 1050:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesCheck", wireType)
+			}
+			m.RulesCheck = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesCheck |= RulesCheck(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1051:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
+			}
+			m.Rules = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rules |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16851,6 +17026,44 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restores = bool(v != 0)
+		case 1050:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesCheck", wireType)
+			}
+			m.RulesCheck = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesCheck |= RulesCheck(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1051:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
+			}
+			m.Rules = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rules |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17517,6 +17730,50 @@ func (m *Lifespan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1003:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerNames", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FormerNames == nil {
+				m.FormerNames = &entry.FormerNames{}
+			}
+			if unmarshal, ok := interface{}(m.FormerNames).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FormerNames); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25172,6 +25429,25 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Imports = bool(v != 0)
+		case 1050:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesCheck", wireType)
+			}
+			m.RulesCheck = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesCheck |= RulesCheck(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26819,6 +27095,44 @@ func (m *Freeze) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Confined = bool(v != 0)
+		case 1050:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesCheck", wireType)
+			}
+			m.RulesCheck = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesCheck |= RulesCheck(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1051:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
+			}
+			m.Rules = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rules |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27222,6 +27536,44 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Restores = bool(v != 0)
+		case 1050:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesCheck", wireType)
+			}
+			m.RulesCheck = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesCheck |= RulesCheck(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1051:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
+			}
+			m.Rules = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rules |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27896,6 +28248,50 @@ func (m *Lifespan) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1003:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerNames", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FormerNames == nil {
+				m.FormerNames = &entry.FormerNames{}
+			}
+			if unmarshal, ok := interface{}(m.FormerNames).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FormerNames); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,8 @@ type contractRun struct {
 	root  *roster.Roster
 	rules contractRules
 	files map[uint64]*contractFile
+	// rootBehind is how far the root group's clock is behind the shard's.
+	rootBehind time.Duration
 }
 
 var contractSeeds = flag.Uint64("contract-seeds", 150, "how many histories are held against the contract of rules")
@@ -44,17 +46,27 @@ func TestFilesLiveAsLongAsTheContractSays(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			playHistory(&dice{t, rand.New(rand.NewPCG(seed, 0))})
+			playHistory(&dice{t, rand.New(rand.NewPCG(seed, 0))}, nil)
+			playHistory(&dice{t, rand.New(rand.NewPCG(seed, 1))}, func(r *contractRun) []fileStep {
+				return []fileStep{r.nameAheadOfRules, r.unlinkBehindRules, r.unlinkBehindRules}
+			})
 		})
 	}
 }
 
-func playHistory(t *dice) {
+// fileStep is given a file's id and one of its names.
+type fileStep func(*dice, uint64, string)
+
+func playHistory(t *dice, more func(*contractRun) []fileStep) {
 	r := &contractRun{harness: newHarness(time.Minute), root: &roster.Roster{ClusterVersion: protocol.Version}, files: map[uint64]*contractFile{}}
+	r.rulesCheck = RulesCheck_RULES_CHECK_MADE
 	r.do(&Command_AdoptVersion{protocol.Version})
 	r.putBucket(&roster.PutBucket{Bucket: bucketWithTrash, Settings: &entry.BucketSettings{TrashSeconds: new(uint32(timeInTrash / time.Second))}})
 	r.changeRules(t, 2)
-	onFiles := []func(*dice, uint64, string){r.appendTo, r.giveName, r.giveName, r.giveName, r.remove, r.copyInParts, r.export}
+	onFiles := []fileStep{r.appendTo, r.giveName, r.giveName, r.giveName, r.remove, r.copyInParts, r.export}
+	if more != nil {
+		onFiles = append(onFiles, more(r)...)
+	}
 	for range 200 {
 		switch step := t.IntN(9 + len(onFiles)); {
 		case step < 3:
@@ -103,7 +115,7 @@ func (r *contractRun) compare(t *dice) {
 }
 
 func (r *contractRun) putBucket(put *roster.PutBucket) {
-	r.root = r.root.Apply(&roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, FilesFollow: true, StoredAt: r.now.UnixNano()})
+	r.root = r.root.Apply(&roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, FilesFollow: true, StoredAt: r.now.Add(-r.rootBehind).UnixNano()})
 }
 
 // storeRules gives a bucket new rules in the root group, and returns those of all buckets.
@@ -185,7 +197,7 @@ func (r *contractRun) changeRules(t *dice, changes int) {
 }
 
 func (r *contractRun) send(t *dice, c *Change) *Info {
-	c.FollowsRules, c.MayLeaveTrash = true, true
+	c.FollowsRules, c.MayLeaveTrash, c.RulesCheck = true, true, r.rulesCheck
 	result := r.change(c)
 	if result.Outcome != Outcome_OUTCOME_DONE {
 		t.Fatalf("%v ends with %v", c, result.Outcome)
@@ -271,6 +283,27 @@ func (r *contractRun) giveName(t *dice, id uint64, name string) {
 		r.files[id].gain(verb, name, to)
 		r.files[id].comeUnder(r.rules)
 	}
+}
+
+// nameAheadOfRules is a link or a rename that began before some changes of rules, and commits after they were stored.
+func (r *contractRun) nameAheadOfRules(t *dice, id uint64, name string) {
+	r.now, r.rootBehind = r.now.Add(1), 1
+	r.giveName(t, id, name)
+	r.changeRules(t, 1+t.IntN(3))
+	r.rootBehind = 0
+}
+
+// unlinkBehindRules deletes one of a file's names after a change of rules that neither its gateway nor its shard can know of.
+func (r *contractRun) unlinkBehindRules(t *dice, id uint64, name string) {
+	f := r.files[id]
+	if len(f.names) == 1 {
+		return
+	}
+	r.now, r.rootBehind, r.rulesCheck = r.now.Add(1), 1, RulesCheck_RULES_CHECK_FAILED
+	r.send(t, &Change{Verb: Verb_VERB_DELETE, Target: &Target{Name: name}})
+	r.changeRules(t, 1)
+	f.lose(name)
+	r.rootBehind, r.rulesCheck = 0, RulesCheck_RULES_CHECK_MADE
 }
 
 func (r *contractRun) undelete(t *dice, id uint64) {

@@ -14,12 +14,14 @@ import (
 
 // harness is a cluster of one shard, with stores and writers played by numbers.
 type harness struct {
-	settings Settings
-	store    kv.Store
-	shard    *Shard
-	decoder  *Decoder
-	index    uint64
-	now      time.Time
+	// rulesCheck is what its transactions say.
+	rulesCheck RulesCheck
+	settings   Settings
+	store      kv.Store
+	shard      *Shard
+	decoder    *Decoder
+	index      uint64
+	now        time.Time
 	// slabEnds is how much has been written to each slab.
 	slabEnds map[uint64]int64
 	keys     uint64
@@ -134,8 +136,8 @@ func (h *harness) prepare(e *entry.Entry, extents []*entry.Extent, into *Slab) *
 // transact takes a link or a rename that has begun through all its steps.
 func (h *harness) transact(t *Transaction, assembly *Assembly) *Result {
 	pointer := h.do(&Command_Lock{&Lock{Transaction: t.Id, Name: t.Destination}}).Pointer
-	decide := &Decide{Transaction: t.Id, MayReplace: t.MayReplace(), Displaced: pointer.GetGeneration(), Assembly: assembly, FollowsRules: true}
-	if pointer != nil && h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer, FollowsRules: true}}).Outcome == Outcome_OUTCOME_DONE {
+	decide := &Decide{Transaction: t.Id, MayReplace: t.MayReplace(), Displaced: pointer.GetGeneration(), Assembly: assembly, FollowsRules: true, RulesCheck: h.rulesCheck}
+	if pointer != nil && h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer, FollowsRules: true, RulesCheck: h.rulesCheck}}).Outcome == Outcome_OUTCOME_DONE {
 		decide.Replaced = pointer
 	}
 	result := h.do(&Command_Decide{decide})

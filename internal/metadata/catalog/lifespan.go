@@ -15,7 +15,7 @@ func (s *Shard) lifespanOf(e *entry.Entry, link *entry.Link) *Lifespan {
 		ExpirySource: e.ExpirySource, RuledAs: e.RuledAs, SlidesAs: e.SlidesAs, FollowedRevision: s.rules.current().Revision,
 	}
 	if s.summary.Allows(protocol.Safeguards) {
-		l.Ingested, l.ContentVersion = e.Ingested, e.ContentVersion
+		l.Ingested, l.ContentVersion, l.FormerNames = e.Ingested, e.ContentVersion, e.FormerNames.CloneVT()
 	}
 	return l
 }
@@ -23,5 +23,5 @@ func (s *Shard) lifespanOf(e *entry.Entry, link *entry.Link) *Lifespan {
 // passTo leaves out the time of modification, which only a verbatim copy keeps.
 func (l *Lifespan) passTo(e *entry.Entry) {
 	e.CreatedAt, e.CreatedDoubt, e.Expiry, e.ExpirySource = l.CreatedAt, l.CreatedDoubt, l.Expiry, l.ExpirySource
-	e.RuledAs, e.SlidesAs, e.Ingested = l.RuledAs, l.SlidesAs, l.Ingested
+	e.RuledAs, e.SlidesAs, e.Ingested, e.FormerNames = l.RuledAs, l.SlidesAs, l.Ingested, l.FormerNames
 }

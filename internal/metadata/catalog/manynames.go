@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // A file's entry has all its names, up to 270 KB, and a command on the file decodes and rewrites them. So files with
@@ -45,9 +44,7 @@ func (t *entryTable) namesCost(e *entry.Entry) int {
 // setLinks is how a file gains or loses a name.
 func (t *entryTable) setLinks(e *entry.Entry, links []*entry.Link) {
 	hadMany := t.namesCost(e) > 0
-	if e.Links = links; t.summary.Allows(protocol.Safeguards) {
-		e.NamesChangedAt = t.summary.Now
-	}
+	e.Links = links
 	if hasMany := t.namesCost(e) > 0; hasMany && !hadMany {
 		t.w.Set(manyNamesSpace.key(e.Id), nil)
 	} else if hadMany && !hasMany {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
@@ -36,14 +35,10 @@ func lifetimeChangeKey(pass uint64, prefix string) []byte {
 // recordChanges notes how the lifetimes change on the way to a newer rule set.
 func (t *ruleTable) recordChanges(next *entry.RuleSet) {
 	reached := t.current()
-	for i, change := range next.Unannounced {
+	for _, change := range next.Unannounced {
 		if change.Revision > t.current().Revision {
 			t.confirmRulesUntil(change.StoredAt) // The change counts from then on, however late it comes.
-			changes, missed := entry.LifetimeChanges(reached.In(change.Bucket), change), t.hasMissed(change, next.Unannounced[i+1:])
-			for _, c := range changes {
-				c.Missed = missed
-			}
-			t.record(changes)
+			t.record(entry.LifetimeChanges(reached.In(change.Bucket), change))
 			reached = reached.With(change.Bucket, change.Rules)
 		}
 	}
@@ -56,14 +51,6 @@ func (t *ruleTable) recordChanges(next *entry.RuleSet) {
 	for _, bucket := range slices.Compact(buckets) {
 		t.record(entry.LifetimeChanges(reached.In(bucket), &entry.RuleChange{Bucket: bucket, Rules: next.In(bucket)}))
 	}
-}
-
-// hasMissed is false of a change that comes in the usual way. Its date may still lie before a rename that
-// preceded it, as the groups' clocks differ.
-func (t *ruleTable) hasMissed(change *entry.RuleChange, later []*entry.RuleChange) bool {
-	const usualDelay = int64(5 * time.Second)
-	return t.summary.Allows(protocol.Safeguards) && (change.StoredAt != 0 && t.summary.Now-change.StoredAt > usualDelay ||
-		slices.ContainsFunc(later, func(c *entry.RuleChange) bool { return c.Bucket == change.Bucket }))
 }
 
 func (t *ruleTable) record(changes []*entry.LifetimeChange) {

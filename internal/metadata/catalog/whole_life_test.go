@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -103,14 +104,19 @@ func TestAMissedExistingSparesAFileWhoseNamesHaveChangedSince(t *testing.T) {
 	if got := s.change(informed).Outcome; got != Outcome_OUTCOME_STALE_RULES {
 		t.Fatalf("a rename by a gateway with newer rules ends with %v", got)
 	}
-	s.rebind(Verb_VERB_RENAME, "b/f", "b/tmp/renamed")
+	name := "b/f"
+	for _, next := range strings.Fields("0 1 2 3 4 5 6 7 8 9 renamed") { // That is more than a file remembers.
+		s.rebind(Verb_VERB_RENAME, name, "b/tmp/"+next)
+		name = "b/tmp/" + next
+	}
 	s.play("delete", "b/0", nil)
 	s.takeFromTrash(Verb_VERB_RENAME, "b/2", "b/tmp/restored")
+	s.rebind(Verb_VERB_RENAME, "b/tmp/covered", "b/tmp/moved")
 	s.do(missed)
 	for _, name := range []string{"renamed", "unshielded", "restored"} {
 		s.wantLife(t, "b/tmp/"+name, 40*time.Minute)
 	}
-	if e, _ := s.file("b/tmp/covered"); e != nil {
+	if e, _ := s.file("b/tmp/moved"); e != nil {
 		t.Errorf("%v has outlasted the order", e)
 	}
 }

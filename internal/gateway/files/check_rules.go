@@ -1,0 +1,40 @@
+package files
+
+import (
+	"context"
+	"time"
+
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// rulesTimeout is how long a write waits for the root group before it goes on without.
+const rulesTimeout = time.Second
+
+// checkRules fetches the newest rules, once, for a write that takes a name from a file. See entry/former_names.go.
+func (w *write) checkRules(ctx context.Context) {
+	if _, check := w.knownRules(); check != catalog.RulesCheck_RULES_CHECK_UNTRIED {
+		return
+	}
+	if w.rulesCheck = new(catalog.RulesCheck_RULES_CHECK_FAILED); w.meta.IsDown(roster.RootGroup) {
+		return
+	}
+	ctx, cancel := w.rt.WithTimeout(ctx, rulesTimeout)
+	defer cancel()
+	if _, err := w.meta.RefreshRosterFor(ctx, w.request.sender.FlowKey()); err == nil {
+		*w.rulesCheck = catalog.RulesCheck_RULES_CHECK_MADE
+	}
+}
+
+// knownRules returns zeros to a cluster that lacks these fields.
+func (w *write) knownRules() (revision uint64, check catalog.RulesCheck) {
+	switch known := w.meta.Roster(); {
+	case !known.Allows(protocol.Safeguards):
+		return 0, catalog.RulesCheck_RULES_CHECK_FAILED
+	case w.rulesCheck == nil:
+		return known.RuleSet.GetRevision(), catalog.RulesCheck_RULES_CHECK_UNTRIED
+	default:
+		return known.RuleSet.GetRevision(), *w.rulesCheck
+	}
+}
