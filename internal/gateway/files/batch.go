@@ -142,7 +142,7 @@ func (s *Service) groupByName(ctx context.Context, all []Append, batched []batch
 			requests[i], b.attributes = *a.Restore, a.Restore.Attributes
 			requests[i].sender = sender
 		}
-		b.router, b.request, b.route, b.attempt = s.router, &requests[i], group.route, attempt+uint64(i)<<32 // Two appends may have one key.
+		b.router, b.request = s.router, &requests[i]
 		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)
 		if a.Ingest != nil {
 			b.body.compressIfLong()
@@ -151,7 +151,7 @@ func (s *Service) groupByName(ctx context.Context, all []Append, batched []batch
 			b.term = keylessTerm
 		}
 		b.identify()
-		group.appends, writes = append(group.appends, b), append(writes, &b.write)
+		writes = append(writes, group.add(b, attempt, i))
 	}
 	return groups, writes
 }

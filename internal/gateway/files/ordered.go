@@ -37,6 +37,12 @@ type orderedAppends struct {
 	redirect *catalog.Result
 }
 
+// add takes in the append that has an index in its batch. Each numbers its attempts apart, as two may have one key.
+func (group *orderedAppends) add(a *batchedAppend, firstAttempt uint64, index int) appends.Write {
+	a.route, a.attempt, group.appends = group.route, firstAttempt+uint64(index)<<32, append(group.appends, a)
+	return &a.write
+}
+
 // takeReplies drops the appends that an attempt has decided. A refusal behind a
 // redirect decides nothing, because its condition may count on the appends before it.
 // A used key is used whatever they do, and the next shard would not know that.

@@ -8,7 +8,7 @@ func (x *exchange) write(r *route) httpserver.Write {
 	case "batch", "import_batch", "ingest", "ingest_otlp", "ingest_loki", "ingest_bulk":
 		return httpserver.Write{Batch: true, Partial: true}
 	case "append", "append_stream", "overwrite", "import_range":
-		return httpserver.Write{Names: []string{x.name}, Partial: true}
+		return httpserver.Write{Names: []string{x.name}, Partial: true, Append: r.name == "append"}
 	case "link", "import_link", "rename", "import_rename":
 		return httpserver.Write{Names: []string{x.name, x.query.Get(r.parameter)}}
 	case "repack", "fsck", "share", "export": // Nothing waits for these.

@@ -78,6 +78,8 @@ type turn struct {
 	offset                     int64
 	// unawaited is set once its client is known not to wait for the answer, and left once it has closed the connection.
 	unawaited, left bool
+	// queues is set if its handler is to keep its order, and queued once that has given it a place (queue.go).
+	queues, queued bool
 	// behind has, for each pipeline, the offset up to which its requests go first.
 	behind    map[*session]int64
 	wasBehind bool
@@ -96,7 +98,7 @@ func (all *lines) join(s *session) {
 	}
 	s.line.sessions++
 	all.connections++
-	s.number, s.turn = all.connections, &turn{session: s, first: true}
+	s.number, s.turn, s.firstBodyRead = all.connections, &turn{session: s, first: true}, make(chan struct{})
 	all.mu.Unlock()
 	s.line.update(s.turn, s.line.enter)
 }
@@ -175,7 +177,7 @@ func (s *session) endBody() {
 		return
 	}
 	// A client that has waited for each answer so far is not worth a system call, unless the gateway has stood still.
-	came := s.conn.age.came
+	came, isFirstEnd := s.conn.age.came, s.turn.first && !s.turn.whole
 	followed := s.in.Buffered() > 0 || (s.turn.first || s.pipelined || came.From.Before(came.To)) && s.hasInput()
 	// An append on a kept connection never counts as started, so whether it is whole changes no other write's wait.
 	if followed || s.turn.first || !s.turn.Partial {
@@ -188,6 +190,9 @@ func (s *session) endBody() {
 	}
 	if !followed {
 		s.conn.age.inbox.UsedAll()
+	}
+	if isFirstEnd {
+		close(s.firstBodyRead)
 	}
 }
 

@@ -23,6 +23,8 @@ type shard struct {
 	lines *lines
 	// commit, if set, is called before a write is judged. It may refuse it with a status.
 	commit func(query string) (status int)
+	// lastQueued has a channel for each name, which is closed when its last queued append has been decided.
+	lastQueued sync.Map
 
 	mu      sync.Mutex
 	stamps  map[string]time.Time
@@ -40,20 +42,31 @@ func serveShard(t *testing.T, turnWait time.Duration, commit func(query string) 
 }
 
 func (s *shard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	name, from := r.URL.Path, sender.From(r.Context())
+	name, from, isPost := r.URL.Path, sender.From(r.Context()), r.Method == http.MethodPost
 	if delay, err := time.ParseDuration(r.Header.Get("Slow-Key")); err == nil {
 		time.Sleep(delay)
 	}
 	_ = Admit(r, flow.Key("key"+r.Header.Get("Key")), nil)
-	AwaitTurn(r, Write{Names: []string{name}, Partial: r.Method == http.MethodPost, Batch: name == "/batch"})
+	AwaitTurn(r, Write{Names: []string{name}, Partial: isPost, Append: isPost && name != "/batch", Batch: name == "/batch"})
 	if delay, err := time.ParseDuration(r.Header.Get("Slow-Body")); err == nil {
 		time.Sleep(delay)
 	}
 	status := http.StatusOK
-	if _, err := io.Copy(io.Discard, r.Body); err != nil {
+	_, err := io.Copy(io.Discard, r.Body)
+	var ahead any
+	if letNextIn := Queue(r); letNextIn != nil {
+		decided := make(chan struct{})
+		defer close(decided)
+		ahead, _ = s.lastQueued.Swap(name, decided)
+		letNextIn()
+	}
+	if err != nil {
 		status = http.StatusBadRequest
 	} else if s.commit != nil {
 		status = s.commit(r.URL.RawQuery)
+	}
+	if ahead != nil {
+		<-ahead.(chan struct{})
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -38,7 +38,6 @@ func TestAPlaylistIsStoredAfterTheSegmentThatWasSentBeforeIt(t *testing.T) {
 }
 
 func TestAppendsWhoseClientHangsUpDoNotWaitForEachOthersCommits(t *testing.T) {
-	knownbug.Open(t, "hung-up-appends-queue-until-they-are-dropped")
 	const appends, commit = 100, 50 * time.Millisecond
 	s := serveShard(t, turnWait, func(string) int {
 		time.Sleep(commit)

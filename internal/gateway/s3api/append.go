@@ -6,6 +6,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -17,7 +18,7 @@ func (x *exchange) append() error {
 	}
 	request := x.request(catalog.Verb_VERB_APPEND)
 	request.VerbOfURL, request.Conditions = catalog.Verb_VERB_PUT, x.conditions("")
-	request.Conditions.Size = &offset
+	request.Conditions.Size, request.LetNextIn = &offset, httpserver.Queue(x.r)
 	attributes, err := x.attributesOfAppend(request, offset)
 	if err != nil {
 		return err
@@ -38,10 +39,19 @@ func (x *exchange) append() error {
 	return nil
 }
 
-// attributesOfAppend lets the append that creates an object give it attributes. Later ones may only repeat them.
-func (x *exchange) attributesOfAppend(request *files.Request, offset int64) (*entry.Attributes, error) {
+// attributesSaid returns nil for an append that has nothing to be compared with its object.
+func (x *exchange) attributesSaid() (*entry.Attributes, entry.Tier, error) {
 	said, tier, err := x.requestedAttributes()
 	if err != nil || said.Fields == nil && said.ObjectTags == nil && !x.has("X-Amz-Storage-Class") {
+		return nil, tier, err
+	}
+	return said, tier, nil
+}
+
+// attributesOfAppend lets the append that creates an object give it attributes. Later ones may only repeat them.
+func (x *exchange) attributesOfAppend(request *files.Request, offset int64) (*entry.Attributes, error) {
+	said, tier, err := x.attributesSaid()
+	if said == nil {
 		return nil, err
 	}
 	if err := x.caller.Allow(keyring.Write, x.name()); err != nil {

@@ -14,6 +14,9 @@ func (x *exchange) write(r route) httpserver.Write {
 		return httpserver.Write{Batch: true}
 	case "put_part", "copy_part": // A client needs their answers before it can complete the upload.
 		return httpserver.Write{}
+	case "append":
+		said, _, _ := x.attributesSaid() // The handler refuses those that are wrong.
+		return httpserver.Write{Names: names, Partial: true, Append: said == nil}
 	case "rename":
 		source, _ := x.renameSource()
 		names = append(names, source)
@@ -21,5 +24,5 @@ func (x *exchange) write(r route) httpserver.Write {
 		source, _ := unescapeSource(x.header("X-Amz-Copy-Source"))
 		names = append(names, strings.TrimPrefix(source, "/"))
 	}
-	return httpserver.Write{Names: names, Partial: r.name == "append"}
+	return httpserver.Write{Names: names}
 }
