@@ -29,10 +29,7 @@ const (
 		const video = document.querySelector('video'), hls = new Hls(), failures = [];
 		// A seek makes the player cancel the segment that it is loading, and it reports that as a network error.
 		const cancelled = (e) => e.details === Hls.ErrorDetails.INTERNAL_ABORTED;
-		// ffmpeg does not wait for a segment's answer before it lists it. The player then asks again. The first ten are stored before it starts.
-		const loaded = new Set(), early = (e) => e.response?.code === 404 && e.frag?.sn >= 10 && !loaded.has(e.frag.sn);
-		hls.on(Hls.Events.FRAG_LOADED, (_, e) => loaded.add(e.frag.sn));
-		hls.on(Hls.Events.ERROR, (_, e) => (e.fatal || (e.type === 'networkError' && !cancelled(e) && !early(e))) &&
+		hls.on(Hls.Events.ERROR, (_, e) => (e.fatal || (e.type === 'networkError' && !cancelled(e))) &&
 			failures.push([e.details, e.response?.code, e.frag?.relurl].join(' ')));
 		hls.loadSource(location.hash.slice(1));
 		hls.attachMedia(video);

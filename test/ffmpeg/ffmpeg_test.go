@@ -37,12 +37,16 @@ const all, window, dash = "-f hls -hls_list_size 0", "-f hls -hls_time 1 -hls_li
 func upload(t *testing.T, source, options, token, url string) (dir string) {
 	dir, arguments := t.TempDir(), "-i "+source+" -c copy "+options
 	run(t, dir, arguments, "v.list")
+	send(t, arguments, token, url)
+	return dir
+}
+
+func send(t *testing.T, arguments, token, url string) {
 	option, key := "-headers", "Authorization: Bearer "+token+"\r\n"
-	if strings.HasPrefix(options, dash) {
+	if strings.Contains(arguments, "-f dash") {
 		option, key = "-http_opts", "headers='"+key+"'"
 	}
-	run(t, dir, arguments, "-method", "PUT", option, key, url)
-	return dir
+	run(t, "", arguments, "-method", "PUT", option, key, url)
 }
 
 // haproxy returns an address that leads to the target through haproxy. With several threads it would itself mix up the connections.

@@ -76,6 +76,7 @@ type turn struct {
 	declared, mayBeginPipeline bool
 	key                        flow.Key
 	offset                     int64
+	role                       role
 	// unawaited is set once its client is known not to wait for the answer, and left once it has closed the connection.
 	unawaited, left bool
 	// queues is set if its handler is to keep its order, and queued once that has given it a place (queue.go).

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestABatchWhoseBodyIsSlowHoldsUpNoPipeline(t *testing.T) {
@@ -19,7 +17,6 @@ func TestABatchWhoseBodyIsSlowHoldsUpNoPipeline(t *testing.T) {
 }
 
 func TestAPlaylistIsStoredAfterTheSegmentThatWasSentBeforeIt(t *testing.T) {
-	knownbug.Open(t, "playlist-is-stored-before-its-segment")
 	var hasSegment atomic.Bool
 	s := serveShard(t, turnWait, func(query string) int {
 		if query == "segment" {
