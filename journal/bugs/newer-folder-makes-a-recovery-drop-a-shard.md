@@ -6,5 +6,5 @@
 - **Fix:** a node drops a replica that takes itself for a voter only once a holder says that it leads the group without that node. In a recovery, a replica that is still needed has the roster list it as leaving, so it votes, and the move is made again.
 - **Rejected:** a vote that lasts only as long as the recovery. A restart in the middle of the move would stop the shard again, and the node could be removed while it was needed.
 - **Cost:** one call to each holder before a drop. Both parts need version 10.
-- **Still open:** after one meta node was merely down for 80 s since the copy, such a recovery left one shard stopped, with its replicas intact. The cause is not traced.
+- **A second cause** [left a shard stopped](dropped-voter-stops-a-recovered-shard.md).
 - **Test:** `TestARecoveryFindsAShardWhereItWasBeforeTheRostersMoves`.

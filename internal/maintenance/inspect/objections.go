@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -43,6 +44,23 @@ func Objections(known *roster.Roster, reports []*Report) map[uint32]*GroupReport
 	return objections
 }
 
+// FormerHolders names the meta nodes that may have a group which its holders lack, because their folders are from
+// before it moved to them. Those are the silent ones. It returns "" if all folders that answer are empty.
+func FormerHolders(known *roster.Roster, reports []*Report) string {
+	var silent []string
+	founded := false
+	for i, report := range reports {
+		if report == nil && known.Nodes[i].Role == string(config.Meta) {
+			silent = append(silent, known.Nodes[i].Name)
+		}
+		founded = founded || slices.ContainsFunc(report.GetGroups(), (*GroupReport).GetFounded)
+	}
+	if !founded {
+		return ""
+	}
+	return strings.Join(silent, ", ")
+}
+
 // outweighs reports whether a replica's objection stands for its group rather than another's, which may be nil.
 // A founded replica comes first, because the group can go on from it whatever the others lack.
 func outweighs(report, other *GroupReport) bool {
@@ -67,9 +85,14 @@ func (o observation) objectionProblems() (problems []Problem) {
 		}
 	}
 	foreign, outdated := timeline.Objection_OBJECTION_OTHER_FOUNDING, timeline.Objection_OBJECTION_OUTDATED
-	add(foreign, "the meta nodes' folders are empty, new or of another founding, and know nothing of the data on "+cmp.Or(stores[foreign], "the stores"),
-		"Stop all meta nodes, check that their disks are mounted, and start them on their own folders. If only that store has the wrong folder, stop it, or name it in a file excluded-stores in each meta node's identity. "+
-			"To begin a new cluster and give up all data, empty all folders, and give every node a new identity from \"quarry init\".")
+	if away := FormerHolders(o.roster, o.reports); stores[foreign] == "" && away != "" {
+		add(foreign, "their meta nodes' folders are empty, or from before these groups moved there",
+			"Start all meta nodes on their newest folders. If only older ones are left, these silent nodes may have the groups, even if they were drained since: "+away+".")
+	} else {
+		add(foreign, "the meta nodes' folders are empty, new or of another founding, and know nothing of the data on "+cmp.Or(stores[foreign], "the stores"),
+			"Stop all meta nodes, check that their disks are mounted, and start them on their own folders. If only that store has the wrong folder, stop it, or name it in a file excluded-stores in each meta node's identity. "+
+				"To begin a new cluster and give up all data, empty all folders, and give every node a new identity from \"quarry init\".")
+	}
 	add(outdated, "the meta nodes' folders are an old copy, or empty ("+stores[outdated]+" has seen later changes)",
 		o.adviseNewestFolders()+` If it is only that store which has a wrong folder, stop it, or name it in a file excluded-stores in each meta node's identity. `+
 			`Only if the newest folders are gone for good, see "quarry recover".`)

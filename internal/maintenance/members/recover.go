@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/maintenance/inspect"
@@ -17,7 +18,7 @@ import (
 // whose records the others have lost. If no group is kept from starting, it does nothing.
 func (o Operator) AcceptLoss(ctx context.Context) error {
 	known, term := o.Meta.Roster(), o.Meta.NewTerm(ctx, "")
-	reports := o.Reports(ctx, known.Nodes)
+	reports := o.reportsInSteps(ctx, known.Nodes)
 	objections := inspect.Objections(known, reports)
 	if len(objections) == 0 {
 		return nil
@@ -25,6 +26,9 @@ func (o Operator) AcceptLoss(ctx context.Context) error {
 	for group, report := range objections {
 		if group != roster.RootGroup && len(report.Voters) == 0 {
 			continue // A shard without any replica stays as it is, and so do its slabs. The others need not wait for it for ever.
+		}
+		if away := inspect.FormerHolders(known, reports); len(report.Voters) == 0 && away != "" {
+			return fmt.Errorf("%w: no meta node that answers has the root group: start those that may have held it at the time of these folders: %s", ErrRefused, away)
 		}
 		if !report.Founded || report.Objection == timeline.Objection_OBJECTION_OTHER_FOUNDING {
 			return fmt.Errorf("%w: the meta nodes' folders know nothing of the stores' data, so going on would delete all of it", ErrRefused)
@@ -40,4 +44,17 @@ func (o Operator) AcceptLoss(ctx context.Context) error {
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// reportsInSteps keeps the wait for a node that is silent, as one usually is in a recovery, from counting as a stall
+// of the request. That wait is short, and a pause of this gateway still counts.
+func (o Operator) reportsInSteps(ctx context.Context, nodes []*roster.Node) (reports []*inspect.Report) {
+	waiting, done := context.WithCancel(ctx)
+	task.All(o.Runtime, func() {
+		defer done()
+		reports = o.Reports(ctx, nodes)
+	}, func() {
+		task.Every(waiting, o.Runtime, sender.LongestStall, func() { sender.From(ctx).Progress() })
+	})
+	return reports
 }

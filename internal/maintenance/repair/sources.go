@@ -123,9 +123,9 @@ func (r *Repairer) search(ctx context.Context, slabs []*catalog.Slab) map[uint64
 	found := map[uint64][]*catalog.Copy{}
 	for i, infos := range answers {
 		for _, info := range infos {
-			// An id that the record has not given out belongs to other metadata.
+			// An id that the record has not given out is from a repair or a move that a recovery has given up. Its bytes are the same.
 			slab, id := records[info.GetId().GetSlab()], info.GetId().GetCopy()
-			if slab != nil && info.SizeBytes >= slab.Length && entry.CopyCount(id) < slab.NextCopy {
+			if slab != nil && info.SizeBytes >= slab.Length {
 				found[slab.Id] = append(found[slab.Id], &catalog.Copy{Store: stores[i].Name, Id: id})
 			}
 		}

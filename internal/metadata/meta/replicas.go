@@ -81,7 +81,7 @@ func (s *Server) followRoster(ctx context.Context, statuses []raftgroup.GroupSta
 }
 
 func (s *Server) isAstray(status raftgroup.GroupStatus, g *roster.Group) bool {
-	return s.hasLeft(status.Group, g) || s.mayBeStranded(status, g) ||
+	return s.hasLeft(status.Group, g) || len(s.deniedVoters(status, g)) > 0 ||
 		s.awaitsAdmission(status, g) || !settled(status, g) && s.host.NeedsReconcile(status.Group, g.Replicas)
 }
 
@@ -89,11 +89,10 @@ func (s *Server) isAstray(status raftgroup.GroupStatus, g *roster.Group) bool {
 // take turns here, and a request holds for one generation of the plan. So no replica is
 // admitted for what a dropped one had, as it could be on a leader's word.
 func (s *Server) follow(ctx context.Context, status raftgroup.GroupStatus, g *roster.Group) error {
-	progress := &roster.Progress{Group: status.Group, Generation: g.Generation}
+	progress := &roster.Progress{Group: status.Group, Generation: g.Generation, Reinstated: s.neededVoter(ctx, status, g)}
 	switch {
-	case s.mayBeStranded(status, g) && s.isNeeded(ctx, status, g):
-		s.logger.Warn("the recovery has taken a group back to before this node left it, so the move is made again", "group", status.Group)
-		progress.Reinstated = s.id
+	case progress.Reinstated != 0:
+		s.logger.Warn("the recovery has taken a group back to before a node left it, so the move is made again", "group", status.Group, "voter", s.client.name(progress.Reinstated))
 	case s.hasLeft(status.Group, g):
 		// A replica whose own log gives it no vote is not needed. The roster may change while the others are asked.
 		if !slices.Contains(status.Voters, s.id) || s.livesElsewhere(ctx, status.Group, g) && s.remembersLeaving(status.Group) {

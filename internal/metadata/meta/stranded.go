@@ -64,15 +64,21 @@ func (s *Server) livesElsewhere(ctx context.Context, group uint32, g *roster.Gro
 	return false
 }
 
-// mayBeStranded reports whether, in a recovery, the roster denies a vote to a shard's replica that takes itself for a voter.
-func (s *Server) mayBeStranded(status raftgroup.GroupStatus, g *roster.Group) bool {
-	return s.rt.Elapsed() < time.Duration(s.recoveringUntil.Load()) && s.client.Roster().Allows(protocol.Safeguards) &&
-		status.Group != roster.RootGroup && status.Founded && slices.Contains(status.Voters, s.id) && !slices.Contains(g.Holders(), s.id)
+// deniedVoters returns, in a recovery, those whom a shard's replica takes for voters, and to whom the roster denies a vote.
+func (s *Server) deniedVoters(status raftgroup.GroupStatus, g *roster.Group) []uint64 {
+	if s.rt.Elapsed() >= time.Duration(s.recoveringUntil.Load()) || !s.client.Roster().Allows(protocol.Safeguards) || status.Group == roster.RootGroup || !status.Founded {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(status.Voters), func(node uint64) bool { return slices.Contains(g.Holders(), node) })
 }
 
-// isNeeded tells a stranded replica from one that was only not dropped yet, whose vote could start a second group beside the
-// true one. All holders must answer, and neither they nor any replica that is ahead of this one may know the group without this node.
-func (s *Server) isNeeded(ctx context.Context, status raftgroup.GroupStatus, g *roster.Group) bool {
+// neededVoter returns one of those that is to have its vote again, or zero. A replica speaks
+// for itself, and for a node whose folder is from after the drop, and so knows nothing of the shard.
+func (s *Server) neededVoter(ctx context.Context, status raftgroup.GroupStatus, g *roster.Group) uint64 {
+	denied := s.deniedVoters(status, g)
+	if len(denied) == 0 {
+		return 0
+	}
 	var others []uint64
 	for _, node := range s.client.Roster().WithRole(config.Meta) {
 		if node.Id != s.id {
@@ -80,9 +86,19 @@ func (s *Server) isNeeded(ctx context.Context, status raftgroup.GroupStatus, g *
 		}
 	}
 	heard := s.askMemberships(ctx, status.Group, others)
-	return !slices.ContainsFunc(others, func(node uint64) bool {
-		m, answered := heard[node]
-		holds := slices.Contains(g.Holders(), node)
-		return holds && !answered || m != nil && !slices.Contains(m.Voters, s.id) && (holds || m.Applied > status.Applied)
-	})
+	for _, voter := range denied {
+		if m, answered := heard[voter]; voter != s.id && (!answered || m != nil) {
+			continue
+		}
+		// This replica may only not have been dropped yet, and its voters could then start a second group beside the true one.
+		// So all holders must answer, and neither they nor any replica that is ahead of this one may know the group without the voter.
+		if !slices.ContainsFunc(others, func(node uint64) bool {
+			m, answered := heard[node]
+			holds := slices.Contains(g.Holders(), node)
+			return holds && !answered || m != nil && !slices.Contains(m.Voters, voter) && (holds || m.Applied > status.Applied)
+		}) {
+			return voter
+		}
+	}
+	return 0
 }

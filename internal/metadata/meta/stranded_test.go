@@ -2,10 +2,13 @@ package meta_test
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -48,4 +51,57 @@ func TestARecoveryFindsAShardWhereItWasBeforeTheRostersMoves(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The node with the newest folder has left a shard since the copy, and dropped its replica. The shard's other two still need its vote.
+func TestARecoveryGetsTheVoteOfANodeThatHasDroppedItsReplica(t *testing.T) {
+	t.Parallel()
+	shape := rig.Shape{Metas: 4, Replicas: 3, Shards: 6}
+	rig.Play(t, shape, func(c *rig.Cluster) {
+		const newer = "meta-3"
+		restored := []string{"meta-1", "meta-2", "meta-4"}
+		c.Must(c.Repacker.Pause(context.Background()))
+		saved := putInEachShard(c)
+		c.Sleep(witnessWindow)
+		backup := backUp(c, restored)
+		c.CutPower(newer)
+		vacated(c, newer)
+		c.Start(newer)
+		c.Sleep(10 * time.Second)
+		awaitCells(c, 1)
+		c.CutPower(newer)
+		restart(c, restored, backup)
+		c.Start(newer)
+		tryToRecover(c)
+		c.Until("health", 5*time.Minute, c.Healthy)
+		for _, name := range saved {
+			c.Read(name)
+		}
+	})
+}
+
+func TestARecoveryNamesTheDrainedNodesThatHaveTheRootGroup(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, sixMetasShape, func(c *rig.Cluster) {
+		drained, left := sixMetaNames[:3], sixMetaNames[3:]
+		c.Must(c.Repacker.Pause(context.Background()))
+		saved := putInEachShard(c)
+		backup := backUp(c, sixMetaNames)
+		drainMetas(drained...)(c)
+		c.Sleep(witnessWindow)
+		forEachNode(drained, c.CutPower)
+		restart(c, left, backup)
+		c.Until("the status to say so", time.Minute, says(c, "from before these groups moved there"))
+		err := c.Operator().AcceptLoss(context.Background())
+		c.Check(errors.Is(err, members.ErrRefused) && strings.HasSuffix(err.Error(), strings.Join(drained, ", ")), "the recovery got %v", err)
+
+		for _, name := range drained {
+			c.Restore(name, backup[name])
+			c.Start(name)
+		}
+		tryToRecover(c)
+		for _, name := range saved {
+			c.Read(name)
+		}
+	})
 }

@@ -281,26 +281,43 @@ func (h *Host) Dispute() {
 // AcceptLoss has each group go on from what it has, whatever the witnesses have seen
 // beyond that. A group that was never founded, or by another founding than theirs, stays as it is.
 // A group that has one of the commands applies it first, perhaps more than once.
-func (h *Host) AcceptLoss(ctx context.Context, commands map[uint32][]byte) {
+// It reports whether any store has answered. If none has, the groups keep their panels.
+func (h *Host) AcceptLoss(ctx context.Context, commands map[uint32][]byte) (answered bool) {
+	t := h.askWitnesses(ctx)
+	for _, g := range h.allGroups() {
+		g.do(func() { g.acceptLoss(t, commands[g.id]) })
+	}
+	return len(t.Witnesses) > 0
+}
+
+// AcceptLossOfPanels is AcceptLoss for only those groups that find no quorum of their panels.
+func (h *Host) AcceptLossOfPanels(ctx context.Context, commands map[uint32][]byte) (answered bool) {
 	t := h.askWitnesses(ctx)
 	for _, g := range h.allGroups() {
 		g.do(func() {
-			recoveries, floor := g.history.GetRecoveries(), uint64(0)
-			for _, witness := range t.Witnesses {
-				seen := witness.Seen.Of(g.id)
-				recoveries, floor = max(recoveries, seen.GetRecoveries()), max(floor, seen.GetFloor())
-			}
-			if g.history == nil || recoveries >= timeline.MaxRecoveries || g.objectionIn(t).Kind == timeline.Objection_OBJECTION_OTHER_FOUNDING {
-				return
-			}
-			panel := t.newPanel(g.id, recoveries+1)
-			if panel == nil && g.history.Panel == nil && t.NewPanel != nil {
-				return // It would lead without any panel, and so answer nothing ever.
-			}
-			if g.accepted = (acceptance{recoveries + 1, h.rt.Elapsed() + AcceptanceLife, commands[g.id], floor, panel}); g.lead != nil {
-				g.proposeTimeline()
+			if len(t.Witnesses) > 0 && !g.hasEnoughIn(t) {
+				g.acceptLoss(t, commands[g.id])
 			}
 		})
+	}
+	return len(t.Witnesses) > 0
+}
+
+func (g *group) acceptLoss(t WitnessReport, command []byte) {
+	recoveries, floor := g.history.GetRecoveries(), uint64(0)
+	for _, witness := range t.Witnesses {
+		seen := witness.Seen.Of(g.id)
+		recoveries, floor = max(recoveries, seen.GetRecoveries()), max(floor, seen.GetFloor())
+	}
+	if g.history == nil || recoveries >= timeline.MaxRecoveries || g.objectionIn(t).Kind == timeline.Objection_OBJECTION_OTHER_FOUNDING {
+		return
+	}
+	panel := t.newPanel(g.id, recoveries+1)
+	if panel == nil && g.history.Panel == nil && t.NewPanel != nil {
+		return // It would lead without any panel, and so answer nothing ever.
+	}
+	if g.accepted = (acceptance{recoveries + 1, g.host.rt.Elapsed() + AcceptanceLife, command, floor, panel}); g.lead != nil {
+		g.proposeTimeline()
 	}
 }
 
