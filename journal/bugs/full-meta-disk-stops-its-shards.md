@@ -20,6 +20,6 @@ failed waits only five seconds for its calls to the store.
 **Cost.** One more field in a node's report. A meta node now ends at the first flush or compaction that fails, even if room would have returned a
 moment later, and must be restarted.
 
-**What remains.** A follower whose store hangs keeps its growing log in memory until it is stopped. The status names it meanwhile.
+A follower whose store hung still [gathered its log in memory](hung-replica-gathers-its-log.md).
 
 **Review.** Pebble's sources of background errors were read. All are failures of the disk or its files; a cancelled compaction is not among them, so a sound node is not ended. The handovers were [tried on starved nodes](slow-voter-elections-never-end.md).

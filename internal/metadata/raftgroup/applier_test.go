@@ -1,8 +1,11 @@
 package raftgroup_test
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // The library hands a replica only a few MiB at a time. One that rested after each such
@@ -25,4 +28,27 @@ func TestFollowersKeepUpWithABusyLeader(t *testing.T) {
 	if err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAReplicaWhoseStoreHangsStopsGatheringEntries(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		hung, hangs := c.settle(c.nodes...), true
+		c.beforeApply = func() {
+			for hangs {
+				task.Sleep(context.Background(), hung.process, time.Second)
+			}
+		}
+		_, _ = c.propose(hung, 0)
+		c.until("another leader", func() bool { return hung.status().Leader != hung.id && hung.status().Leader != 0 })
+		leader := c.nodes[hung.status().Leader-1]
+		c.sleep(35 * time.Second)
+
+		before := hung.status().Committed
+		c.save(leader, 20, 1<<10)
+		c.sleep(time.Second)
+		c.check(hung.status().Committed == before, "it has taken %d more entries that it cannot apply", hung.status().Committed-before)
+
+		hangs = false
+		c.converge(c.nodes...)
+	})
 }

@@ -60,6 +60,9 @@ func (g *group) waitsForDisk(writeTicks, applyTicks int) bool {
 	return !g.writes.installing() && (!g.writes.idle() && g.ticks-g.writes.movedTick > writeTicks || g.applyingTicks > applyTicks)
 }
 
+// isChoked reports whether a replica must stop listening, as all that it took would only pile up in memory.
+func (g *group) isChoked() bool { return g.writes.full() || g.applyingTicks > hungTicks }
+
 func (h *Host) noteSlowTick() {
 	now := h.ticks.Load()
 	h.slowUntil.Store(min(max(h.slowUntil.Load(), now)+slowMemoryTicks, now+longestSlowTicks))
