@@ -1,6 +1,7 @@
 package slab
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -59,6 +60,8 @@ type index struct {
 	// its size, and a synced append behind them would make them pass for durable.
 	growing *simplelru.LRU[ID, int64]
 	closed  *simplelru.LRU[ID, struct{}]
+	// obscured are files that the disk cannot describe. They count as no copies, but the error may pass.
+	obscured map[ID]bool
 }
 
 func newIndex() *index {
@@ -67,7 +70,7 @@ func newIndex() *index {
 	closed, _ := simplelru.NewLRU[ID, struct{}](rememberedCopies, nil)
 	return &index{
 		copies: btree.NewG(32, indexedCopy.before), reservations: map[ID]Reservation{}, inventoryDigests: map[uint32]*entry.InventoryDigest{},
-		growing: growing, closed: closed,
+		growing: growing, closed: closed, obscured: map[ID]bool{},
 	}
 }
 
@@ -138,6 +141,7 @@ func (i *index) record(h indexedCopy) {
 }
 
 func (i *index) put(h indexedCopy) {
+	delete(i.obscured, h.id)
 	old, known := i.copies.ReplaceOrInsert(h)
 	if i.storedBytes += h.storedBytes - old.storedBytes; known && old.length == h.length {
 		return
@@ -157,6 +161,20 @@ func (i *index) forget(id ID) {
 		i.storedBytes -= old.storedBytes
 		i.addToInventoryDigest(id, -old.hash())
 	}
+}
+
+func (i *index) setObscured(id ID, obscured bool) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if delete(i.obscured, id); obscured {
+		i.obscured[id] = true
+	}
+}
+
+func (i *index) allObscured() []ID {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(i.obscured), func(a, b ID) int { return cmp.Or(cmp.Compare(a.Slab, b.Slab), cmp.Compare(a.Copy, b.Copy)) })
 }
 
 func (c indexedCopy) hash() uint64 { return entry.CopyHash(c.id.Slab, c.id.Copy, c.length) }

@@ -3,6 +3,8 @@ package slab
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"iter"
 	"slices"
 
@@ -22,6 +24,8 @@ type Info struct {
 	Uninterrupted bool
 	// Unbegun says that the store has known no such copy since it started, and would take its first append.
 	Unbegun bool
+	// obscured says that it is absent only because of an error.
+	obscured bool
 	disk.Info
 }
 
@@ -33,7 +37,7 @@ func (e *Engine) Stat(id ID) (Info, error) {
 	unbegun := e.index.unbegun(id)
 	info, err := e.dir.Stat(id.FileName())
 	if err != nil && !disk.IsShortage(err) {
-		return Info{ID: id, Unbegun: unbegun}, nil
+		return Info{ID: id, Unbegun: unbegun, obscured: !errors.Is(err, fs.ErrNotExist)}, nil
 	}
 	held, _ := e.index.find(id)
 	info.SizeBytes = held.framesEnd(info.SizeBytes)
@@ -79,6 +83,11 @@ func (e *Engine) Find(slabs []uint64) (copies []Info, err error) {
 	return copies, e.inService()
 }
 
+// MayHide reports whether Find leaves out a file of these slabs because the disk could not describe it.
+func (e *Engine) MayHide(slabs []uint64) bool {
+	return slices.ContainsFunc(e.index.allObscured(), func(id ID) bool { return slices.Contains(slabs, id.Slab) })
+}
+
 // Copies yields the ids of all copies, without a call to the disk.
 func (e *Engine) Copies() iter.Seq[ID] { return e.index.from(ID{}) }
 
@@ -93,12 +102,12 @@ func (e *Engine) InventoryDigest(home uint32) (entry.InventoryDigest, error) {
 // Recount brings the index into line with the directory, in case files were added,
 // cut or removed behind the engine's back. It calls pace before it looks at each.
 func (e *Engine) Recount(ctx context.Context, pace func() error) error {
-	known := e.Copies()
+	known := slices.AppendSeq(e.index.allObscured(), e.Copies())
 	names, err := e.dir.List()
 	if err != nil {
 		return err
 	}
-	for id := range known {
+	for _, id := range known {
 		if _, listed := slices.BinarySearch(names, id.FileName()); !listed {
 			if err := e.recount(ctx, id); err != nil {
 				return err
@@ -118,6 +127,9 @@ func (e *Engine) Recount(ctx context.Context, pace func() error) error {
 func (e *Engine) recount(ctx context.Context, id ID) error {
 	return e.handles.inTurn(ctx, id, func(h *handle) error {
 		info, err := e.Stat(id)
+		if err == nil && !info.Present {
+			e.index.setObscured(id, info.obscured)
+		}
 		held, known := e.index.find(id)
 		if err != nil || known == info.Present && (info.Growing || held.length == info.SizeBytes) {
 			return err
@@ -140,6 +152,9 @@ func (e *Engine) weigh(id ID) error {
 	info, err := e.dir.Stat(id.FileName())
 	if err == nil {
 		e.index.record(indexedCopy{id, info.SizeBytes, min(info.SizeBytes, info.AllocatedBytes)})
+	} else if !errors.Is(err, fs.ErrNotExist) && !disk.IsShortage(err) {
+		e.index.setObscured(id, true)
+		e.index.forget(id)
 	}
 	return err
 }

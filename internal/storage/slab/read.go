@@ -37,12 +37,21 @@ func (e *Engine) Read(ctx context.Context, id ID, spans []Span, dst []byte) erro
 	})
 }
 
-// Verify checks every frame of a copy. It calls pace before it reads a block,
+// largestPageBytes is the size of a page of memory on any machine, at most.
+const largestPageBytes = 64 << 10
+
+// Verify checks every frame of a copy as the device has it. It calls pace before it reads a block,
 // and gives up if that fails.
 func (e *Engine) Verify(ctx context.Context, id ID, shape Shape, pace func(bytes int64) error) error {
 	if err := e.covers(id, shape); err != nil {
 		return err
 	}
+	_ = e.withFile(ctx, id, func(file disk.File) error { // The reads report a file that cannot be opened.
+		if cached, ok := file.(disk.Cached); ok {
+			cached.Evict(shape.length + largestPageBytes)
+		}
+		return nil
+	})
 	var buffer []byte
 	return shape.Walk(id.Slab, func(block Span) (int, error) {
 		if err := pace(block.Length); err != nil {

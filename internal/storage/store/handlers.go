@@ -123,10 +123,12 @@ func (s *Server) find(request *FindRequest) ([]slab.Info, error) {
 	if len(request.Slabs) > MaxCopies {
 		return nil, fmt.Errorf("%d slabs are more than the %d allowed", len(request.Slabs), MaxCopies)
 	}
-	if request.Conclusive && !s.speaksForItsDisk() {
+	mayHide := s.engine.MayHide(request.Slabs) // A recount may bring such a copy back, or hide one, at any moment.
+	copies, err := s.engine.Find(request.Slabs)
+	if request.Conclusive && (mayHide || s.engine.MayHide(request.Slabs) || !s.speaksForItsDisk()) {
 		return nil, ErrFailed
 	}
-	return s.engine.Find(request.Slabs)
+	return copies, err
 }
 
 // speaksForItsDisk reports whether what the folder lacks is really gone. The roster would learn only later that it may not be.
