@@ -59,7 +59,7 @@ func TestEachProtocolStoresItsGoodRecordsAndReportsTheOthers(t *testing.T) {
 		{"fine-loki", "/loki/api/v1/push?key=logs/fine-{service}/{date}/{hour}.log",
 			fmt.Sprintf(lokiEntries, `["1893492000000123456","good"],["1893492000000234567",""],7`), "", 204, 1},
 		{"bulk", "/bulk/_bulk?refresh=false", `{"create":{}}` + "\n" + `{"@timestamp":"2030-01-01T10:00:00Z","m":"good"}` + "\n" + `{"delete":{}}`,
-			`{"took":0,"errors":true,"items":[{"create":{"status":201}},{"delete":{"status":400,"error":`, 200, 2},
+			`{"took":0,"errors":true,"items":[{"create":{"_index":"quarry","status":201}},{"delete":{"_index":"quarry","status":400,"error":`, 200, 2},
 	} {
 		for gateway := range 2 {
 			answer := in.post(gateway, c.path, c.body, asJSON).Want(t, c.status)

@@ -54,6 +54,10 @@ func TestCORSRulesAreTheBucketsOrigins(t *testing.T) {
 	}
 	b.cluster.Admin(0).Do(t, "GET", "/v1/buckets/"+*b.name, nil).WithoutUsage().WantBody(t, []byte(`{"rules":[],"cors_origins":["https://a.example","https://b.example"]}`+"\n"))
 	equal(t, "the allowed origin", preflight().Want(t, 200).Header.Get("Access-Control-Allow-Origin"), "https://b.example")
+	for request, status := range map[string]int{"PUT ?lifecycle": 403, "GET ?lifecycle": 403, "DELETE ?cors": 403, "DELETE ": 403, "GET ?list-type=2": 200, "POST ?delete": 200} {
+		method, query, _ := strings.Cut(request, " ")
+		b.stranger().Do(t, "OPTIONS", query, nil, "Origin: https://b.example", "Access-Control-Request-Method: "+method).Want(t, status)
+	}
 	refusal := b.stranger().Do(t, "GET", "/a", nil, "Origin: https://a.example").Want(t, 403)
 	equal(t, "the origin that may see a refusal", refusal.Header.Get("Access-Control-Allow-Origin"), "https://a.example")
 	must(b.DeleteBucketCors(t.Context(), &s3.DeleteBucketCorsInput{Bucket: b.name}))(t)

@@ -28,7 +28,7 @@ func always(answer string) func(int) string { return func(int) string { return a
 var Protocols = map[string]*Protocol{
 	"ndjson": {"", ndjsonType, linesBody(""), func(records int) string { return fmt.Sprintf(`{"stored":%d,"rejected":[]}`+"\n", records) }, plainLine},
 	"bulk": {"/_bulk", ndjsonType, linesBody(`{"create":{}}` + "\n"), func(records int) string {
-		return `{"took":0,"errors":false,"items":[` + strings.Repeat(`,{"create":{"status":201}}`, records)[1:] + "]}\n"
+		return `{"took":0,"errors":false,"items":[` + strings.Repeat(`,{"create":{"_index":"quarry","status":201}}`, records)[1:] + "]}\n"
 	}, plainLine},
 	"otlp":      {"/v1/logs", protobufType, otlpBody, always(""), otlpLine},
 	"otlp-json": {"/v1/logs", jsonType, otlpJSONBody, always("{}"), otlpLine},

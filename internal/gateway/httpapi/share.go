@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"slices"
@@ -29,7 +30,7 @@ func cutSharedPath(path string) (ticket, name string, isShared bool) {
 
 func (x *exchange) share() error {
 	seconds, err := x.number("seconds", defaultShareSeconds)
-	if err != nil {
+	if err := cmp.Or(err, x.wantNoBody()); err != nil {
 		return err
 	}
 	bucket, prefix, _ := strings.Cut(x.name, "/")

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -100,7 +101,7 @@ func (x *exchange) overwrite() (err error) {
 
 func (x *exchange) truncate() error {
 	size, err := x.number("truncate", 0)
-	if err != nil {
+	if err := cmp.Or(err, x.wantNoBody()); err != nil {
 		return err
 	}
 	return x.edit(&files.Request{Verb: catalog.Verb_VERB_TRUNCATE, Offset: size})

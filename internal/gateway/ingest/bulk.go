@@ -158,10 +158,11 @@ func answerBulk(w http.ResponseWriter, report *Report) error {
 	// Fluent Bit looks for these very bytes, and only at the start of a long answer.
 	return writeList(w, fmt.Sprintf(`{"took":0,"errors":%t,"items":`, len(rejected) > 0), report.Records, func(item []byte, record int) []byte {
 		item = append(append(item, `{"`...), bulkActions[report.actions[record]]...)
+		item = append(item, `":{"_index":"quarry",`...) // Typed clients demand an index. That of the request counts as its alias.
 		if len(rejected) == 0 || rejected[0].Record != record {
-			return append(item, `":{"status":201}}`...)
+			return append(item, `"status":201}}`...)
 		}
-		item = append(item, `":{"status":400,"error":{"type":"illegal_argument_exception","reason":`...)
+		item = append(item, `"status":400,"error":{"type":"illegal_argument_exception","reason":`...)
 		item, rejected = appendString(item, []byte(rejected[0].Reason.Error())), rejected[1:]
 		return append(item, "}}}"...)
 	})

@@ -120,6 +120,9 @@ func (x *exchange) serve() (operation string, err error) {
 	if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
 		return "", invalidArgument("the query cannot be read: %v", err)
 	}
+	if cors.IsPreflight(x.r) && x.runsTheBucket(x.header("Access-Control-Request-Method")) {
+		return "preflight", fmt.Errorf("%w: no other web origin may run a bucket", keyring.ErrForbidden)
+	}
 	if cors.Concerns(x.r) && x.bucket != "" {
 		if err := cors.Mark(x.w.Header(), x.r, x.bucket, x.Keys); cors.IsPreflight(x.r) {
 			return "preflight", err
@@ -146,6 +149,11 @@ func (x *exchange) serve() (operation string, err error) {
 	httpserver.AwaitTurn(x.r, x.write(route))
 	defer x.document.Release()
 	return route.name, route.serve(x)
+}
+
+// runsTheBucket reports whether the request, with this method, would be one that needs the right admin.
+func (x *exchange) runsTheBucket(method string) bool {
+	return x.key == "" && (method == http.MethodPut || method == http.MethodDelete || x.query.Has("lifecycle"))
 }
 
 func (x *exchange) name() string { return x.bucket + "/" + x.key }

@@ -12,6 +12,8 @@ const (
 	// Each literal costs a pass over the text. So alternatives that the pattern spells out
 	// may be many, but those that come from multiplying it out are few.
 	mostLiterals, mostProducts, mostOfClass = 512, 16, 4
+	// longestRunBytes bounds what is copied for each part of a sequence.
+	longestRunBytes = 32 << 10
 	// caseBit is all that tells the cases of an ASCII letter apart.
 	caseBit = 0x20
 )
@@ -37,6 +39,13 @@ func (r required) cost() (cost int) {
 		cost += 16 + 1<<14>>(2*min(len(l.text), 4)) - min(len(l.text), 24)*3
 	}
 	return cost
+}
+
+func (r required) bytes() (sum int) {
+	for _, l := range r.literals {
+		sum += len(l.text)
+	}
+	return sum
 }
 
 func (r required) filters() bool {
@@ -120,7 +129,7 @@ func sequence(parts []required) required {
 	}
 	run, whole := onlyEmpty, true
 	for _, part := range parts {
-		if part.exact && len(run.literals)*len(part.literals) <= max(mostProducts, len(run.literals), len(part.literals)) {
+		if part.exact && run.bytes() <= longestRunBytes && len(run.literals)*len(part.literals) <= max(mostProducts, len(run.literals), len(part.literals)) {
 			consider(run)
 			run = product(run, part)
 			continue

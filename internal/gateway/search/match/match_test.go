@@ -2,6 +2,7 @@ package match
 
 import (
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strings"
 	"testing"
@@ -127,5 +128,23 @@ func TestHugePatternsAreRefused(t *testing.T) {
 		if _, err := Compile(pattern); err == nil {
 			t.Errorf("%.20q is taken", pattern)
 		}
+	}
+}
+
+func TestManyAlternativesAreNotMultipliedByALongText(t *testing.T) {
+	var alternatives []string
+	for i := range 400 {
+		alternatives = append(alternatives, string(rune(0x100+i))+"q")
+	}
+	parsed, err := syntax.Parse("(?:"+strings.Join(alternatives, "|")+")x{1000}y{1000}z{1000}", syntax.Perl)
+	if err != nil {
+		t.Fatal(err)
+	}
+	spelt := 0
+	for _, l := range requiredBy(parsed.Simplify()).literals {
+		spelt += len(l.text)
+	}
+	if spelt > 100<<10 {
+		t.Errorf("the literals have %d bytes, which were copied for each of 3,000 parts", spelt)
 	}
 }
