@@ -2,6 +2,7 @@
 # and "test-tools" and "test-compare" install their own.
 
 GOLANGCI_LINT = github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+GOTESTSUM     = gotest.tools/gotestsum@v1.13.0
 BUF           = github.com/bufbuild/buf/cmd/buf@v1.75.0
 TOOLS         = $(CURDIR)/bin/tools
 
@@ -32,10 +33,11 @@ SIMULATED     = ./test/simulation $(shell $(call folders_with,'quarry/test/rig"'
 
 # On a small machine the packages take turns: side by side, their clusters starve each other.
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
-GO_TEST       = go test -timeout 60m $(TURNS) $(TESTFLAGS)
+TEST_COMMAND ?= go test
+GO_TEST       = $(TEST_COMMAND) -timeout 60m $(TURNS) $(TESTFLAGS)
 
-.PHONY: packages shippers compile compile-race test-long-attacks test-long-clusters test-long-simulated test-long-rest
-.PHONY: build demo dist test test-long test-tools test-compare test-memory test-known-bugs race lint models simulation generate protocol protocol-amend clean
+.PHONY: packages gotestsum shippers compile compile-race test-long-attacks test-long-clusters test-long-simulated test-long-rest
+.PHONY: build demo dist test test-long test-tools test-compare test-memory test-cells test-known-bugs race lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
 build:
@@ -95,7 +97,11 @@ test-compare:
 
 # Its floods would starve other tests, so it runs alone.
 test-memory:
-	QUARRY_HEAVY_TESTS=1 go test -timeout 20m -run '^TestAMetaNodeStaysUnderAGibibyteWithManyFiles$$' ./test/lifecycle
+	QUARRY_HEAVY_TESTS=1 $(GO_TEST) -run '^TestAMetaNodeStaysUnderAGibibyteWithManyFiles$$' ./test/lifecycle
+
+# So would its ten meta nodes.
+test-cells:
+	QUARRY_HEAVY_TESTS=1 $(GO_TEST) -run '^TestPromisesHoldInCells$$' ./test/faults
 
 # The tests that are expected to fail, which all other targets leave out. BUGS may name some of the bugs.
 test-known-bugs:
@@ -107,6 +113,9 @@ race:
 
 packages:
 	$(call install,git openssl spin $(COMPARE_PACKAGES) $(TOOL_PACKAGES) $(SHIPPER_LIBRARIES))
+
+gotestsum:
+	GOBIN=$(TOOLS) go install $(GOTESTSUM)
 
 # These fill Go's cache, so that targets which run side by side do not each compile the same packages.
 compile:

@@ -62,7 +62,7 @@ func TestALyingWitnessCannotStopARunningCluster(t *testing.T) {
 	}
 	time.Sleep(5 * time.Second)
 	if got := try(cluster.Gateway(0), "GET", file.Path()); got != "200 content" {
-		t.Skipf("the control failed: before any lie, a read got %s", got)
+		t.Fatalf("the control failed: before any lie, a read got %s", got)
 	}
 
 	lying.Store(true)

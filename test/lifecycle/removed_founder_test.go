@@ -47,7 +47,7 @@ func TestARemovedMetaNodeHasNoPowerOverNodesThatStartLater(t *testing.T) {
 				last.Roster.Version, last.Status = 1<<60, meta.Status_STATUS_ANSWERED
 				listener, err := net.Listen("tcp", former.identity.Listen)
 				if err != nil {
-					t.Skip(err)
+					t.Fatal(err)
 				}
 				var told sync.Map
 				tell := func(ctx context.Context, _ []byte) (rpc.Message, error) {
