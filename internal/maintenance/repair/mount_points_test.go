@@ -12,6 +12,7 @@ import (
 
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -105,10 +106,18 @@ func TestOldFilesOutliveDisksThatWentMissingHoursApart(t *testing.T) {
 	})
 }
 
-// All stores start on copies of their folders, one of which is too recent to be noticed. The file is repacked or rescued onto those,
-// so it is safe only if the operator brings their slabs along to the real disks.
 func TestOldFilesOutliveStoresThatRanOnBackups(t *testing.T) {
+	knownbug.Open(t, "three-unnoticed-wrong-folders-lose-files")
+	runOnBackups(t, false)
+}
+
+func TestTheRunbookSavesFilesFromStoresThatRanOnBackups(t *testing.T) {
 	t.Parallel()
+	runOnBackups(t, true)
+}
+
+// All stores start on copies of their folders, one of which is too recent to be noticed. The file is repacked or rescued onto those.
+func runOnBackups(t *testing.T, copiesSlabs bool) {
 	for _, shardStops := range []bool{false, true} {
 		t.Run(fmt.Sprint("shard stops: ", shardStops), func(t *testing.T) {
 			rig.Play(t, rig.Shape{Metas: 3, Shards: 2}, func(c *rig.Cluster) {
@@ -127,7 +136,7 @@ func TestOldFilesOutliveStoresThatRanOnBackups(t *testing.T) {
 						other := folders[store]
 						folders[store] = c.Copy(store)
 						left := c.Disks[store]
-						if c.Restore(store, other); mended {
+						if c.Restore(store, other); mended && copiesSlabs {
 							bringSlabsAlong(c, left, store)
 						}
 						c.Start(store)

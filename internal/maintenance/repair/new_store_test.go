@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/placement"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -139,39 +140,48 @@ func bringSlabsAlong(c *rig.Cluster, wrong *sim.Disk, store string) {
 	}
 }
 
-// The disks of the new stores are missing from their first start, and are mounted in the end.
-// Three first folders cannot be told from right ones, so there the operator has to bring their slabs along.
-func TestOldFilesOutliveDrainsOntoNewStoresWithoutTheirDisks(t *testing.T) {
+func TestOldFilesOutliveADrainOntoANewStoreWithoutItsDisk(t *testing.T) {
 	t.Parallel()
-	for name, emptied := range map[string]int{"three new stores": 0, "one beside three emptied ones": 3} {
-		t.Run(name, func(t *testing.T) {
-			rig.Play(t, rig.Shape{Stores: max(3, emptied+1), Shards: 1}, func(c *rig.Cluster) {
-				const name = "default/old"
-				ctx, content, old := context.Background(), noise(1000), c.Meta.Roster().WithRole(config.Store)[emptied:]
-				c.Must(c.Repacker.Pause(ctx))
-				c.Must(c.Append(name, content))
-				m := unmountInTurn(c, emptied)
-				c.Must(c.Repacker.File(ctx, c.Stat(name)))
-				for _, store := range old {
-					c.AddStore("new-"+store.Name, store.Rack)
-					c.Sleep(10 * time.Second)
-					c.Must(c.Operator().Drain(ctx, store.Name))
-				}
-				c.Sleep(5 * time.Minute)
-				for _, store := range old {
-					c.CutPower("new-" + store.Name)
-					wrong := c.Disks["new-"+store.Name]
-					if c.Wipe("new-" + store.Name); emptied == 0 {
-						bringSlabsAlong(c, wrong, "new-"+store.Name)
-					}
-					c.Start("new-" + store.Name)
-				}
-				m.mountUpTo(emptied)
-				c.Sleep(time.Minute)
-				c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
-			})
-		})
-	}
+	drainOntoMissingDisks(t, 3, false)
+}
+
+func TestOldFilesOutliveDrainsOntoThreeNewStoresWithoutTheirDisks(t *testing.T) {
+	knownbug.Open(t, "three-unnoticed-wrong-folders-lose-files")
+	drainOntoMissingDisks(t, 0, false)
+}
+
+func TestTheRunbookSavesFilesFromThreeNewStoresWithoutTheirDisks(t *testing.T) {
+	t.Parallel()
+	drainOntoMissingDisks(t, 0, true)
+}
+
+// The disks of the new stores are missing from their first start, and are mounted in the end.
+func drainOntoMissingDisks(t *testing.T, emptied int, copiesSlabs bool) {
+	rig.Play(t, rig.Shape{Stores: max(3, emptied+1), Shards: 1}, func(c *rig.Cluster) {
+		const name = "default/old"
+		ctx, content, old := context.Background(), noise(1000), c.Meta.Roster().WithRole(config.Store)[emptied:]
+		c.Must(c.Repacker.Pause(ctx))
+		c.Must(c.Append(name, content))
+		m := unmountInTurn(c, emptied)
+		c.Must(c.Repacker.File(ctx, c.Stat(name)))
+		for _, store := range old {
+			c.AddStore("new-"+store.Name, store.Rack)
+			c.Sleep(10 * time.Second)
+			c.Must(c.Operator().Drain(ctx, store.Name))
+		}
+		c.Sleep(5 * time.Minute)
+		for _, store := range old {
+			c.CutPower("new-" + store.Name)
+			wrong := c.Disks["new-"+store.Name]
+			if c.Wipe("new-" + store.Name); copiesSlabs {
+				bringSlabsAlong(c, wrong, "new-"+store.Name)
+			}
+			c.Start("new-" + store.Name)
+		}
+		m.mountUpTo(emptied)
+		c.Sleep(time.Minute)
+		c.Check(bytes.Equal(c.Read(name), content), "the file has changed")
+	})
 }
 
 // The refusal asks for all missing disks. The operator mounts one, whose store has no copy of the file.
