@@ -48,10 +48,9 @@ func TestPragmaIsNotKeptAsCacheControl(t *testing.T) {
 	wantHeader(t, file.Head(), "Cache-Control", "no-cache")
 }
 
-func TestATruncationOrAShareIgnoresNoBodyAndNoDigest(t *testing.T) {
+func TestATruncationIgnoresNoDigestAndAShareNoBody(t *testing.T) {
 	file, _ := begin(t)
 	file.Put(tenBytes)
-	file.Do("POST", "?truncate=3", []byte("new end")).WantError(t, 400, "bad_request")
 	file.Do("POST", "?truncate=3", nil, "Content-MD5: AAAAAAAAAAAAAAAAAAAAAA==").Want(t, 400)
 	file.Must("GET", "", nil).WantBody(t, tenBytes)
 	file.Must("POST", "?truncate=3", nil, "Content-MD5: 1B2M2Y8AsgTpgAmY7PhCfg==")

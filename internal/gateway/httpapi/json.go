@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 
@@ -36,15 +35,6 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 		return 0, b.refusal
 	}
 	return count, err
-}
-
-// wantNoBody is for a request whose sender could think that a body is heeded. An empty JSON object says nothing, and passes.
-func (x *exchange) wantNoBody() error {
-	const longestBlankBytes = 64
-	if err := x.readJSON(&struct{}{}, longestBlankBytes); err != nil {
-		return fmt.Errorf("this request takes no body: %w", err)
-	}
-	return nil
 }
 
 // readJSON leaves the value as it is if there is no body.

@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"cmp"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -30,8 +30,13 @@ func cutSharedPath(path string) (ticket, name string, isShared bool) {
 
 func (x *exchange) share() error {
 	seconds, err := x.number("seconds", defaultShareSeconds)
-	if err := cmp.Or(err, x.wantNoBody()); err != nil {
+	if err != nil {
 		return err
+	}
+	if x.r.ContentLength > 0 || x.r.ProtoAtLeast(1, 1) { // In HTTP/1.0, only a length announces a body.
+		if err := x.readJSON(&struct{}{}, maxKeyRequestBytes); err != nil {
+			return fmt.Errorf("a share takes ?seconds=N, and no body: %w", err)
+		}
 	}
 	bucket, prefix, _ := strings.Cut(x.name, "/")
 	if len(prefix) > files.MaxKeyBytes || !utf8.ValidString(prefix) {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -101,7 +100,10 @@ func (x *exchange) overwrite() (err error) {
 
 func (x *exchange) truncate() error {
 	size, err := x.number("truncate", 0)
-	if err := cmp.Or(err, x.wantNoBody()); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := x.digests.Verify(); err != nil { // Its sender thinks that bytes are stored, unless it is the digest of none.
 		return err
 	}
 	return x.edit(&files.Request{Verb: catalog.Verb_VERB_TRUNCATE, Offset: size})
