@@ -1342,6 +1342,8 @@ type Entry struct {
 	SlidesAs string `protobuf:"bytes,1000,opt,name=slides_as,json=slidesAs,proto3" json:"slides_as,omitempty"`
 	// If only guests are left: its last name in its own bucket, whose trash still takes this content. It needs protocol.Safeguards.
 	TrashAs string `protobuf:"bytes,1001,opt,name=trash_as,json=trashAs,proto3" json:"trash_as,omitempty"`
+	// The revision of the rules under which it lost that name.
+	TrashAsOf uint64 `protobuf:"varint,1003,opt,name=trash_as_of,json=trashAsOf,proto3" json:"trash_as_of,omitempty"`
 	// It needs protocol.Safeguards.
 	FormerNames   *FormerNames `protobuf:"bytes,1002,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1693,6 +1695,13 @@ func (x *Entry) GetTrashAs() string {
 	return ""
 }
 
+func (x *Entry) GetTrashAsOf() uint64 {
+	if x != nil {
+		return x.TrashAsOf
+	}
+	return 0
+}
+
 func (x *Entry) GetFormerNames() *FormerNames {
 	if x != nil {
 		return x.FormerNames
@@ -1939,7 +1948,9 @@ type BucketSettings struct {
 	// How long deleted and replaced files are kept. It needs protocol.Trash.
 	TrashSeconds *uint32 `protobuf:"varint,900,opt,name=trash_seconds,json=trashSeconds,proto3,oneof" json:"trash_seconds,omitempty"`
 	// A bucket that has so many bytes does not grow. Zero means no limit. It needs protocol.Quotas.
-	QuotaBytes    *int64 `protobuf:"varint,940,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
+	QuotaBytes *int64 `protobuf:"varint,940,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
+	// The revision that first gave it a trash, which tells it from earlier buckets of its name. It needs protocol.Safeguards.
+	TrashSince    uint64 `protobuf:"varint,1000,opt,name=trash_since,json=trashSince,proto3" json:"trash_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2012,6 +2023,13 @@ func (x *BucketSettings) GetTrashSeconds() uint32 {
 func (x *BucketSettings) GetQuotaBytes() int64 {
 	if x != nil && x.QuotaBytes != nil {
 		return *x.QuotaBytes
+	}
+	return 0
+}
+
+func (x *BucketSettings) GetTrashSince() uint64 {
+	if x != nil {
+		return x.TrashSince
 	}
 	return 0
 }
@@ -2153,7 +2171,9 @@ type RuleChange struct {
 	// The prefixes whose rules were also to shorten the lives of files that existed.
 	Existing []string `protobuf:"bytes,4,rep,name=existing,proto3" json:"existing,omitempty"`
 	// When the root group stored it, or zero if that could not tell the time. It needs protocol.Safeguards.
-	StoredAt      int64 `protobuf:"varint,1000,opt,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
+	StoredAt int64 `protobuf:"varint,1000,opt,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
+	// Until then its request may have been under way (see Handover). Zero if that is not known.
+	DueAt         int64 `protobuf:"varint,1001,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2223,6 +2243,13 @@ func (x *RuleChange) GetStoredAt() int64 {
 	return 0
 }
 
+func (x *RuleChange) GetDueAt() int64 {
+	if x != nil {
+		return x.DueAt
+	}
+	return 0
+}
+
 // LifetimeChange is what a change of rules means for the names under a prefix, unless it has a longer prefix for them too.
 type LifetimeChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2237,7 +2264,9 @@ type LifetimeChange struct {
 	Number uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	At     int64  `protobuf:"varint,6,opt,name=at,proto3" json:"at,omitempty"`
 	// The version that the shard had adopted by then, from protocol.Safeguards on. A file follows the change as that version did.
-	Version       uint32 `protobuf:"varint,1000,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,1000,opt,name=version,proto3" json:"version,omitempty"`
+	// That of the RuleChange.
+	DueAt         int64 `protobuf:"varint,1001,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2317,6 +2346,13 @@ func (x *LifetimeChange) GetAt() int64 {
 func (x *LifetimeChange) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *LifetimeChange) GetDueAt() int64 {
+	if x != nil {
+		return x.DueAt
 	}
 	return 0
 }
@@ -2626,7 +2662,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12 \n" +
 	"\vother_names\x18\xe8\a \x03(\tR\n" +
-	"otherNames\"\xe7\x0e\n" +
+	"otherNames\"\x88\x0f\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -2681,7 +2717,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"notedSince\x12\x18\n" +
 	"\acopy_of\x18\xfc\a \x01(\tR\x06copyOf\x12\x1c\n" +
 	"\tslides_as\x18\xe8\a \x01(\tR\bslidesAs\x12\x1a\n" +
-	"\btrash_as\x18\xe9\a \x01(\tR\atrashAs\x12=\n" +
+	"\btrash_as\x18\xe9\a \x01(\tR\atrashAs\x12\x1f\n" +
+	"\vtrash_as_of\x18\xeb\a \x01(\x04R\ttrashAsOf\x12=\n" +
 	"\fformer_names\x18\xea\a \x01(\v2\x19.quarry.entry.FormerNamesR\vformerNamesB\x0e\n" +
 	"\f_edit_source\";\n" +
 	"\vFormerNames\x12\x15\n" +
@@ -2701,7 +2738,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\x12\x1a\n" +
-	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xc5\x02\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xe7\x02\n" +
 	"\x0eBucketSettings\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
 	"\n" +
@@ -2710,7 +2747,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\fcors_origins\x18\x04 \x01(\v2\x13.quarry.entry.TextsR\vcorsOrigins\x12)\n" +
 	"\rtrash_seconds\x18\x84\a \x01(\rH\x01R\ftrashSeconds\x88\x01\x01\x12%\n" +
 	"\vquota_bytes\x18\xac\a \x01(\x03H\x02R\n" +
-	"quotaBytes\x88\x01\x01B\r\n" +
+	"quotaBytes\x88\x01\x01\x12 \n" +
+	"\vtrash_since\x18\xe8\a \x01(\x04R\n" +
+	"trashSinceB\r\n" +
 	"\v_ingest_keyB\x10\n" +
 	"\x0e_trash_secondsB\x0e\n" +
 	"\f_quota_bytes\"\x1d\n" +
@@ -2722,14 +2761,15 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\bfollowed\x18\x03 \x01(\bR\bfollowed\x12:\n" +
 	"\vunannounced\x18\x04 \x03(\v2\x18.quarry.entry.RuleChangeR\vunannounced\x128\n" +
 	"\bsettings\x18\n" +
-	" \x03(\v2\x1c.quarry.entry.BucketSettingsR\bsettings\"\xa4\x01\n" +
+	" \x03(\v2\x1c.quarry.entry.BucketSettingsR\bsettings\"\xbc\x01\n" +
 	"\n" +
 	"RuleChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12(\n" +
 	"\x05rules\x18\x03 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
 	"\bexisting\x18\x04 \x03(\tR\bexisting\x12\x1c\n" +
-	"\tstored_at\x18\xe8\a \x01(\x03R\bstoredAt\"\xe1\x01\n" +
+	"\tstored_at\x18\xe8\a \x01(\x03R\bstoredAt\x12\x16\n" +
+	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\"\xf9\x01\n" +
 	"\x0eLifetimeChange\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12,\n" +
 	"\x06before\x18\x02 \x01(\v2\x14.quarry.entry.ExpiryR\x06before\x12*\n" +
@@ -2737,7 +2777,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\bexisting\x18\x04 \x01(\bR\bexisting\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02at\x18\x06 \x01(\x03R\x02at\x12\x19\n" +
-	"\aversion\x18\xe8\a \x01(\rR\aversion\"\xa5\x02\n" +
+	"\aversion\x18\xe8\a \x01(\rR\aversion\x12\x16\n" +
+	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\"\xa5\x02\n" +
 	"\x04Past\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x01 \x01(\x03R\tcreatedAt\x12\x1f\n" +

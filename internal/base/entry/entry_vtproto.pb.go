@@ -389,6 +389,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.CopyOf = m.CopyOf
 	r.SlidesAs = m.SlidesAs
 	r.TrashAs = m.TrashAs
+	r.TrashAsOf = m.TrashAsOf
 	r.FormerNames = m.FormerNames.CloneVT()
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
@@ -490,6 +491,7 @@ func (m *BucketSettings) CloneVT() *BucketSettings {
 	r.Bucket = m.Bucket
 	r.PublicPrefixes = m.PublicPrefixes.CloneVT()
 	r.CorsOrigins = m.CorsOrigins.CloneVT()
+	r.TrashSince = m.TrashSince
 	if rhs := m.IngestKey; rhs != nil {
 		tmpVal := *rhs
 		r.IngestKey = &tmpVal
@@ -581,6 +583,7 @@ func (m *RuleChange) CloneVT() *RuleChange {
 	r.Revision = m.Revision
 	r.Bucket = m.Bucket
 	r.StoredAt = m.StoredAt
+	r.DueAt = m.DueAt
 	if rhs := m.Rules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -616,6 +619,7 @@ func (m *LifetimeChange) CloneVT() *LifetimeChange {
 	r.Number = m.Number
 	r.At = m.At
 	r.Version = m.Version
+	r.DueAt = m.DueAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1315,6 +1319,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if !this.FormerNames.EqualVT(that.FormerNames) {
 		return false
 	}
+	if this.TrashAsOf != that.TrashAsOf {
+		return false
+	}
 	if this.CopyOf != that.CopyOf {
 		return false
 	}
@@ -1443,6 +1450,9 @@ func (this *BucketSettings) EqualVT(that *BucketSettings) bool {
 		return false
 	}
 	if p, q := this.QuotaBytes, that.QuotaBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.TrashSince != that.TrashSince {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1594,6 +1604,9 @@ func (this *RuleChange) EqualVT(that *RuleChange) bool {
 	if this.StoredAt != that.StoredAt {
 		return false
 	}
+	if this.DueAt != that.DueAt {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1629,6 +1642,9 @@ func (this *LifetimeChange) EqualVT(that *LifetimeChange) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if this.DueAt != that.DueAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2669,6 +2685,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.TrashAsOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashAsOf))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.FormerNames != nil {
 		size, err := m.FormerNames.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3273,6 +3296,13 @@ func (m *BucketSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrashSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashSince))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.QuotaBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QuotaBytes))
 		i--
@@ -3480,6 +3510,13 @@ func (m *RuleChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DueAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueAt))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.StoredAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredAt))
 		i--
@@ -3552,6 +3589,13 @@ func (m *LifetimeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DueAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueAt))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -4324,6 +4368,9 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.FormerNames.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TrashAsOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashAsOf))
+	}
 	l = len(m.CopyOf)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4436,6 +4483,9 @@ func (m *BucketSettings) SizeVT() (n int) {
 	if m.QuotaBytes != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QuotaBytes))
 	}
+	if m.TrashSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashSince))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4518,6 +4568,9 @@ func (m *RuleChange) SizeVT() (n int) {
 	if m.StoredAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredAt))
 	}
+	if m.DueAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4551,6 +4604,9 @@ func (m *LifetimeChange) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.DueAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8058,6 +8114,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1003:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashAsOf", wireType)
+			}
+			m.TrashAsOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashAsOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1020:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CopyOf", wireType)
@@ -8761,6 +8836,25 @@ func (m *BucketSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.QuotaBytes = &v
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashSince", wireType)
+			}
+			m.TrashSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9223,6 +9317,25 @@ func (m *RuleChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueAt", wireType)
+			}
+			m.DueAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9451,6 +9564,25 @@ func (m *LifetimeChange) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueAt", wireType)
+			}
+			m.DueAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13448,6 +13580,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1003:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashAsOf", wireType)
+			}
+			m.TrashAsOf = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashAsOf |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1020:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CopyOf", wireType)
@@ -14179,6 +14330,25 @@ func (m *BucketSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.QuotaBytes = &v
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashSince", wireType)
+			}
+			m.TrashSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14653,6 +14823,25 @@ func (m *RuleChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueAt", wireType)
+			}
+			m.DueAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14885,6 +15074,25 @@ func (m *LifetimeChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueAt", wireType)
+			}
+			m.DueAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -41,7 +41,7 @@ func lifetimeChanges(before []*Rule, change *RuleChange, root string, setting fu
 		}
 		wider := around[len(around)-1]
 		s := scope{prefix: prefix, before: cmp.Or(old[prefix], wider.before), after: cmp.Or(current[prefix], wider.after)}
-		c := &LifetimeChange{Prefix: root + prefix, Before: expiry(s.before), After: expiry(s.after)}
+		c := &LifetimeChange{Prefix: root + prefix, Before: expiry(s.before), After: expiry(s.after), DueAt: change.DueAt}
 		if s.after != nil {
 			_, c.Existing = slices.BinarySearch(existing, s.after.Prefix)
 		}
@@ -112,7 +112,8 @@ func (e *Entry) SetExpiry(expiry *Expiry, source ExpirySource) {
 func (e *Entry) Follow(names RuledNames, changes []*LifetimeChange) bool {
 	at := cmp.Or(changes...).GetAt()
 	counted := e.countedAt(names, at)
-	shortens := len(counted) > 0 && !slices.ContainsFunc(counted, func(i int) bool { return !changes[i].GetExisting() })
+	shortens := len(counted) > 0 && !slices.ContainsFunc(counted, func(i int) bool { return !changes[i].GetExisting() }) &&
+		slices.ContainsFunc(counted, func(i int) bool { return !e.wasWrittenAfterItsEnd(changes[i]) })
 	for i := names.own; i < len(changes); i++ {
 		if (shortens || !e.owesExpiryTo(names.All[i])) && !slices.Contains(counted, i) { // That name's say has ended.
 			changes[i] = nil

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // A file in the trash has one link, with the name that it had. That name is not bound to it. Its own shard binds a hidden
@@ -40,20 +42,33 @@ func (s *RuleSet) TrashFor(name string) time.Duration {
 }
 
 // TrashLink returns the link under whose name a file's content goes into the trash, if it is lost through the given one.
-// That is nil if no trash takes it. A guest link does not get round the trash of the file's own bucket.
-func (s *RuleSet) TrashLink(e *Entry, through *Link) *Link {
+// That is nil if no trash takes it. A guest link does not get round the trash of the file's own bucket, nor lose its own.
+// The version is the one that the file's shard has adopted.
+func (s *RuleSet) TrashLink(e *Entry, through *Link, version uint32) *Link {
+	kept, least := s.TrashFor(through.Name), time.Second
+	if version >= protocol.Safeguards {
+		least = max(least, kept)
+	}
 	for _, link := range e.Links {
-		if through.Guest && !link.Guest && s.TrashFor(link.Name) > 0 {
+		if through.Guest && !link.Guest && s.TrashFor(link.Name) >= least {
 			return link
 		}
 	}
-	if e.TrashAs != "" && s.TrashFor(e.TrashAs) > 0 {
+	if former := s.FormerTrashFor(e); former > kept || former > 0 && BucketOf(e.TrashAs) == BucketOf(through.Name) {
 		return &Link{Name: e.TrashAs}
 	}
-	if s.TrashFor(through.Name) > 0 {
+	if kept > 0 {
 		return through
 	}
 	return nil
+}
+
+// FormerTrashFor is TrashFor for the bucket in which a file has lost its last name. It is zero once that has been deleted.
+func (s *RuleSet) FormerTrashFor(e *Entry) time.Duration {
+	if s.SettingsOf(BucketOf(e.TrashAs)).GetTrashSince() > e.TrashAsOf {
+		return 0
+	}
+	return s.TrashFor(e.TrashAs)
 }
 
 // limit ends a life with the time in the trash. It may be called on nil.

@@ -147,3 +147,16 @@ func TestAQuotaCountsAStoppedShardAfterTheRootGroupRestarts(t *testing.T) {
 		c.Must(expect(c.Append(c.NameIn(1), []byte("x")), files.ErrQuotaExceeded))
 	})
 }
+
+func TestAQuotaIsRaisedWhileAShardIsDown(t *testing.T) {
+	rig.Play(t, apart, func(c *rig.Cluster) {
+		limitTo := func(bytes int64) error {
+			return c.Buckets.ChangeSettings(t.Context(), buckets.Call{Bucket: "default", Settings: &entry.BucketSettings{QuotaBytes: &bytes}})
+		}
+		c.Must(errors.Join(limitTo(10), c.Append(c.NameIn(1), make([]byte, 10))))
+		c.Sleep(5 * time.Second)
+		c.CutPower("meta-3")
+		c.Must(expect(c.Append(c.NameIn(1), []byte("x")), files.ErrQuotaExceeded))
+		c.Must(errors.Join(expect(limitTo(1000), files.ErrUncertain), c.Append(c.NameIn(1), []byte("x"))))
+	})
+}

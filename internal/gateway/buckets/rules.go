@@ -64,7 +64,9 @@ func (s *Service) checkBeforeSafeguards(ctx context.Context, put *roster.PutBuck
 // announceRules hands the rules to every shard. One that this misses gets them before it ends any file by
 // a rule, but until then it shows the old expiries, and gives them to new files. So that is no success.
 func (s *Service) announceRules(ctx context.Context, current *roster.Roster) error {
+	due := s.rt.Elapsed() + entry.Handover
 	if _, err := s.handOver(ctx, current.RuleSet); err != nil {
+		task.Sleep(ctx, s.rt, max(due-s.rt.Elapsed(), 0))
 		return fmt.Errorf("%w: the rules are stored, but a shard that does not answer has yet to take them: %s", files.ErrUncertain, err.Error())
 	}
 	return nil

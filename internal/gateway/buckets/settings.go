@@ -38,7 +38,7 @@ func (s *Service) checkSettings(ctx context.Context, change *entry.BucketSetting
 	case !allowed:
 		return nil, fmt.Errorf(`%w: a trash or a quota needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`,
 			roster.ErrRefused, version)
-	case !off:
+	case !off && !current.Allows(protocol.Safeguards): // From then on, a shard adopts the version before any other command.
 		err = s.awaitShards(ctx, version)
 	}
 	return change, err

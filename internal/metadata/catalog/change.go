@@ -250,9 +250,8 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		return Outcome_OUTCOME_STALE_ROSTER
 	case startsAnew && c.Target.Rules > s.rules.current().GetRevision():
 		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
-	case (c.Verb == Verb_VERB_DELETE || c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME) &&
-		c.Target.Rules > s.rules.current().GetRevision() && s.summary.Allows(protocol.Safeguards):
-		return Outcome_OUTCOME_STALE_RULES // The changes that the shard lacks concern the names as they are now.
+	case c.Target.Rules > s.rules.current().GetRevision() && s.summary.Allows(protocol.Safeguards):
+		return Outcome_OUTCOME_STALE_RULES // The changes that the shard lacks concern the file as it is now.
 	case c.Conditions != nil && !c.Conditions.Met(s.describeFor(c, e, link)), !c.Conditions.labelsMet(e):
 		return Outcome_OUTCOME_CONDITION_FAILED
 	case c.Conditions.GetOnlyName() && len(e.GetLinks()) > 1:

@@ -84,7 +84,9 @@ func (t *ruleTable) adopt(rules *entry.RuleSet) {
 func shardSettings(all []*entry.BucketSettings) (kept []*entry.BucketSettings) {
 	for _, s := range all {
 		if len(s.GetPublicPrefixes().GetItems()) > 0 || s.GetTrashSeconds() > 0 || s.GetQuotaBytes() > 0 {
-			kept = append(kept, &entry.BucketSettings{Bucket: s.Bucket, PublicPrefixes: s.PublicPrefixes, TrashSeconds: s.TrashSeconds, QuotaBytes: s.QuotaBytes})
+			kept = append(kept, &entry.BucketSettings{
+				Bucket: s.Bucket, PublicPrefixes: s.PublicPrefixes, TrashSeconds: s.TrashSeconds, TrashSince: s.TrashSince, QuotaBytes: s.QuotaBytes,
+			})
 		}
 	}
 	return kept

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -54,14 +53,14 @@ func (s *Shard) leavesTrash(e *entry.Entry, through *entry.Link, destination str
 		return false
 	}
 	rules := s.rules.current()
-	return rules.TrashFor(destination) < max(rules.TrashFor(through.Name), rules.TrashFor(cmp.Or(e.Bucket(), e.TrashAs)))
+	return rules.TrashFor(destination) < max(rules.TrashFor(through.Name), rules.TrashFor(e.Bucket()), rules.FormerTrashFor(e))
 }
 
 func (s *Shard) trashLink(e *entry.Entry, through *entry.Link) *entry.Link {
 	if through == nil || e.Trashed != nil || s.hasExpired(e) {
 		return nil
 	}
-	return s.rules.current().TrashLink(e, through)
+	return s.rules.current().TrashLink(e, through, s.summary.ClusterVersion)
 }
 
 // trash takes the extents of a file that is about to lose them through a link, if a bucket wants them kept.
@@ -97,7 +96,7 @@ func (s *Shard) trash(e *entry.Entry, through *entry.Link) {
 // keepTrashFor follows the loss of a link. If that was the file's last in a bucket with a trash, its guests do not get round that.
 func (s *Shard) keepTrashFor(e *entry.Entry, lost *entry.Link) {
 	if !lost.Guest && e.Bucket() == "" && s.rules.current().TrashFor(lost.Name) > 0 && s.summary.Allows(protocol.Safeguards) {
-		e.TrashAs = lost.Name
+		e.TrashAs, e.TrashAsOf = lost.Name, s.rules.current().Revision
 	}
 }
 
@@ -116,17 +115,26 @@ func (s *Shard) leaveTrash(e *entry.Entry, link *entry.Link) {
 // A rename is decided in one shard, and the file that it replaces reaches the trash later, in another. Until then
 // its frozen link has a hidden name too. A listing that meets such a doomed file ends the transaction, and looks again.
 
-func doomedName(e *entry.Entry, link *entry.Link) string {
-	return entry.TrashName(cmp.Or(e.TrashAs, link.Name), 0, e.Id)
+// doomedNames has one for each trash that may get the file.
+func doomedNames(e *entry.Entry, link *entry.Link) []string {
+	names := []string{entry.TrashName(link.Name, 0, e.Id)}
+	if e.TrashAs != "" {
+		names = append(names, entry.TrashName(e.TrashAs, 0, e.Id))
+	}
+	return names
 }
 
 func (s *Shard) doom(e *entry.Entry, link *entry.Link) {
-	s.names.bind(doomedName(e, link), &Pointer{File: e.Id, Generation: link.Generation})
+	for _, name := range doomedNames(e, link) {
+		s.names.bind(name, &Pointer{File: e.Id, Generation: link.Generation})
+	}
 }
 
 func (s *Shard) unfreeze(e *entry.Entry, link *entry.Link) {
 	if link.FrozenBy != 0 {
-		s.names.unbind(doomedName(e, link), link.Generation)
+		for _, name := range doomedNames(e, link) {
+			s.names.unbind(name, link.Generation)
+		}
 		link.FrozenBy = 0
 	}
 }

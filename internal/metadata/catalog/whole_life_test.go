@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/knownbug"
 )
 
@@ -118,6 +119,28 @@ func TestAMissedExistingSparesAFileWhoseNamesHaveChangedSince(t *testing.T) {
 	}
 	if e, _ := s.file("b/tmp/moved"); e != nil {
 		t.Errorf("%v has outlasted the order", e)
+	}
+}
+
+func TestAMissedExistingEndsNoFileThatWasWrittenAfterwards(t *testing.T) {
+	r := &contractRun{harness: withRuledLog(), root: &roster.Roster{ClusterVersion: protocol.Version}}
+	r.makeEmptyFiles(2)
+	r.root.RuleSet, r.now = r.view().rules.current(), r.now.Add(10*time.Minute)
+	short := &entry.RuleSet{Rules: []*entry.Rule{{Bucket: "b", Expiry: &entry.Expiry{Ttl: int64(time.Minute)}}}}
+	r.putBucket(&roster.PutBucket{Bucket: "b", Rules: short, Existing: []string{""}})
+	appendAfter := func(pause time.Duration, target *Target) Outcome {
+		r.now = r.now.Add(pause)
+		return r.change(&Change{Verb: Verb_VERB_APPEND, Target: target}).Outcome
+	}
+	if got := appendAfter(0, &Target{Name: "b/0", Rules: r.root.RuleSet.Revision}); got != Outcome_OUTCOME_STALE_RULES {
+		t.Errorf("an append by a gateway with newer rules ends with %v", got)
+	}
+	appendAfter(entry.Handover, &Target{Name: "b/0"})
+	appendAfter(10*time.Minute-entry.Handover, &Target{Name: "b/1"})
+	r.do(&Command_AdoptRules{r.root.RuleSet})
+	r.wantLife(t, "b/1", 40*time.Minute)
+	if e, _ := r.file("b/0"); e != nil {
+		t.Errorf("an append that overlapped the order has kept %v", e)
 	}
 }
 

@@ -1278,7 +1278,9 @@ type Command struct {
 	Began   int64  `protobuf:"varint,125,opt,name=began,proto3" json:"began,omitempty"`
 	Awaited int64  `protobuf:"varint,126,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The time of its log entry, or zero. It is never sent: each replica fills it in.
-	StoredAt      int64 `protobuf:"varint,1010,opt,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
+	StoredAt int64 `protobuf:"varint,1010,opt,name=stored_at,json=storedAt,proto3" json:"stored_at,omitempty"`
+	// How much later it may have been.
+	StoredDoubt   int64 `protobuf:"varint,1050,opt,name=stored_doubt,json=storedDoubt,proto3" json:"stored_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1642,6 +1644,13 @@ func (x *Command) GetAwaited() int64 {
 func (x *Command) GetStoredAt() int64 {
 	if x != nil {
 		return x.StoredAt
+	}
+	return 0
+}
+
+func (x *Command) GetStoredDoubt() int64 {
+	if x != nil {
+		return x.StoredDoubt
 	}
 	return 0
 }
@@ -2574,7 +2583,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xc7\r\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xeb\r\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -2624,7 +2633,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aprocess\x18| \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18} \x01(\x03R\x05began\x12\x18\n" +
 	"\aawaited\x18~ \x01(\x03R\aawaited\x12\x1c\n" +
-	"\tstored_at\x18\xf2\a \x01(\x03R\bstoredAtB\x06\n" +
+	"\tstored_at\x18\xf2\a \x01(\x03R\bstoredAt\x12\"\n" +
+	"\fstored_doubt\x18\x9a\b \x01(\x03R\vstoredDoubtB\x06\n" +
 	"\x04kind\"a\n" +
 	"\bCellPlan\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +

@@ -408,6 +408,7 @@ func (m *Command) CloneVT() *Command {
 	r.Began = m.Began
 	r.Awaited = m.Awaited
 	r.StoredAt = m.StoredAt
+	r.StoredDoubt = m.StoredDoubt
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isCommand_Kind }).CloneVT()
 	}
@@ -1567,6 +1568,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.StoredAt != that.StoredAt {
+		return false
+	}
+	if this.StoredDoubt != that.StoredDoubt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3521,6 +3525,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.StoredDoubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredDoubt))
+		i--
+		dAtA[i] = 0x41
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.StoredAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredAt))
 		i--
@@ -5287,6 +5298,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.StoredAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredAt))
+	}
+	if m.StoredDoubt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredDoubt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9732,6 +9746,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StoredAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1050:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredDoubt", wireType)
+			}
+			m.StoredDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredDoubt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15299,6 +15332,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StoredAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1050:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredDoubt", wireType)
+			}
+			m.StoredDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredDoubt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

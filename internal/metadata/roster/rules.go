@@ -29,8 +29,8 @@ func (r *Roster) setRules(command *Command, bucket string, rules []*entry.Rule) 
 	r.RuleSet = before.With(bucket, rules)
 	r.RuleSet.Followed, r.RuleSet.Unannounced = command.FilesFollow, before.GetUnannounced()
 	change := &entry.RuleChange{Revision: r.RuleSet.Revision, Bucket: bucket, Existing: command.GetPutBucket().GetExisting()}
-	if r.Allows(protocol.Safeguards) {
-		change.StoredAt = command.StoredAt
+	if r.Allows(protocol.Safeguards) && command.StoredAt != 0 {
+		change.StoredAt, change.DueAt = command.StoredAt, command.StoredAt+command.StoredDoubt+int64(entry.Handover)
 	}
 	for _, rule := range rules {
 		if !rule.Disabled && (rule.Expiry != nil || rule.AbortAfter != 0) {

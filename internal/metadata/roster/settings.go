@@ -23,5 +23,9 @@ func (r *Roster) setSettings(command *Command, bucket string, settings *entry.Bu
 		command = &Command{FilesFollow: command.FilesFollow}
 	}
 	r.setRules(command, bucket, r.RuleSet.In(bucket)) // This makes the next revision.
+	if before := r.RuleSet.SettingsOf(bucket); settings != nil && settings.TrashSeconds != nil &&
+		(before == nil || before.TrashSeconds == nil) && r.Allows(protocol.Safeguards) {
+		settings.TrashSince = r.RuleSet.Revision
+	}
 	r.RuleSet.Settings = r.RuleSet.SettingsWith(bucket, settings)
 }
