@@ -6,6 +6,6 @@
 
 **Cause.** A second name kept the file in its bucket, so the new name was a guest, and guests had no say.
 
-**Fix.** A guest that such a rename makes is marked as ruling, and so are the names that come from it in that bucket. Their rules count like those of the file's own names. Earlier releases did not record how a guest came about, so theirs stay without a say. A restore brings a ruling guest back as a plain one, with the life that it gave.
+**Fix.** A guest that such a rename makes is marked as ruling, and so are the names that come from it in that bucket. Their rules count like those of the file's own names. Those of earlier releases [are mended at the upgrade](files-renamed-before-the-finish-expire-early.md). A restore brings a ruling guest back as a plain one, with the life that it gave.
 
 **Tests.** `TestALinkedFileGetsTheLongerLifeOfTheBucketThatItIsRenamedInto`, `TestFilesLiveAsLongAsTheContractSays`.

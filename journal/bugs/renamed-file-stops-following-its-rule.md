@@ -10,4 +10,4 @@
 
 **Tests.** `TestFilesLiveAsLongAsTheContractSays`. It also caught the first form of the fix, which forgot the name if `existing` met the file in the trash.
 
-**What remains** is `files-renamed-before-the-finish-expire-early`, which a test of this fix found. Version 9 has overwritten the first name, so such a record cannot say which rule to follow. Until an upgrade has finished, a link or rename under another rule is refused if any rule of the file's bucket has another anchor than the new name's. Comparing only the two names let a rename in two steps through.
+**Files that version 9 has renamed** [are mended at the upgrade](files-renamed-before-the-finish-expire-early.md). Until an upgrade has finished, a link or rename under another rule is refused if any rule of the file's bucket has another anchor than the new name's. Comparing only the two names let a rename in two steps through.

@@ -79,8 +79,9 @@ type step struct {
 	*operation
 	clock interval
 	// releases are those that it may have met, and release is the one being tried.
-	releases []release
-	release  release
+	releases  []release
+	finishing interval
+	release   release
 }
 
 // outcomes returns each state in which the operation can leave a family while
@@ -91,7 +92,9 @@ func (s step) outcomes(before family) (after []family) {
 		return s.outcomesInRelease(before)
 	}
 	for _, s.release = range s.releases {
-		after = append(after, s.outcomesInRelease(before)...)
+		for _, f := range s.mend(before) {
+			after = append(after, s.outcomesInRelease(f)...)
+		}
 	}
 	return after
 }

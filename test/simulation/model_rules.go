@@ -41,6 +41,38 @@ type ruled struct {
 	origin int
 	// slidingOrigin is set likewise if another name's rule gave the span from the last change. The file follows both.
 	slidingOrigin int
+	// lost is set if the former release has left it two spans and one origin. It then follows every TTL.
+	// mended is set once this release has looked whether rules still have those spans.
+	lost, mended bool
+}
+
+func (r ruled) leftBy(under release) ruled {
+	r.lost = r.lost || under == formerRelease && r.origin != 0 && r.life.fromChange != 0 && r.life.fromChange < r.life.fromCreation
+	return r
+}
+
+// mend is the adoption of this release by the shards of a family's files, which a step may be the first to show.
+func (s step) mend(before family) []family {
+	after := []family{before}
+	for name, subject := range before.files {
+		if subject == nil || !subject.ruled.lost || subject.ruled.mended || s.release != thisRelease || slices.Index(before.files[:], subject) < name {
+			continue
+		}
+		mended, rules, l := *subject, before.rules[subject.creator.name], subject.ruled.life
+		stands := func(span life) bool { return span == rules.wide || span == rules.narrow }
+		if mended.ruled.mended = true; !stands(life{l.fromCreation, 0}) || !stands(life{l.fromChange, l.fromChange}) {
+			mended.ruled = ruled{life: forEver()}
+		}
+		var next []family
+		for _, f := range after {
+			next = slices.Concat(next,
+				onlyIf(subject.expires().to >= s.finishing.from-clockError-clockLag, f.with(subject, &mended)),
+				onlyIf(subject.expires().from-clockError <= min(s.finishing.to, s.clock.to), f.with(subject, nil)),
+				onlyIf(len(s.releases) > 1, f))
+		}
+		after = next
+	}
+	return after
 }
 
 // release says whose contract a shard keeps. The former one remembers only the last rule that has lengthened a life.
@@ -70,9 +102,12 @@ func (r ruled) keptBy(name int, rule life, under release) ruled {
 	case longer == r.life:
 		return r
 	case under == formerRelease:
-		return ruled{life: longer, origin: name + 1}
+		return ruled{life: longer, origin: name + 1}.leftBy(under)
+	case r.lost:
+		r.life = longer
+		return r
 	}
-	kept := ruled{longer, r.origin, cmp.Or(r.slidingOrigin, r.origin)}
+	kept := ruled{life: longer, origin: r.origin, slidingOrigin: cmp.Or(r.slidingOrigin, r.origin)}
 	if longer.fromCreation > r.life.fromCreation {
 		kept.origin = name + 1
 	}
@@ -92,7 +127,8 @@ func (r ruled) named(from, to int, rules *ruling, under release) ruled {
 	if r == (ruled{}) || r.life == forEver() {
 		return r
 	}
-	if r.origin = cmp.Or(r.origin, from+1); rules.of(to) == (life{}) {
+	r.origin = cmp.Or(r.origin, from+1)
+	if r = r.leftBy(under); rules.of(to) == (life{}) {
 		return r
 	}
 	return r.keptBy(to, rules.of(to), under)
@@ -150,6 +186,11 @@ func (r *ruling) applied(f family, old *file, under release) *file {
 	for _, origin := range []int{old.ruled.origin, old.ruled.slidingOrigin} {
 		if origin != 0 {
 			names = append(names, origin-1)
+		}
+	}
+	for name := range familyNames {
+		if was := r.previous.of(name); old.ruled.lost && under == thisRelease && was != (life{}) && was != forEver() {
+			names = append(names, name)
 		}
 	}
 	follow := func(name int) {

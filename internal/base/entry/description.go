@@ -1,6 +1,10 @@
 package entry
 
-import "cmp"
+import (
+	"cmp"
+
+	"fernhill.example/quarry/internal/base/protocol"
+)
 
 // Restore gives a file that has just been put the dates that it had elsewhere, so that its life does not start anew.
 // No date is later than now. If rules gave the expiry, a rule here that is longer, or the lack of one, counts too.
@@ -14,6 +18,9 @@ func (e *Entry) Restore(past *Past, name string, rules *RuleSet, now int64, vers
 	if past.Ruled {
 		ruledAs := cmp.Or(past.RuledAs, name)
 		e.ExpirySource, e.RuledAs, e.SlidesAs = ExpirySource_EXPIRY_SOURCE_RULES, past.RuledAs, past.SlidesAs
+		if version >= protocol.Safeguards {
+			e.outliveChangedRule(rules)
+		}
 		e.lengthen(ruledAs, rules.DefaultExpiry(ruledAs), version)
 		if past.SlidesAs != "" {
 			e.lengthen(past.SlidesAs, rules.DefaultExpiry(past.SlidesAs), version)

@@ -115,7 +115,7 @@ func (e *Entry) Follow(names RuledNames, changes []*LifetimeChange) bool {
 	shortens := len(counted) > 0 && !slices.ContainsFunc(counted, func(i int) bool { return !changes[i].GetExisting() }) &&
 		slices.ContainsFunc(counted, func(i int) bool { return !e.wasWrittenAfterItsEnd(changes[i]) })
 	for i := names.own; i < len(changes); i++ {
-		if (shortens || !e.owesExpiryTo(names.All[i])) && !slices.Contains(counted, i) { // That name's say has ended.
+		if (shortens || !e.owesExpiryTo(names.All[i]) && !e.MayHaveLost(changes[i])) && !slices.Contains(counted, i) { // That name's say has ended.
 			changes[i] = nil
 		}
 	}
@@ -164,9 +164,12 @@ func (e *Entry) Settle(ruleOf func(name string) *Expiry) {
 }
 
 // SettleExpiry goes before a link or a rename of a name, after which the names no longer tell where the expiry came from.
-func (e *Entry) SettleExpiry(rules *RuleSet, name string) {
+func (e *Entry) SettleExpiry(rules *RuleSet, name string, version uint32) {
 	e.Settle(rules.DefaultExpiry)
-	e.rememberRule(name)
+	lost := e.HasLostRule()
+	if e.rememberRule(name); e.HasLostRule() && !lost && version >= protocol.Safeguards { // Its one rule has changed its anchor.
+		e.SlidesAs = name
+	}
 }
 
 // SettleIfLinked goes before a put under one of the file's names, or the loss of one. Only an older release leaves a linked file unsettled.
@@ -207,10 +210,12 @@ func (e *Entry) ComeUnder(rules *RuleSet, version uint32) {
 
 // lengthen adds the rule of a name to the expiry. If the file remembers who gave that, the name gets the part that it has lengthened.
 func (e *Entry) lengthen(name string, ruled *Expiry, version uint32) {
-	before, given := e.Expiry, e.anchored(ruled.forFile())
+	before, given, lost := e.Expiry, e.anchored(ruled.forFile()), e.HasLostRule()
 	switch e.Expiry = before.longer(given); {
 	case e.Expiry == nil:
 		e.RuledAs, e.SlidesAs = "", ""
+	case lost && version >= protocol.Safeguards:
+		e.Expiry = e.Expiry.inTwoParts()
 	case e.RuledAs == "" || e.Expiry.EqualVT(before):
 	case version < protocol.Safeguards:
 		e.RuledAs = name
@@ -222,7 +227,7 @@ func (e *Entry) lengthen(name string, ruled *Expiry, version uint32) {
 		if given.Ttl > max(before.Ttl, before.LeastLife) {
 			e.RuledAs = name
 		}
-		if e.SlidesAs == e.RuledAs || !e.Expiry.Slides() {
+		if e.SlidesAs == e.RuledAs && e.Expiry.LeastLife == 0 || !e.Expiry.Slides() {
 			e.SlidesAs = ""
 		}
 	}

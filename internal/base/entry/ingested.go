@@ -1,14 +1,19 @@
 package entry
 
+import "fernhill.example/quarry/internal/base/protocol"
+
 // MarkIngested has the lifetimes of rules count from the file's last write, so that no line of a log
 // is kept for less than its rule says. An expiry that a request has set stays as it is.
-func (e *Entry) MarkIngested(rules *RuleSet) {
+func (e *Entry) MarkIngested(rules *RuleSet, version uint32) {
 	if e.Ingested {
 		return
 	}
 	e.Ingested = true
 	if e.Settle(rules.DefaultExpiry); e.ExpirySource == ExpirySource_EXPIRY_SOURCE_RULES {
-		e.Expiry = e.anchored(e.Expiry)
+		lost := e.HasLostRule()
+		if e.Expiry = e.anchored(e.Expiry); lost && version >= protocol.Safeguards {
+			e.Expiry = e.Expiry.inTwoParts()
+		}
 	}
 }
 

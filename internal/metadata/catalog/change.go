@@ -161,7 +161,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset 
 	case Verb_VERB_APPEND:
 		offset = e.Size
 		if c.Ingested {
-			e.MarkIngested(s.rules.current())
+			e.MarkIngested(s.rules.current(), s.summary.ClusterVersion)
 		}
 		s.keepReadable(e, c)
 		s.write(e, offset, c, nil)

@@ -985,7 +985,8 @@ type RuleWalk struct {
 	Records     int64 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	NextRecords int64 `protobuf:"varint,3,opt,name=next_records,json=nextRecords,proto3" json:"next_records,omitempty"`
 	// The last file that it has come to.
-	After         uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	After         uint64   `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	Mending       *Mending `protobuf:"bytes,1000,opt,name=mending,proto3" json:"mending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1049,66 @@ func (x *RuleWalk) GetAfter() uint64 {
 	return 0
 }
 
+func (x *RuleWalk) GetMending() *Mending {
+	if x != nil {
+		return x.Mending
+	}
+	return nil
+}
+
+// Mending is the adoption of protocol.Safeguards, which files follow like a change of rules with this number and time.
+type Mending struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1000,opt,name=number,proto3" json:"number,omitempty"`
+	At            int64                  `protobuf:"varint,1001,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mending) Reset() {
+	*x = Mending{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mending) ProtoMessage() {}
+
+func (x *Mending) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mending.ProtoReflect.Descriptor instead.
+func (*Mending) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Mending) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Mending) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Pointer leads from a name to one link of a file.
 type Pointer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1059,7 +1120,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1132,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1145,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pointer) GetFile() uint64 {
@@ -1113,7 +1174,7 @@ type PreviousShard struct {
 
 func (x *PreviousShard) Reset() {
 	*x = PreviousShard{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1186,7 @@ func (x *PreviousShard) String() string {
 func (*PreviousShard) ProtoMessage() {}
 
 func (x *PreviousShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1199,7 @@ func (x *PreviousShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousShard.ProtoReflect.Descriptor instead.
 func (*PreviousShard) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PreviousShard) GetShard() uint32 {
@@ -1169,7 +1230,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1242,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1255,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Binding) GetPointer() *Pointer {
@@ -1267,7 +1328,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1340,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1353,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Info) GetFile() uint64 {
@@ -1456,7 +1517,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1529,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1542,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ending) GetSize() int64 {
@@ -1528,7 +1589,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1601,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1614,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -1608,7 +1669,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1681,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1694,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -1657,7 +1718,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1730,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1743,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -1725,7 +1786,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1798,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1811,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -1789,7 +1850,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1862,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1875,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -1865,7 +1926,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1938,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1951,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -1969,7 +2030,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2042,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2055,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -2110,7 +2171,7 @@ type Relabel struct {
 
 func (x *Relabel) Reset() {
 	*x = Relabel{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2183,7 @@ func (x *Relabel) String() string {
 func (*Relabel) ProtoMessage() {}
 
 func (x *Relabel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2196,7 @@ func (x *Relabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
 func (*Relabel) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Relabel) GetVersion() uint64 {
@@ -2192,7 +2253,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2265,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2278,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -2323,7 +2384,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2396,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2409,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -2467,7 +2528,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2540,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2553,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -2523,7 +2584,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2596,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2609,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -2589,7 +2650,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2662,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2675,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Copy) GetStore() string {
@@ -2642,7 +2703,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2715,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2728,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -2722,7 +2783,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2795,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2808,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -2895,7 +2956,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +2968,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +2981,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -2953,7 +3014,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3026,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3039,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -3022,7 +3083,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3095,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3108,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -3078,7 +3139,7 @@ type SetBack struct {
 
 func (x *SetBack) Reset() {
 	*x = SetBack{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3151,7 @@ func (x *SetBack) String() string {
 func (*SetBack) ProtoMessage() {}
 
 func (x *SetBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3164,7 @@ func (x *SetBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
 func (*SetBack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetBack) GetFrom() int64 {
@@ -3211,12 +3272,16 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\x03R\x04from\x12\x16\n" +
 	"\x06length\x18\x06 \x01(\x03R\x06length\x12#\n" +
-	"\rsteadies_name\x18\a \x01(\bR\fsteadiesName\"q\n" +
+	"\rsteadies_name\x18\a \x01(\bR\fsteadiesName\"\xa5\x01\n" +
 	"\bRuleWalk\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\x04R\x04pass\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x03R\arecords\x12!\n" +
 	"\fnext_records\x18\x03 \x01(\x03R\vnextRecords\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x04R\x05after\"=\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x122\n" +
+	"\amending\x18\xe8\a \x01(\v2\x17.quarry.catalog.MendingR\amending\"3\n" +
+	"\aMending\x12\x17\n" +
+	"\x06number\x18\xe8\a \x01(\x04R\x06number\x12\x0f\n" +
+	"\x02at\x18\xe9\a \x01(\x03R\x02at\"=\n" +
 	"\aPointer\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +
@@ -3445,7 +3510,7 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
@@ -3458,42 +3523,43 @@ var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(*Backup)(nil),           // 8: quarry.catalog.Backup
 	(*Barrier)(nil),          // 9: quarry.catalog.Barrier
 	(*RuleWalk)(nil),         // 10: quarry.catalog.RuleWalk
-	(*Pointer)(nil),          // 11: quarry.catalog.Pointer
-	(*PreviousShard)(nil),    // 12: quarry.catalog.PreviousShard
-	(*Binding)(nil),          // 13: quarry.catalog.Binding
-	(*Info)(nil),             // 14: quarry.catalog.Info
-	(*Ending)(nil),           // 15: quarry.catalog.Ending
-	(*Part)(nil),             // 16: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 17: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 18: quarry.catalog.Edit
-	(*Move)(nil),             // 19: quarry.catalog.Move
-	(*Receipt)(nil),          // 20: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 21: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 22: quarry.catalog.Transaction
-	(*Relabel)(nil),          // 23: quarry.catalog.Relabel
-	(*Lease)(nil),            // 24: quarry.catalog.Lease
-	(*Hold)(nil),             // 25: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 26: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 27: quarry.catalog.BackRef
-	(*Copy)(nil),             // 28: quarry.catalog.Copy
-	(*Gap)(nil),              // 29: quarry.catalog.Gap
-	(*Slab)(nil),             // 30: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 31: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 32: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 33: quarry.catalog.CordonedStores
-	(*SetBack)(nil),          // 34: quarry.catalog.SetBack
-	(*entry.Arrivals)(nil),   // 35: quarry.entry.Arrivals
-	(entry.Tier)(0),          // 36: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 37: quarry.entry.Attributes
-	(*entry.Content)(nil),    // 38: quarry.entry.Content
-	(*entry.Extent)(nil),     // 39: quarry.entry.Extent
-	(entry.Code)(0),          // 40: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 41: quarry.entry.Chunk
+	(*Mending)(nil),          // 11: quarry.catalog.Mending
+	(*Pointer)(nil),          // 12: quarry.catalog.Pointer
+	(*PreviousShard)(nil),    // 13: quarry.catalog.PreviousShard
+	(*Binding)(nil),          // 14: quarry.catalog.Binding
+	(*Info)(nil),             // 15: quarry.catalog.Info
+	(*Ending)(nil),           // 16: quarry.catalog.Ending
+	(*Part)(nil),             // 17: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 18: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 19: quarry.catalog.Edit
+	(*Move)(nil),             // 20: quarry.catalog.Move
+	(*Receipt)(nil),          // 21: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 22: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 23: quarry.catalog.Transaction
+	(*Relabel)(nil),          // 24: quarry.catalog.Relabel
+	(*Lease)(nil),            // 25: quarry.catalog.Lease
+	(*Hold)(nil),             // 26: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 27: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 28: quarry.catalog.BackRef
+	(*Copy)(nil),             // 29: quarry.catalog.Copy
+	(*Gap)(nil),              // 30: quarry.catalog.Gap
+	(*Slab)(nil),             // 31: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 32: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 33: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 34: quarry.catalog.CordonedStores
+	(*SetBack)(nil),          // 35: quarry.catalog.SetBack
+	(*entry.Arrivals)(nil),   // 36: quarry.entry.Arrivals
+	(entry.Tier)(0),          // 37: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 38: quarry.entry.Attributes
+	(*entry.Content)(nil),    // 39: quarry.entry.Content
+	(*entry.Extent)(nil),     // 40: quarry.entry.Extent
+	(entry.Code)(0),          // 41: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 42: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	10, // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
-	35, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
-	34, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	36, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
+	35, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
 	9,  // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
 	8,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
 	7,  // 5: quarry.catalog.Summary.feed:type_name -> quarry.catalog.Feed
@@ -3501,38 +3567,39 @@ var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	4,  // 7: quarry.catalog.Usage.trash_bytes:type_name -> quarry.catalog.Sum
 	4,  // 8: quarry.catalog.Usage.upload_bytes:type_name -> quarry.catalog.Sum
 	6,  // 9: quarry.catalog.FullBuckets.buckets:type_name -> quarry.catalog.FullBucket
-	11, // 10: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
-	12, // 11: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	36, // 12: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	37, // 13: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	38, // 14: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
-	37, // 15: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	35, // 16: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
-	39, // 17: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	19, // 18: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	14, // 19: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	11, // 20: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	21, // 21: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	11, // 22: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	23, // 23: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	37, // 24: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	36, // 25: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	35, // 26: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	40, // 27: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	26, // 28: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 29: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 30: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	28, // 31: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	28, // 32: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	29, // 33: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	40, // 34: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	28, // 35: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	41, // 36: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	11, // 10: quarry.catalog.RuleWalk.mending:type_name -> quarry.catalog.Mending
+	12, // 11: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
+	13, // 12: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
+	37, // 13: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	38, // 14: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	39, // 15: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
+	38, // 16: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	36, // 17: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	40, // 18: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	20, // 19: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	15, // 20: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	12, // 21: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	22, // 22: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	12, // 23: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	24, // 24: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	38, // 25: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	37, // 26: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	36, // 27: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	41, // 28: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	27, // 29: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 30: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 31: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	29, // 32: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	29, // 33: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	30, // 34: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	41, // 35: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	29, // 36: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	42, // 37: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -3540,15 +3607,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[19].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,10 +53,8 @@ func (t *ruleTable) recordChanges(next *entry.RuleSet) {
 	}
 }
 
-func (t *ruleTable) record(changes []*entry.LifetimeChange) {
-	if len(changes) == 0 || t.summary.Files == 0 {
-		return
-	}
+// addChange counts a change of so many records, and returns the pass that they belong to.
+func (t *ruleTable) addChange(count int) uint64 {
 	changeFeed{t.core}.end()
 	t.summary.RuleChanges++
 	t.summary.RuleWalk = cmp.Or(t.summary.RuleWalk, &RuleWalk{Pass: t.summary.RuleChanges})
@@ -65,8 +63,16 @@ func (t *ruleTable) record(changes []*entry.LifetimeChange) {
 	if walk.After != 0 {
 		pass, records = walk.Pass+1, &walk.NextRecords
 	}
-	*records += int64(len(changes))
-	t.charge(len(changes))
+	*records += int64(count)
+	t.charge(count)
+	return pass
+}
+
+func (t *ruleTable) record(changes []*entry.LifetimeChange) {
+	if len(changes) == 0 || t.summary.Files == 0 {
+		return
+	}
+	pass := t.addChange(len(changes))
 	for _, c := range changes {
 		c.Number, c.At = t.summary.RuleChanges, t.rulesConfirmedAt()
 		if t.summary.Allows(protocol.Safeguards) {
@@ -87,8 +93,14 @@ func (t *ruleTable) follow(e *entry.Entry) (concerned bool) {
 	if !t.behindRules(e) {
 		return false
 	}
+	concerned = t.mend(e)
+	return t.followThrough(e, t.summary.RuleChanges) || concerned
+}
+
+func (t *ruleTable) followThrough(e *entry.Entry, last uint64) (concerned bool) {
 	names, spent := e.RuledNames(), t.spent
-	pending := t.pendingChanges(names.All, e.FollowedChange)
+	names.All = append(names.All, t.lostPrefixes(e)...)
+	pending := slices.DeleteFunc(t.pendingChanges(names.All, e.FollowedChange), func(p pendingChange) bool { return p.Number > last })
 	t.chargeFollowing(t.spent - spent + len(pending)*len(names.All)/namesPerRecord)
 	if concerned = len(pending) > 0 && e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_UNSETTLED; concerned {
 		first := make([]*entry.LifetimeChange, len(names.All))
@@ -107,7 +119,7 @@ func (t *ruleTable) follow(e *entry.Entry) (concerned bool) {
 	for changes := range byNumber(pending, len(names.All)) {
 		concerned = e.Follow(names, changes) || concerned
 	}
-	e.FollowedChange = t.summary.RuleChanges
+	e.FollowedChange = last
 	return concerned
 }
 
@@ -222,7 +234,9 @@ func (s *Shard) walkFiles() {
 	}
 	s.w.DeleteRange(lifetimeChangeSpace.key(walk.Pass), lifetimeChangeSpace.key(walk.Pass+1))
 	if s.summary.RuleWalk = nil; walk.NextRecords > 0 {
-		s.summary.RuleWalk = &RuleWalk{Pass: walk.Pass + 1, Records: walk.NextRecords}
+		s.summary.RuleWalk = &RuleWalk{Pass: walk.Pass + 1, Records: walk.NextRecords, Mending: walk.Mending}
+	} else if walk.Mending != nil {
+		s.w.Delete(mendingRulesKey())
 	}
 }
 

@@ -16,9 +16,9 @@ import (
 // ruleTable keeps that copy, and the queues of files and names that the rules must be applied to.
 type ruleTable struct {
 	*core
-	// ruleSet is nil until it is first needed.
-	ruleSet *entry.RuleSet
-	budget  followBudget
+	// These are nil until they are first needed.
+	ruleSet, mendingRules *entry.RuleSet
+	budget                followBudget
 }
 
 func (t *ruleTable) current() *entry.RuleSet {

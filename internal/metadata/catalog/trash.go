@@ -74,7 +74,7 @@ func (s *Shard) trash(e *entry.Entry, through *entry.Link) {
 	if len(e.Links) > 1 { // Otherwise the one name has given the expiry, even if the copy gets a former one.
 		through = link
 	}
-	kept.SettleExpiry(s.rules.current(), through.Name)
+	kept.SettleExpiry(s.rules.current(), through.Name, s.summary.ClusterVersion)
 	kept.Id, kept.ExpiryCheck, kept.TransitionCheck = s.newID(), 0, 0
 	kept.Links = []*entry.Link{{Name: link.Name, Generation: entry.TrashGeneration, Origin: kept.Id, Guest: link.Guest, Ruling: link.Ruling}}
 	kept.Trashed = &entry.Trashed{At: s.summary.Now, Until: s.latestTime() + int64(s.rules.current().TrashFor(link.Name))}

@@ -19,6 +19,15 @@ func (s *Summary) Allows(version uint32) bool {
 	return version <= max(s.GetClusterVersion(), protocol.First)
 }
 
+func (s *Shard) adoptVersion(version uint32) {
+	confirmed := s.rulesConfirmedAt() // What an earlier version has ended stays gone.
+	if version >= protocol.Safeguards && !s.summary.Allows(protocol.Safeguards) {
+		s.rules.beginMending()
+	}
+	s.summary.ClusterVersion = max(s.summary.ClusterVersion, version)
+	s.confirmRulesUntil(confirmed)
+}
+
 // ClusterVersion is that of the shard's summary.
 func (s *Shard) ClusterVersion() uint32 { return s.summary.ClusterVersion }
 

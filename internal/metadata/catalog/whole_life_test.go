@@ -8,7 +8,6 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // withRuledLog returns a shard with the ingested file b/f, which a rule gives an hour.
@@ -142,21 +141,4 @@ func TestAMissedExistingEndsNoFileThatWasWrittenAfterwards(t *testing.T) {
 	if e, _ := r.file("b/0"); e != nil {
 		t.Errorf("an append that overlapped the order has kept %v", e)
 	}
-}
-
-func TestAFileThatVersion9HasRenamedFollowsItsFirstRule(t *testing.T) {
-	knownbug.Open(t, "files-renamed-before-the-finish-expire-early")
-	h := newHarness(time.Minute)
-	setRules := func(ttl time.Duration) {
-		h.do(adoption(h.view().rules.current(), &entry.RuleChange{Bucket: "b", Rules: []*entry.Rule{
-			{Bucket: "b", Prefix: "0", Expiry: &entry.Expiry{Ttl: int64(ttl)}},
-			{Bucket: "b", Prefix: "done", Expiry: &entry.Expiry{Ttl: int64(time.Minute), Anchor: entry.Anchor_ANCHOR_MODIFIED}},
-		}}))
-	}
-	setRules(time.Hour)
-	h.makeEmptyFiles(1)
-	h.rebind(Verb_VERB_RENAME, "b/0", "b/done")
-	h.do(&Command_AdoptVersion{protocol.Safeguards})
-	setRules(2 * time.Hour)
-	h.wantLife(t, "b/done", 2*time.Hour)
 }

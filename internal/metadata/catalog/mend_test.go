@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
+)
+
+func TestAFileThatVersion9HasRenamedFollowsItsFirstRule(t *testing.T) {
+	h := newHarness(time.Minute)
+	setRules := func(ttl time.Duration) {
+		h.do(adoption(h.view().rules.current(), &entry.RuleChange{Bucket: "b", Rules: []*entry.Rule{
+			{Bucket: "b", Prefix: "0", Expiry: &entry.Expiry{Ttl: int64(ttl)}},
+			{Bucket: "b", Prefix: "done", Expiry: &entry.Expiry{Ttl: int64(time.Minute), Anchor: entry.Anchor_ANCHOR_MODIFIED}},
+		}}))
+	}
+	setRules(time.Hour)
+	h.makeEmptyFiles(1)
+	h.rebind(Verb_VERB_RENAME, "b/0", "b/done")
+	h.do(&Command_AdoptVersion{protocol.Safeguards})
+	setRules(2 * time.Hour)
+	h.wantLife(t, "b/done", 2*time.Hour)
+}
+
+func lastingRule(bucket, prefix string, ttl time.Duration) *entry.Rule {
+	return &entry.Rule{Bucket: bucket, Prefix: prefix, Expiry: &entry.Expiry{Ttl: int64(ttl)}}
+}
+
+func (h *harness) setRulesOf(bucket string, rules ...*entry.Rule) {
+	h.do(adoption(h.view().rules.current(), &entry.RuleChange{Bucket: bucket, Rules: rules}))
+}
+
+func TestAFileThatHasLostARuleFollowsAllThatMayBeIt(t *testing.T) {
+	const upgrade, permanent = 0, -1
+	for story, c := range map[string]struct {
+		// Each step gives the first rule so many hours, or finishes the upgrade.
+		steps []time.Duration
+		hours time.Duration
+	}{
+		"no change":               {[]time.Duration{upgrade}, 2},
+		"lengthened twice":        {[]time.Duration{upgrade, 3, 4}, 4},
+		"shortened":               {[]time.Duration{upgrade, 1}, 2},
+		"lengthened at version 9": {[]time.Duration{3, upgrade}, permanent},
+	} {
+		for _, bucket := range []string{"b", "c"} {
+			t.Run(story+" in "+bucket, func(t *testing.T) {
+				h := newHarness(time.Minute)
+				done := func(bucket string) *entry.Rule {
+					return &entry.Rule{Bucket: bucket, Prefix: "done", Expiry: &entry.Expiry{Ttl: int64(time.Minute), Anchor: entry.Anchor_ANCHOR_MODIFIED}}
+				}
+				h.setRulesOf("b", lastingRule("b", "0", 2*time.Hour), done("b"))
+				h.setRulesOf("c", done("c"))
+				h.setRulesOf("d", lastingRule("d", "", 9*time.Hour))
+				h.makeEmptyFiles(1)
+				h.rebind(Verb_VERB_RENAME, "b/0", bucket+"/done")
+				for _, step := range c.steps {
+					if step == upgrade {
+						h.do(&Command_AdoptVersion{protocol.Safeguards})
+					} else {
+						h.setRulesOf("b", lastingRule("b", "0", step*time.Hour), done("b"))
+					}
+				}
+				h.setRulesOf("d")
+				for range 2 {
+					if e, _ := h.file(bucket + "/done"); c.hours != permanent || e.Expiry != nil {
+						h.wantLife(t, bucket+"/done", c.hours*time.Hour)
+					}
+					h.sweepAll()
+				}
+			})
+		}
+	}
+}
+
+func TestALinkedFileThatVersion9HasMovedComesUnderItsNewBucket(t *testing.T) {
+	h := newHarness(time.Minute)
+	h.setRulesOf("b", lastingRule("b", "", 2*time.Hour), lastingRule("b", "2", time.Hour))
+	h.setRulesOf("c", lastingRule("c", "", 3*time.Hour))
+	h.makeEmptyFiles(3)
+	for _, name := range []string{"0", "2"} {
+		h.rebind(Verb_VERB_LINK, "b/"+name, "b/"+name+".latest")
+		h.rebind(Verb_VERB_RENAME, "b/"+name, "c/"+name)
+	}
+	h.rebind(Verb_VERB_LINK, "b/1", "c/guest")
+	h.now = h.now.Add(time.Hour)
+	h.do(&Command_AdoptVersion{protocol.Safeguards})
+	h.rebind(Verb_VERB_RENAME, "c/guest", "c/1")
+	for range 2 {
+		h.wantLife(t, "c/0", 2*time.Hour)
+		h.wantLife(t, "c/1", time.Hour)
+		if e, _ := h.file("c/2"); e != nil {
+			t.Errorf("%v is back", e)
+		}
+		h.sweepAll()
+	}
+	h.setRulesOf("c", lastingRule("c", "", 9*time.Hour))
+	h.wantLife(t, "c/0", 8*time.Hour)
+	h.wantLife(t, "c/1", time.Hour)
+}
