@@ -8,7 +8,6 @@ import (
 
 // A change to the product may give this seed another history.
 func TestNoSoundNodeIsTakenForDownWhileTheRootGroupMoves(t *testing.T) {
-	knownbug.Open(t, "moving-root-takes-nodes-for-down")
 	if err := RunReshaping(52000410, nil).Err; err != nil {
 		t.Error(err)
 	}

@@ -179,10 +179,13 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 	if first != nil {
 		began = first.sent
 	}
-	deadline, lacksPanel := began+retryTimeout, false
+	deadline, lacksPanel, unanswered := began+retryTimeout, false, 0
 	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
 	for named := uint64(0); first != nil || ctx.Err() == nil && c.rt.Elapsed() < deadline; first, named = nil, response.Leader {
 		believed := leader.Load()
+		if unanswered >= len(c.Roster().Groups[group].Holders()) {
+			named = believed // No other replica can name a node that is being avoided, so that has its turn too.
+		}
 		if first == nil {
 			first = new(c.attempt(ctx, c.choose(group, named), route, request, timeout))
 		} else if believed != first.node && believed != 0 && first.response.Status != Status_STATUS_ANSWERED {
@@ -193,6 +196,9 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		}
 		node, sent, err := first.node, first.sent, first.err
 		response, lacksPanel = first.response, lacksPanel || first.response.LacksPanel
+		if unanswered++; err == nil {
+			unanswered = 0
+		}
 		if extended := c.rt.Elapsed() - sent - timeout; extended > 0 {
 			deadline = min(deadline+extended, began+longestCall) // The node was working on it for so much longer.
 		}
