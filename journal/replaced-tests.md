@@ -1402,3 +1402,5 @@ A second reader found it justified, but **not as strict**. It ran after any roll
 
 Now the seed fails if, between the earlier loss and the stop, the cluster was seen whole or had 30 s without a fault. Only the stop is excused: from the first request
 for a name that got no answer afterwards, and never from before the later loss. `TestOnlyLossesThatOverlapExcuseAStop` covers the first rule. A second reader accepts this amendment.
+
+The simulation's list of a store's files that are not copies has gained [`WITNESS.doubts`](bugs/replaced-store-disk-blocks-restart.md) and its draft. A second reader accepts that: neither holds a slab's bytes.

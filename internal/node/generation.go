@@ -36,12 +36,19 @@ func encodeGeneration(generation uint64) []byte {
 }
 
 // countGenerations begins one at the start, at the stop, and now and then. While the folder is
-// not trusted it begins none, so that the real disk is not taken for a backup when it returns.
+// not trusted it counts apart (doubts.go), so that the real disk is not taken for a backup when it returns.
 func (n *Node) countGenerations(ctx context.Context, server *store.Server, slabs disk.Dir) {
 	advance := func() {
-		if usage := server.Usage(); server.Emptied.Load() || usage.Suspended || usage.Failed {
+		if usage := server.Usage(); usage.Suspended || usage.Failed {
 			return
 		}
+		if server.Emptied.Load() {
+			if n.emptiedFolder.Load() != 0 {
+				n.advanceMarkedGeneration(context.WithoutCancel(ctx), server)
+			}
+			return
+		}
+		n.endMarkedGenerations()
 		found, _ := readGeneration(slabs, folderGeneration)
 		trusted, _ := readGeneration(n.RosterCacheDir, identityGeneration)
 		next := encodeGeneration(max(found, trusted) + 1)

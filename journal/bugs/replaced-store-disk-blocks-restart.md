@@ -6,9 +6,12 @@
 
 **Cause.** At each start, a store doubted all points on a marked folder, also those that it had written there itself until the cut.
 
-**Still open.** The status now names the panel's marked stores, and says when a mark may be deleted.
+**Fix.** `node/doubts.go`. A marked folder notes which groups are still in doubt, with a generation that the identity has too. If they agree at a start, the store doubts only those groups.
+A start on any other folder ends that count. While groups wait, the status names the stores of the panel that the roster has as marked, and says when a mark may be deleted.
 
-**Tried.** Letting a marked folder count generations of its own ends the outage. But with its writes, seed 56 of `TestSeeds` takes another course, and is not linearizable:
-a file that is linked during a change of rules with `existing` gets no expiry. That seems to be a fault of the rules, and has to be settled first.
+**Rejected.** A note in the folder alone. It would also vouch for an old copy of that folder, and for one that returns after the real disk has run.
 
-**Tests.** `TestAReplacedStoreDiskCountsAfterAPowerCut` shows the bug, and `TestTheStatusNamesAMarkedStoreThatARestartWaitsFor` the advice.
+**Cost.** Two small files are written each minute while a folder is marked. A copy of a marked folder that is under a minute old, or goes back together with the identity, passes for the folder itself, as with an unmarked one.
+A store that was given an old copy, and not an empty disk, still doubts each group that no leader had written to by the last note. A restart without a meta node then waits until the operator deletes the mark.
+
+**Tests.** `TestAReplacedStoreDiskCountsAfterAPowerCut`, `TestAMarkedFolderIsDoubtedAgainIfTheStoreHasRunOnAnother` and `TestTheStatusNamesAMarkedStoreThatARestartWaitsFor`.

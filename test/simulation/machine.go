@@ -61,7 +61,7 @@ type machine struct {
 // copies names all that a store has on its disk, but for its records of how far the metadata and the folder have come.
 func (m *machine) copies() []string {
 	return slices.DeleteFunc(m.disk.Names(), func(name string) bool {
-		return slices.Contains([]string{"", ".copy", ".emptied", ".generation", ".generation.draft"}, strings.TrimPrefix(name, store.WitnessFile))
+		return slices.Contains([]string{"", ".copy", ".emptied", ".generation", ".generation.draft", ".doubts", ".doubts.draft"}, strings.TrimPrefix(name, store.WitnessFile))
 	})
 }
 

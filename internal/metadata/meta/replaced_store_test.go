@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/maintenance/inspect"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -21,7 +20,6 @@ func replaceFirstStoresDisk(c *rig.Cluster) folders {
 }
 
 func TestAReplacedStoreDiskCountsAfterAPowerCut(t *testing.T) {
-	knownbug.Open(t, "replaced-store-disk-blocks-restart")
 	t.Parallel()
 	for name, use := range map[string]func(*rig.Cluster){"idle": func(*rig.Cluster) {}, "written": func(c *rig.Cluster) { putInEachShard(c) }} {
 		t.Run(name, func(t *testing.T) {

@@ -242,3 +242,19 @@ func (w *witness) removeIdleRing() {
 		})
 	}
 }
+
+// SaveDoubts makes the points durable, and returns the groups whose points no leader has replaced since they were found on the folder.
+func (s *Server) SaveDoubts(ctx context.Context) ([]uint32, error) {
+	w := s.witness
+	w.mu.Lock()
+	found, changes := slices.Clone(w.found), w.changes
+	w.mu.Unlock()
+	return found, w.save(ctx, changes, len(w.saved))
+}
+
+// ResumeDoubts takes what SaveDoubts returned, if the store has run on no other folder since. It comes before the store serves.
+func (s *Server) ResumeDoubts(groups []uint32) {
+	s.witness.mu.Lock()
+	defer s.witness.mu.Unlock()
+	s.witness.found = groups
+}
