@@ -1393,3 +1393,18 @@ The one that needs OpenTelemetry's Python exporter did not run then. It had been
 
 With the withdrawn fix for `replaced-store-disk-blocks-restart`, which shifts every history, seed 56 of `TestSeeds` was not linearizable. A link overlapped changes of rules with `existing`, and the file got no expiry.
 The seed passes without the check in `Entry.Follow` that spares a file whose names have changed since a missed change was stored. That check prevents a loss, so it stays.
+
+## The outside checks on 690b8e7a
+
+They shared four cores, so their rates were low. No run lost an acknowledged byte.
+
+| check and seed | result |
+|---|---|
+| the main job, 910901 | All 11 parts held. With two meta folders ten seconds old, the cluster was still unhealthy once the right ones were back, which was not traced |
+| the history, 910902 | **FAILED** on seven doubled lines. In a part without faults, requests still failed 90 s after the load, with five clusters on those cores. It was stopped there |
+| the history, strict, 910903 | **FAILED** in all five parts, on 45 doubled lines of repeated OTLP and Loki bodies without a key, and 29 lines out of order that seem to lie behind those |
+| the history with TLS, delay, snapshots, checkpoints and contended conditions, 910911 to 910918 | All held: 411 faults and 6.3 million appends. Bodies of under three records had keys |
+| the same, 910910 | **FAILED**, as its new model demanded that a copy in parts keeps a file's id, which nothing promises |
+
+Each doubled request had one doubled line. That fits bodies of one record, which [are stored again on purpose](bugs/equal-events-taken-for-retries.md), and the check still demands the old promise.
+The record has no sizes of bodies, so that is not proven. The extended checks were not shown planted bugs.
