@@ -7,7 +7,7 @@
 **Cause.** The stores keep the keys [under a seal](recover-revives-revoked-access.md), whose salt changes with each ended meta certificate. The old machines lack that salt.
 
 **Fix.** Once there is a salt, stores and repackers get a second seal, which needs none (`roster/sealed_ids.go`). The ended node can read and make that one too. So it has only the ids of the keys, from which no token follows,
-and it counts only if two nodes hand back the same. Two stolen stores could already have every node removed in a recovery. The recovery drops each key, and each version of a key of `cluster.json`, that the seal lacks.
+and the public prefixes. The recovery drops each key, and each version of a key of `cluster.json`, that the seal lacks.
 If no version of a key of `cluster.json` is left whose salt it knows, none passes until the operator rotates that key. At first the `admin_token` was exempt, which was [a bug](recover-keeps-an-admin-token-that-locks-out.md).
 
 **Tests.** `TestARecoveryOpensSealsFromAfterAMetaCertificateHasEnded`, `TestARecoveryWithAnEarlierSaltEndsTheVersionsOfATokenThatHadEnded`,
@@ -17,7 +17,13 @@ An independent tester showed on real processes that the seals hold where ccc43f8
 
 **Cost.** One field in the protocol, which is now 6. Once a meta certificate has ended, each roster that a store is sent has the keys' ids twice (48 KB more at most). With a store's identity, the ended node's thief can read those ids.
 
-**What remains.** One store alone is not enough, as the ended node can forge what it hands back. `TestOneStoreKeepsAKeyOutOfARecoveryWithAnEarlierSalt` is expected to fail.
+**One store is enough for keys.** At first the second seal counted only if two nodes handed back the same, as the ended node can forge it. That weighed the harms wrongly: a false seal can only end keys, and to doubt a true one lets a revoked key in.
+Now each seal counts (`meta/access_ids.go`). A version of a key of `cluster.json` stays only if every later seal has it, so a forged one cannot outbid a true one.
+The price is that the thief of both an ended meta node and a store can end all keys in a recovery, after which the `authority_token` makes new ones.
+`TestOneStoreKeepsAKeyOutOfARecoveryWithAnEarlierSalt`, `TestOneStoreKeepsKeysAndPrefixesOutWhenAllOtherMachinesGoBack`, `TestAForgedSealKeepsNoVersionThatATrueOneHasEnded`.
+
+**What remains.** A node's removal still takes two stores, and `TestOneStoreKeepsANodeOutOfARecoveryWithAnEarlierSalt` is expected to fail. A removal cannot be undone, so a forged one of stores or meta nodes would lose data.
+A forged one of gateways would silence the nodes that know best what was revoked. Also, one seal does not count against a later one than the backup's on which all other stores agree, as `TestOneStoreAndAnEndedMetaNodeEndNoKeyInARecovery` demands.
 These ways out were weighed, and not built:
 
 - The new token's salt in the second seal. The ended identity knows all that the backup's folders and a revived identity know, so its thief could read that too.

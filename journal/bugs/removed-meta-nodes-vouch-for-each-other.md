@@ -1,4 +1,4 @@
-# Two removed meta nodes can vouch for each other (open for a node that reaches nobody else)
+# Two removed meta nodes can vouch for each other (open for three, and for a single replica)
 
 **Found by** a review of the fix of [removed-meta-node-captures-new-nodes](removed-meta-node-captures-new-nodes.md).
 
@@ -18,9 +18,14 @@ The same stores can stand in for the second meta node. A node that reached only 
 **Cost.** Five more small calls for each such poll, which takes up to 0.3 s longer if the stores are silent. A node that reaches one meta node polls every second or two. Two fields in the protocol.
 The thief of most of those five stores can stop a node that asks them, or vouch to it for one removed meta node.
 
-**What remains.** `TestAGatewayThatReachesNobodyButTwoRemovedMetaNodesBelievesNoCommit` is expected to fail, and no fix can exist for it. Take two histories. In one, a gateway is cut off with two of its three meta nodes,
-which are members and commit. Promise: it goes on serving. In the other, those two were removed while it was cut off, and their thieves, who have their keys and disks, run the same program. The gateway receives the same bytes in both,
-so it must do the same. The argument holds likewise for a meta node and one peer, and for a single replica. Only a word from outside tells the two apart. To demand one from the stores would stop metadata that works, whenever they are down.
+**Silence is no consent.** The stores could only object, so whoever also kept them from the node was believed. This entry once called that unfixable: a gateway that is cut off with two true meta nodes receives the same bytes, and was to go on serving.
+But it can serve no byte without stores, and the metadata needs its panel anyway. So a node that has been away, and hears only two meta nodes, now needs most of its five stores to vouch for them, once (`meta/vetting_return.go`).
+Until then a gateway or repacker sends them no command or query, and a store takes no order to delete, seal or fetch. Rosters, a recovery and the stores' work as witnesses are exempt, or a cluster that had lost a meta node and its panel could never be mended.
+It costs five small calls on such a return, and a gateway that starts while a meta node and most of those stores are down serves no listing.
+`TestAGatewayThatReachesNobodyButTwoRemovedMetaNodesBelievesNoCommit`, `TestAStoreThatReachesNobodyButTwoRemovedMetaNodesDeletesNothing`.
+
+**What remains.** `TestAGatewayThatReachesNobodyButTheRemovedOnlyReplicaBelievesNoCommit` is expected to fail. To demand the stores' word at every start would end that case and the one of three thieves, but a cluster that has one store left could then not be read at all.
+No rule ends all cases. Whichever nodes suffice for a returning node may all have been removed while it was away, and their thieves, who have their keys and disks, send the same bytes.
 Certificates that expire would let a clock cut nodes off, and a cluster that was switched off for long could not start.
 
 Some of it is a choice of cost. A node asks five stores and not all. A running node that was never away does not ask them while all three replicas answer, which takes three thieves. Polling more often would narrow the eight seconds,

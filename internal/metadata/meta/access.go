@@ -107,7 +107,7 @@ func (s *Server) keepOutCommand(ctx context.Context, named []string) []byte {
 			// Whoever hands it back, a meta node has said it.
 			sealed[i] = accessReport{role: config.Meta, access: known.OpenAccess(s.sealSecret, access.SealedAccess)}
 			if sealed[i].access == nil {
-				reports[i].keyIDs = roster.OpenKeyIDs(s.sealSecret, access.SealedKeyIds)
+				reports[i].keyIDs = openKeyIDs(s.sealSecret, access.SealedKeyIds)
 			}
 			access.SealedAccess, access.SealedKeyIds = nil, nil
 		}
@@ -115,8 +115,9 @@ func (s *Server) keepOutCommand(ctx context.Context, named []string) []byte {
 	reports = withoutRemovedNodes(append(slices.Concat(oneForEachNode(reports), sealed), accessReport{role: config.Meta, access: known.Access()}))
 	lost := credible(slices.Clone(reports))
 	withSalts := append(slices.Clone(lost.Rosters), known)
-	for _, later := range agreedKeyIDs(reports) { // They come last, so that an answer with salts wins.
-		lost.Rosters = append(lost.Rosters, later.WithSaltsFrom(withSalts, fmt.Sprintf("%016x%016x", s.rt.Random(), s.rt.Random())))
+	seals := laterKeyIDs(reports, known)
+	for _, later := range seals { // They come last, so that an answer with salts wins.
+		lost.Rosters = append(lost.Rosters, later.WithSaltsFrom(withSalts, fmt.Sprintf("%016x%016x", s.rt.Random(), s.rt.Random()), seals...))
 	}
 	return rpc.Marshal(&roster.Command{Kind: &roster.Command_KeepOut{KeepOut: lost}, SealSalt: s.saltAfter(lost, known)})
 }
@@ -134,15 +135,6 @@ func (s *Server) saltAfter(lost *roster.LostRosters, known *roster.Roster) strin
 		}
 	}
 	return known.SealSalt
-}
-
-// agreedKeyIDs returns the ids that two nodes have handed back. An ended meta node can seal those too, so they count only as a store's own word.
-func agreedKeyIDs(reports []accessReport) []*roster.Roster {
-	var said []accessReport
-	for _, r := range reports {
-		said = append(said, accessReport{role: config.Store, access: r.keyIDs})
-	}
-	return credible(said).WithoutKeys
 }
 
 // oneForEachNode keeps a store that answers at two addresses from counting as two.

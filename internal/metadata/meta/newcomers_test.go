@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -191,7 +190,7 @@ func TestARecoveryReplacesASaltThatAnEndedMetaNodeKnows(t *testing.T) {
 }
 
 func TestOneStoreKeepsAKeyOutOfARecoveryWithAnEarlierSalt(t *testing.T) {
-	knownbug.Open(t, "recover-cannot-open-later-seals")
+	t.Parallel()
 	rig.Play(t, replicated, func(c *rig.Cluster) {
 		addBareKey(c, "revoked")
 		backup := quietBackup(c)

@@ -48,7 +48,16 @@ type vetting struct {
 	polledAt atomic.Int64
 	// firstHandUntil is when the last poll lapses that needed no store's word.
 	firstHandUntil atomic.Int64
+	// unconfirmed has the last poll's meta nodes while they are fewer than sure, and no stores have spoken for them since this node was away.
+	unconfirmed atomic.Pointer[[]voice]
+	sure        int
+	servesFiles bool
 
+	polls, confirmations poller
+}
+
+// poller runs one poll at a time.
+type poller struct {
 	mu      sync.Mutex
 	running *poll
 	// notBefore is when the next poll may begin. It belongs to the one that is running.
@@ -65,6 +74,7 @@ type poll struct {
 func (c *Client) VetMetaNodes(self config.Node) {
 	c.roster.Store(c.Roster().Knowing(self.FormerMetaNodes))
 	c.vetting = &vetting{Network: c.network, client: c, contacts: self.Contacts, id: self.ID}
+	c.vetting.sure, c.vetting.servesFiles = min(self.Cluster.Replicas, sureVoices), self.Role == config.Gateway || self.Role == config.Repacker
 	c.network = c.vetting
 }
 
@@ -104,6 +114,11 @@ func (v *vetting) Call(ctx context.Context, target string, route rpc.Route, requ
 	if fromMeta && v.client.Roster().Ends(target) {
 		return fmt.Errorf("%w: %s is no longer a member", rpc.ErrNotSent, target)
 	}
+	if fromMeta {
+		if err := v.confirmFor(ctx, route); err != nil {
+			return fmt.Errorf("%w: %w", rpc.ErrNotSent, err)
+		}
+	}
 	err := v.Network.Call(ctx, target, route, request, response)
 	if err != nil || !fromMeta || answer.Roster == nil && answer.Status != Status_STATUS_ANSWERED {
 		return err
@@ -112,6 +127,9 @@ func (v *vetting) Call(ctx context.Context, target string, route rpc.Route, requ
 		err = v.check(ctx, target)
 	} else if !v.poll(ctx, target) {
 		err = errUnvetted
+	}
+	if err == nil {
+		err = v.confirmFor(ctx, route)
 	}
 	if err == nil && (v.client.Roster().Ends(target) || answer.Roster != nil && answer.Roster.Ends(target)) {
 		err = fmt.Errorf("%s is no longer a member", target)
@@ -143,30 +161,38 @@ func (r *Response) changesMetaNodes(known *roster.Roster) bool {
 
 // poll joins the poll that is under way, or begins one. The lead, if any, is a further meta node to ask.
 func (v *vetting) poll(ctx context.Context, lead string) bool {
-	v.mu.Lock()
-	p := v.running
+	return v.polls.join(ctx, v.client.rt, func() bool {
+		passed := v.survey(context.Background(), lead)
+		if passed {
+			v.passed.Store(true)
+		}
+		return passed
+	})
+}
+
+// join reports whether the poll that is under way passes. If there is none, it begins one with survey.
+func (r *poller) join(ctx context.Context, rt task.Runtime, survey func() bool) bool {
+	r.mu.Lock()
+	p := r.running
 	if p == nil {
 		p = &poll{done: make(chan struct{})}
-		v.running = p
-		v.client.rt.Go(func() {
-			rt := v.client.rt
-			if pause := v.notBefore - rt.Elapsed(); pause > 0 {
+		r.running = p
+		rt.Go(func() {
+			if pause := r.notBefore - rt.Elapsed(); pause > 0 {
 				task.Sleep(context.Background(), rt, pause)
 			}
 			began := rt.Elapsed()
-			if p.passed = v.survey(context.Background(), lead); p.passed {
-				v.passed.Store(true)
-			} else {
-				v.notBefore = began + failedPollPause
+			if p.passed = survey(); !p.passed {
+				r.notBefore = began + failedPollPause
 			}
-			v.mu.Lock()
-			defer v.mu.Unlock()
-			v.running = nil
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.running = nil
 			close(p.done)
 		})
 	}
-	v.mu.Unlock()
-	return v.client.rt.Wait(ctx, p.done, task.Forever) && p.passed
+	r.mu.Unlock()
+	return rt.Wait(ctx, p.done, task.Forever) && p.passed
 }
 
 // survey reports whether enough meta nodes agree, and the roster has every removal and revival that they know of.
@@ -220,6 +246,7 @@ func (v *vetting) survey(ctx context.Context, lead string) bool {
 			return false
 		}
 	}
+	v.noteVoices(believed)
 	at := max(began, v.client.rt.Elapsed()-pollPause)
 	v.polledAt.Store(int64(at))
 	v.firstHandUntil.Store(int64(at + pollLife))

@@ -69,3 +69,14 @@ func TestForgedKeyIDsMakeNoVersionValid(t *testing.T) {
 		t.Errorf("the versions are %v", ids)
 	}
 }
+
+func TestAForgedSealKeepsNoVersionThatATrueOneHasEnded(t *testing.T) {
+	backup := withAdminKey(&Roster{}, "ended")
+	later := withAdminKey(backup, "valid")
+	later.SealSalt = "salt"
+	honest := OpenKeyIDs("secret", later.SealKeyIDs("secret"))
+	forged := &Roster{ClusterKeys: []*ClusterKey{{Name: "admin", Ids: []string{"ended"}, Changes: 1<<64 - 1}}}
+	if key := forged.WithSaltsFrom([]*Roster{backup}, "random", honest, forged).ClusterKeys[0]; slices.Contains(key.Ids, "ended") || key.Changes > 1<<63 {
+		t.Errorf("the key is %v", key)
+	}
+}

@@ -27,6 +27,8 @@ type Members interface {
 	Informed() <-chan struct{}
 	// Vetted returns nil once the roster can be trusted to say which meta nodes are members.
 	Vetted(context.Context) error
+	// Confirmed is Vetted that two removed meta nodes cannot satisfy by themselves.
+	Confirmed(context.Context) error
 }
 
 // Guard holds one node's peers to the rules.
@@ -63,7 +65,7 @@ func (g *Guard) Protect(mux rpc.Mux) rpc.Mux {
 			c := &call{Guard: g, caller: caller, role: roleOf(caller)}
 			if !rule.immediate {
 				g.awaitRoster(ctx)
-				if err := c.awaitVetting(ctx); err != nil {
+				if err := c.awaitVetting(ctx, rule); err != nil {
 					return nil, err
 				}
 			}
@@ -90,10 +92,13 @@ func (g *Guard) awaitRoster(ctx context.Context) {
 
 // awaitVetting keeps a node from obeying a meta node whose removal it has missed. A store rather
 // does nothing. A meta node only waits a moment after its start, as the others may need its vote to answer at all.
-func (c *call) awaitVetting(ctx context.Context) error {
+func (c *call) awaitVetting(ctx context.Context, rule route) error {
 	switch left := c.waitUntil - c.rt.Elapsed(); {
 	case c.role != metas:
 	case c.self.Role == config.Store && c.checkMembership(c.caller.Identity) == nil:
+		if rule.destructive {
+			return c.Members.Confirmed(ctx)
+		}
 		return c.Members.Vetted(ctx)
 	case c.self.Role == config.Meta && left > 0:
 		ctx, cancel := c.rt.WithTimeout(ctx, left)

@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
@@ -68,13 +69,45 @@ func TestAGatewayAloneWithTwoRemovedMetaNodesBelievesNoCommit(t *testing.T) {
 }
 
 func TestAGatewayThatReachesNobodyButTwoRemovedMetaNodesBelievesNoCommit(t *testing.T) {
-	knownbug.Open(t, "removed-meta-nodes-vouch-for-each-other")
 	rig.Play(t, rig.Shape{Metas: 5, Replicas: 3}, func(c *rig.Cluster) {
 		leaveAloneWithRemovedMeta(c, "meta-2", "meta-3")
 		for _, n := range c.Meta.Roster().Nodes {
 			c.Cut("gateway-2", n.Name)
 		}
 		checkThatNoCommitIsBelieved(c)
+	})
+}
+
+func TestAGatewayThatReachesNobodyButTheRemovedOnlyReplicaBelievesNoCommit(t *testing.T) {
+	knownbug.Open(t, "removed-meta-nodes-vouch-for-each-other")
+	rig.Play(t, rig.Shape{Metas: 2}, func(c *rig.Cluster) {
+		leaveAloneWithRemovedMeta(c, "meta-1")
+		for _, n := range c.Meta.Roster().Nodes {
+			c.Cut("gateway-2", n.Name)
+		}
+		c.Sleep(time.Minute)
+		c.Check(c.Assembled("gateway-2").Meta.Confirmed(context.Background()) != nil, "the gateway believes the removed node")
+	})
+}
+
+func TestAStoreThatReachesNobodyButTwoRemovedMetaNodesDeletesNothing(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 5, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
+		c.Sleep(3 * time.Second)
+		c.Isolate("store-4")
+		thief := stealing(c, "meta-2")
+		for _, name := range []string{"meta-2", "meta-3"} {
+			c.Must(c.Operator().Drain(context.Background(), name))
+			c.Until("the removal", 10*time.Minute, func() bool { return c.Operator().Remove(context.Background(), name) == nil })
+			c.Impersonate(name, rpc.Mux{"node.directions": func(context.Context, []byte) (rpc.Message, error) { return &meta.MetaAddresses{}, nil }}, name)
+		}
+		c.Sleep(10 * time.Second)
+		c.Heal()
+		for _, n := range c.Meta.Roster().Nodes {
+			c.Cut("store-4", n.Name)
+		}
+		c.Sleep(time.Minute)
+		c.Must(thief.call("store-4", "store.Stat", &store.CopyList{}))
+		c.Check(thief.call("store-4", "store.Delete", &store.CopyList{}) != nil, "the store takes the removed node's order")
 	})
 }
 

@@ -90,6 +90,8 @@ type route struct {
 	open bool
 	// immediate is set if the root group cannot start without the call, so that it must not wait for a roster.
 	immediate bool
+	// destructive is set if the call can delete, cut or replace a copy.
+	destructive bool
 }
 
 func allow(request proto.Message, callers roles, conditions ...condition) route {
@@ -104,6 +106,11 @@ func (r route) evenIfExcluded() route {
 
 func (r route) withoutWaiting() route {
 	r.immediate = true
+	return r
+}
+
+func (r route) destroying() route {
+	r.destructive = true
 	return r
 }
 
