@@ -143,12 +143,9 @@ and [frozen-witness-keeps-a-frozen-gateway](bugs/frozen-witness-keeps-a-frozen-g
 
 None was refuted. Unless one says that it was seen, it was not reproduced either.
 
-- Under `--insecure-http`, a removed gateway's answer to `quarry init` cannot be told from a member's.
 - With 100 publishers on one name, 1 to 2 % of the renames get 503. Seen.
 - ffmpeg's deletions of old segments overtake their queued uploads, so those segments stay. Seen; no promise covers it.
 - Pipelined calls to the root group get no [leeway](bugs/pipelined-put-is-still-dated-by-later-bytes.md) for a date that may be that of later bytes.
-- A changed `authority_token` may lock the operator out if the gateways are restored on old identities.
-- With eight versions of a key, two interrupted rotations may evict the one in `cluster.json`.
 - In a rotation, `QUARRY_TOKEN` overrides `authority.json`.
 - A plain copy of running nodes may give a torn backup.
 - The Go client's patient wait takes a dial's timeout for a sign of life.

@@ -12,6 +12,8 @@
   A cluster may have 1,998 more keys, and a request needs a whole file or follow. In `write_memory` each would get 21 KiB. Smaller shares only raise the number of keys that it takes.
 - **Adding it was tried.** A key that held nothing got its 256th even from a full limit. The test then passed, but 2,000 keys held 8.7 times each large limit, such as 2.2 GiB of `write_memory` alone,
   and 500 times the smallest. That breaks the bound on a gateway's memory, and a gateway that runs out of it shuts out everybody, the operator too. So it was not kept.
+- **Adding only a little** was weighed too: one small claim for each key that holds nothing, up to an eighth of the limit. That would pass the test, whose claims weigh one. But a large read or write would still be shut out by 30 keys,
+  and a gateway's bound on memory would rise by an eighth.
 - **Taking it** means ending requests that were admitted. A read may break only if its gateway or its client stalls, and a body that has arrived whole must be carried out. So those promises forbid it.
 
 Only a quota for each key, set by the operator, would avoid all three, and that is a new feature. No data is lost and no answer is wrong: the others get 429, the operator can get in, and the log names keys to revoke.

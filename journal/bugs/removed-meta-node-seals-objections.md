@@ -13,6 +13,9 @@ and `TestAStoreThatKnowsBetterIsHeardAfterItsSealersRemoval` fails: old metadata
 and so can send the very same bytes after a silence of the same length. That holds for a key that rotates, and for a signature of each node's own. Only a seal by two meta nodes on each point would tell the two apart, until two are removed,
 and every acknowledged change would wait for that second one.
 
+**Nor does the store's past help.** One might refuse the old key from a store that has answered without objection since the removal, which would stop the thief of the marked test. But an honest store does that too,
+if its machine went back with the meta nodes' and the operator later gives it its newest folder. Old metadata would then go on beside a store that knows better, so this was not built.
+
 **The remedy** needs no running group: the status names the store, and `excluded-stores` silences it.
 
 **Tests.** `TestARemovedMetaNodesKeySealsNoObjection`, expected to fail. `TestExcludingAStoreEndsWhatARemovedMetaNodesKeyCanDo`, `TestAStoreThatKnowsBetterIsHeardAfterItsSealersRemoval`.

@@ -21,6 +21,10 @@ A round asks each shard once more. Drains, repairs and the placing of writes are
 An honest large disk says and does exactly the same, and must be used then, or writes would get 507 with that disk nearly empty. Only a size that the operator states could tell the two apart, and that is a new feature.
 For the same reason two stores that lie together are believed, and a store that keeps losing its copies keeps being dealt others.
 
+To hold each store to the size with which it joined, as to its rack, was weighed and not built. It would leave a disk unused that an operator has grown, and would keep nothing from the thief:
+with no lie about its size, one store of nine that went down and came back empty five times had seen 41 slabs, where its share was 13 (`TestAStoreThatKeepsLosingItsCopiesSeesNoMoreThanItsShare`, expected to fail).
+A replaced disk does the same, and must be refilled. So no rule of placement ends this. Encrypting chunks at the gateway would, under keys that no store sees, and that is a new format.
+
 **Review.** The fix had kept any round from beginning while a shard was down, so a new store got no copies from the running shards. Now a shard that is down counts as having nothing
 (`TestAnEmptyStoreIsGivenCopiesWhileAShardIsDown`). A store that claims to be empty then hides that shard's part of its bytes, for one round: the next waits for the shard.
 In 100,000 random clusters with racks and unequal disks, the shares added up, kept to the racks' limit, and were settled after one full round. The shards' sums matched the stores' bytes

@@ -3,7 +3,9 @@ package lifecycle_test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +13,7 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-func TestTheRunbookEndsTheAuthorityToken(t *testing.T) {
+func changeAuthorityToken(t *testing.T, cluster *testcluster.Cluster) {
 	if _, err := exec.LookPath("openssl"); err != nil {
 		t.Skip("the runbook's steps need openssl")
 	}
@@ -20,6 +22,14 @@ func TestTheRunbookEndsTheAuthorityToken(t *testing.T) {
 	if steps == nil {
 		t.Fatal("the runbook lacks the steps:", err)
 	}
+	shell := exec.CommandContext(t.Context(), "sh", "-ec", string(steps[1]))
+	shell.Dir = cluster.Dir
+	if output, err := shell.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+}
+
+func TestTheRunbookEndsTheAuthorityToken(t *testing.T) {
 	cluster := start(t, testcluster.Options{Gateways: 2})
 	load := func() *config.Authority {
 		authority, err := config.LoadAuthority(cluster.Dir)
@@ -29,11 +39,7 @@ func TestTheRunbookEndsTheAuthorityToken(t *testing.T) {
 		return authority
 	}
 	old := load()
-	shell := exec.CommandContext(t.Context(), "sh", "-ec", string(steps[1]))
-	shell.Dir = cluster.Dir
-	if output, err := shell.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	changeAuthorityToken(t, cluster)
 	changed := load()
 	for i, name := range []string{"gateway-1", "gateway-2"} {
 		cluster.Node(name).Stop(t)
@@ -51,4 +57,26 @@ func TestTheRunbookEndsTheAuthorityToken(t *testing.T) {
 	if changed.AuthorityToken == old.AuthorityToken || changed.AuthorityTokenHash != config.HashToken(changed.AuthorityToken) {
 		t.Error("a gateway that is added later would take the old token")
 	}
+}
+
+func TestAGatewayOnAnOldIdentityLocksNoOperatorOut(t *testing.T) {
+	cluster := start(t, testcluster.Options{Shards: 1, Gateways: 1})
+	settings, gateway := filepath.Join(config.IdentityDir(cluster.Dir, "gateway-1"), "node.json"), cluster.Node("gateway-1")
+	old, err := os.ReadFile(settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	changeAuthorityToken(t, cluster)
+	// The tool that restores it writes no space after a colon.
+	if err := os.WriteFile(settings, []byte(strings.ReplaceAll(string(old), `": `, `":`)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if refused := testcluster.Invoke(t, "--cluster", cluster.Dir, "key", "rotate", "s3"); refused.Succeeds() || !strings.Contains(refused.Output(), "once more") {
+		t.Fatalf("the rotation says: %s", refused.Output())
+	}
+	changeAuthorityToken(t, cluster)
+	gateway.Stop(t)
+	gateway.Restart(t)
+	cluster.WaitStatus(t, "healthy", func(status testcluster.Status) bool { return status.Healthy })
+	testcluster.Invoke(t, "--cluster", cluster.Dir, "key", "rotate", "s3").Must(t)
 }

@@ -3,6 +3,7 @@ package members_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,4 +86,26 @@ func TestAStoreThatClaimsToBeHugeGetsNoMoreThanItsShare(t *testing.T) {
 func TestAStoreThatClaimsRoomBesideFullOnesGetsNoMoreThanItsShare(t *testing.T) {
 	knownbug.Open(t, "store-draws-others-copies")
 	drawCopies(t, func(report *inspect.Report) { report.FreeBytes = 1 << 50 }, 33<<20)
+}
+
+// It tells the truth about its disk, and whoever runs it empties that now and then.
+func TestAStoreThatKeepsLosingItsCopiesSeesNoMoreThanItsShare(t *testing.T) {
+	knownbug.Open(t, "store-draws-others-copies")
+	rig.Play(t, rig.Shape{Stores: 9, Shards: 2}, func(c *rig.Cluster) {
+		fill(c, 45)
+		c.Sleep(5 * time.Minute)
+		share, seen := len(c.Copies("store-9")), map[string]bool{}
+		for range 6 {
+			for _, file := range c.Copies("store-9") {
+				slab, _, _ := strings.Cut(file, "-")
+				seen[slab] = true
+			}
+			c.CutPower("store-9")
+			c.Wipe("store-9")
+			c.Sleep(2 * time.Minute) // Otherwise it would get the same slabs back.
+			c.Start("store-9")
+			c.Sleep(5 * time.Minute)
+		}
+		c.Check(len(seen) < share*3/2, "it has seen %d slabs, and its share is %d", len(seen), share)
+	})
 }
