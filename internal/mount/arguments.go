@@ -2,8 +2,6 @@ package mount
 
 import (
 	"encoding/binary"
-	"io"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -62,27 +60,44 @@ func (t *threads) argumentsOf(thread uint32) arguments {
 	return found
 }
 
-// length is that of the whole call, or zero if that is not known.
-func (a arguments) length() int64 {
+// span is a range of a thread's memory.
+type span struct{ Address, Length uint64 }
+
+// buffers returns none if they are not known.
+func (a arguments) buffers() []span {
 	const mostBuffers = 1024
 	switch {
 	case a.form == oneBuffer:
-		return int64(min(a.count, longestCallBytes))
+		return []span{{a.address, a.count}}
 	case a.form == unknownForm || a.count > mostBuffers || strconv.IntSize != 64:
-		return 0
+		return nil
 	}
-	memory, err := os.Open(threadFile{a.thread, "mem"}.path())
-	if err != nil {
-		return 0
+	list := make([]span, a.count)
+	encoded := readMemory(a.thread, []span{{a.address, uint64(binary.Size(list))}}, int64(binary.Size(list)))
+	if _, err := binary.Decode(encoded, binary.NativeEndian, list); err != nil {
+		return nil
 	}
-	defer memory.Close()
-	list := make([]uint64, 2*a.count) // Each buffer has an address and a length.
-	if binary.Read(io.NewSectionReader(memory, int64(a.address), int64(binary.Size(list))), binary.NativeEndian, list) != nil {
-		return 0
-	}
+	return list
+}
+
+// length is that of the whole call, or zero if that is not known.
+func (a arguments) length() int64 {
 	var sum uint64
-	for i := range a.count {
-		sum += list[2*i+1]
+	for _, buffer := range a.buffers() {
+		sum += buffer.Length
 	}
 	return int64(min(sum, longestCallBytes))
+}
+
+// content returns a range of the bytes that the call writes. Like the kernel, it stops at a bad address.
+func (a arguments) content(from, length int64) []byte {
+	buffers, skipped := a.buffers(), uint64(from)
+	for len(buffers) > 0 && buffers[0].Length <= skipped {
+		buffers, skipped = buffers[1:], skipped-buffers[0].Length
+	}
+	if len(buffers) == 0 || length <= 0 {
+		return nil
+	}
+	buffers[0] = span{buffers[0].Address + skipped, buffers[0].Length - skipped}
+	return readMemory(a.thread, buffers, length)
 }

@@ -26,6 +26,8 @@ type call struct {
 	earlier uint64
 	// endsInFsync says that the kernel follows the last piece with an fsync.
 	endsInFsync bool
+	// uncounted says that it is of a kind that the kernel does not count, such as io_submit. So the thread's next one looks the same.
+	uncounted bool
 }
 
 // threadOf is zero for a caller outside the mount's PID namespace.

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"fernhill.example/quarry/client"
 )
 
@@ -18,10 +22,7 @@ func mountInDoubt(t *testing.T) *Mount {
 	t.Helper()
 	var changes atomic.Int32
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for _, name := range []string{"Quarry-File-Id", "Quarry-Version", "Quarry-Size", "Quarry-Offset"} {
-			w.Header().Set(name, "7")
-		}
-		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		describeSeven(w)
 		switch {
 		case r.Method == http.MethodHead || !strings.HasSuffix(r.URL.Path, "/log"):
 			_, _ = fmt.Fprint(w, `{"files": [{"key": "log.1", "file_id": "7"}]}`)
@@ -31,12 +32,24 @@ func mountInDoubt(t *testing.T) *Mount {
 			w.WriteHeader(http.StatusPreconditionFailed)
 		}
 	}))
+	return mountOf(t, gateway)
+}
+
+func describeSeven(w http.ResponseWriter) {
+	for _, name := range []string{"Quarry-File-Id", "Quarry-Version", "Quarry-Size", "Quarry-Offset"} {
+		w.Header().Set(name, "7")
+	}
+	w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+}
+
+func mountOf(t *testing.T, gateway *httptest.Server) *Mount {
+	t.Helper()
 	t.Cleanup(gateway.Close)
 	c, err := client.New(client.Cluster{Gateways: []string{gateway.URL}, Token: "token"}, client.Options{RetryFor: time.Minute})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Mount{ctx: t.Context(), client: c, options: Options{Bucket: "default"}}
+	return &Mount{ctx: t.Context(), client: c, unsent: semaphore.NewWeighted(unsentBytes), options: Options{Bucket: "default", Warn: func(error) {}}}
 }
 
 func TestACreationJoinsAnotherHostsAfterAnAttemptInDoubt(t *testing.T) {
@@ -53,5 +66,37 @@ func TestAnAppendFollowsARenameAfterAnAttemptInDoubt(t *testing.T) {
 	file := m.open.acquire(m, location{"default", "log"}, "7", 0)
 	if err := file.writes.send(run{offset: atEnd, data: []byte("line\n")}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTheRestOfALineFailsIfAnotherHostHasComeBetween(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if describeSeven(w); r.Header.Get("Quarry-If-Size") != "" {
+			w.WriteHeader(http.StatusPreconditionFailed)
+		}
+	}))
+	m := mountOf(t, gateway)
+	first, submitted := call{thread: 1}, call{thread: 1, uncounted: true}
+	for name, test := range map[string]struct {
+		start string
+		calls [2]call
+		want  error
+	}{
+		"within a line":  {"li", [2]call{first, first}, errTorn},
+		"between lines":  {"line\n", [2]call{first, first}, nil},
+		"between calls":  {"li", [2]call{first, {thread: 1, earlier: 1}}, nil},
+		"with io_submit": {"li", [2]call{submitted, submitted}, nil},
+	} {
+		file := m.open.acquire(m, location{"default", "log"}, "7", 0)
+		var w writer
+		var err error
+		for i, text := range []string{test.start, "ne\n"} {
+			err = file.writes.add(&w, run{offset: atEnd, data: []byte(text)}, test.calls[i])
+			file.writes.noteNoCall()
+			err = cmp.Or(err, file.writes.failureOf(&w))
+		}
+		if m.open.release(file); !errors.Is(err, test.want) {
+			t.Errorf("%s, the second piece gets %v", name, err)
+		}
 	}
 }

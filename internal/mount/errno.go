@@ -11,6 +11,7 @@ import (
 var (
 	errGone     = errors.New("the file was deleted or replaced while it was open")
 	errEndMoved = errors.New("it may have been meant as an append, and another host has written there: open the file with O_APPEND")
+	errTorn     = errors.New("another host has appended within one of its lines, whose start is stored: run the mount as root, or write less in a call")
 )
 
 var errnos = []struct {
@@ -19,6 +20,7 @@ var errnos = []struct {
 }{
 	{errGone, syscall.ESTALE},
 	{errEndMoved, syscall.ESTALE},
+	{errTorn, syscall.ESTALE},
 	{client.ErrChanged, syscall.ESTALE},
 	{fs.ErrNotExist, syscall.ENOENT},
 	{fs.ErrExist, syscall.EEXIST},
@@ -34,6 +36,11 @@ var errnos = []struct {
 func isRefusal(err error, code client.Code) bool {
 	refusal, refused := errors.AsType[*client.Error](err)
 	return refused && refusal.Code == code || errors.Is(err, code)
+}
+
+// isDenial reports whether the cluster takes no writes, for want of room or of the right.
+func isDenial(err error) bool {
+	return errors.Is(err, client.ErrNoSpace) || errors.Is(err, client.ErrQuotaExceeded) || errors.Is(err, fs.ErrPermission)
 }
 
 // errno translates an error, and reports those of which the errno says too little.

@@ -147,7 +147,13 @@ func (f *file) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) sy
 func (f *file) Setattr(ctx context.Context, h fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
 	var err error
 	if size, ok := in.GetSize(); ok {
-		err = f.truncate(int64(size))
+		// The kernel follows a failed asynchronous write with a truncation to the size that it knows, which lacks other hosts' appends.
+		if opened, ok := h.(*handle); ok {
+			err = opened.file.writes.failureOf(&opened.writer)
+		}
+		if err == nil {
+			err = f.truncate(int64(size))
+		}
 	} else if moment, ok := in.GetMTime(); ok {
 		err = f.request(func(name client.File) error {
 			_, err := name.SetMtime(f.m.ctx, moment, client.IfFileID(f.id))

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -17,14 +18,15 @@ type handle struct {
 	// earlier is the file's failure when it was opened.
 	earlier *error
 	writer  writer
+	written atomic.Bool
 
 	// mu guards the rest.
 	mu sync.Mutex
 	// end is where the file ends by its size at the opening, and by this handle's writes.
 	end int64
-	// call is the last durable append, of which callBytes have come.
-	call      call
-	callBytes int64
+	// call is the last long append, of which callBytes have come. If it is durable, storedBytes are stored, which may be more.
+	call                   call
+	callBytes, storedBytes int64
 }
 
 var _ interface {
@@ -36,6 +38,7 @@ var _ interface {
 // newHandle takes the size that the kernel has, which may be older than the one that was found.
 func (m *Mount) newHandle(found opening, flags uint32, size int64) *handle {
 	file := m.open.acquire(m, found.at, found.info.FileID, size)
+	file.pages.noteVersion(found.info)
 	return &handle{file: file, flags: flags, cursor: cursor{file: file, version: found.info, kept: found.content}, earlier: file.writes.failure.Load(), end: size}
 }
 
@@ -71,20 +74,20 @@ func (f *file) Fsync(_ context.Context, opened fs.FileHandle, _ uint32) syscall.
 	if h.file.writes.noteNoCall(); h.syncedByKernel() {
 		h.file.pages.dropAll(&f.Inode) // The wait for a page may have been given up.
 	}
-	return h.settle()
+	return f.m.errno(h.settle())
 }
 
-func (h *handle) settle() syscall.Errno {
+func (h *handle) settle() error {
 	h.file.writes.settle()
 	return h.failure()
 }
 
 // failure goes on once a write has failed. One that was reported only once could go to the close of a forked child.
-func (h *handle) failure() syscall.Errno {
+func (h *handle) failure() error {
 	if failure := h.file.writes.failure.Load(); failure != h.earlier {
-		return h.file.m.errno(*failure)
+		return *failure
 	}
-	return 0
+	return nil
 }
 
 func (h *handle) Flush(ctx context.Context) syscall.Errno {
@@ -92,7 +95,7 @@ func (h *handle) Flush(ctx context.Context) syscall.Errno {
 		return 0
 	}
 	h.file.writes.settleFor(threadOf(ctx))
-	return h.failure()
+	return h.file.m.errno(h.failure())
 }
 
 func (h *handle) Release(ctx context.Context) syscall.Errno {

@@ -88,7 +88,8 @@ func Start(ctx context.Context, c *client.Client, path string, options Options) 
 		settings.Options = append(settings.Options, "ro")
 	}
 	m.pieces.RawFileSystem = fs.NewNodeFS(newFolder(m), &settings)
-	if m.server, err = fuse.NewServer(&m.pieces, path, &settings.MountOptions); err != nil {
+	sizes := &kernelSizes{RawFileSystem: &m.pieces, byNode: map[uint64]*kernelSize{}}
+	if m.server, err = fuse.NewServer(sizes, path, &settings.MountOptions); err != nil {
 		return nil, fmt.Errorf("mount at %s, which needs /dev/fuse and the package fuse3: %w", path, err)
 	}
 	go m.server.Serve()

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
+
+	"fernhill.example/quarry/client"
 )
 
 const (
@@ -21,12 +23,22 @@ const (
 type cachedPages struct {
 	// end lies behind all pages that have been read into it.
 	end atomic.Int64
+	// rewriteVersion is the newest that an opening has found. All handles share the pages, so none may put older bytes there.
+	rewriteVersion atomic.Int64
 }
 
-func (p *cachedPages) noteRead(end int64) {
-	for known := p.end.Load(); known < end && !p.end.CompareAndSwap(known, end); {
-		known = p.end.Load()
+func raise(value *atomic.Int64, to int64) {
+	for known := value.Load(); known < to && !value.CompareAndSwap(known, to); {
+		known = value.Load()
 	}
+}
+
+func (p *cachedPages) noteRead(end int64) { raise(&p.end, end) }
+
+func (p *cachedPages) noteVersion(info client.Info) { raise(&p.rewriteVersion, info.RewriteVersion) }
+
+func (p *cachedPages) mayHold(info client.Info) bool {
+	return info.RewriteVersion >= p.rewriteVersion.Load()
 }
 
 func (p *cachedPages) dropAll(node *fs.Inode) {

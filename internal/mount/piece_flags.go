@@ -21,10 +21,6 @@ func (p *pieceFlags) Read(cancel <-chan struct{}, in *fuse.ReadIn, into []byte) 
 	return p.RawFileSystem.Read(cancel, in, into)
 }
 
-func (p *pieceFlags) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	return p.Writev(cancel, in, [][]byte{data})
-}
-
 func (p *pieceFlags) Writev(cancel <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
 	p.byRequest.Store(cancel, in.Flags)
 	defer p.byRequest.Delete(cancel)

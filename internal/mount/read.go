@@ -50,6 +50,9 @@ func (c *cursor) read(r reading) (int, error) {
 	case (lost || errors.Is(err, errGone)) && c.kept != nil:
 		n, err = copy(r.into, c.kept[min(r.offset, int64(len(c.kept))):]), nil
 	}
+	if err == nil && r.paged && !c.file.pages.mayHold(c.version) {
+		n, err = 0, client.ErrChanged
+	}
 	if c.next = r.offset + int64(n); err != nil || c.next >= c.end {
 		c.closeStream()
 	}

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -26,6 +28,8 @@ type run struct {
 	data   []byte
 	// mayBeAppend says that the offset may be the kernel's choice for RWF_APPEND, in a call whose flags could not be seen.
 	mayBeAppend bool
+	// resumesLine says that an append must land right behind the last one.
+	resumesLine bool
 	// kernelEnd is where the kernel takes the run to end. An append may land elsewhere.
 	kernelEnd int64
 }
@@ -64,6 +68,8 @@ type writeQueue struct {
 	call     call
 	waited   time.Duration
 	watching bool
+	// endsWithinLine is about the last piece.
+	endsWithinLine bool
 	// overdraft is what the queue has beyond its share of Mount.unsent.
 	overdraft int64
 	// gatherUntil keeps the last run back, so that a long write takes few requests.
@@ -100,7 +106,7 @@ func (q *writeQueue) add(w *writer, piece run, from call) error {
 		return errors.New("a write came while the folder was being unmounted")
 	}
 	if len(q.runs) == 0 || !q.runs[len(q.runs)-1].continuesWith(piece) {
-		q.runs, q.spare = append(q.runs, run{offset: offset, data: q.spare[:0], mayBeAppend: piece.mayBeAppend}), nil
+		q.runs, q.spare = append(q.runs, run{offset: offset, data: q.spare[:0], mayBeAppend: piece.mayBeAppend, resumesLine: q.resumesLine(from)}), nil
 	}
 	last := &q.runs[len(q.runs)-1]
 	if len(data) > cap(last.data)-len(last.data) {
@@ -108,7 +114,7 @@ func (q *writeQueue) add(w *writer, piece run, from call) error {
 	}
 	last.data, last.kernelEnd = append(last.data, data...), piece.kernelEnd
 	q.taken += int64(len(data))
-	q.writers[w] = q.taken
+	q.writers[w], q.endsWithinLine = q.taken, !bytes.HasSuffix(data, []byte("\n"))
 	if q.gatherUntil = (time.Time{}); len(data) >= longPieceBytes {
 		q.gatherUntil = time.Now().Add(gatherWait)
 	}
@@ -123,6 +129,21 @@ func (q *writeQueue) add(w *writer, piece run, from call) error {
 	}
 	q.changed.Broadcast()
 	return nil
+}
+
+// fail ends a writer whose program has been refused a write.
+func (q *writeQueue) fail(w *writer, err error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	w.failure = cmp.Or(w.failure, err)
+}
+
+// failureOf waits for the outcome of a writer's bytes.
+func (q *writeQueue) failureOf(w *writer) error {
+	q.settle()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return w.failure
 }
 
 // reserve never makes the rest of a call wait, as the beginnings of calls could hold all the room.
@@ -163,6 +184,15 @@ func (q *writeQueue) settleAll() int64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.await(q.taken)
+}
+
+// settleWithin waits for the writes taken so far, but no longer than the limit.
+func (q *writeQueue) settleWithin(limit time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for taken := q.taken; q.done < taken && limit > 0; {
+		limit -= q.awaitChange(limit)
+	}
 }
 
 func (q *writeQueue) await(taken int64) int64 {
@@ -214,7 +244,7 @@ func (q *writeQueue) nextRun() run {
 	next := q.runs[0]
 	if length := q.ready - q.sent; length < int64(len(next.data)) {
 		q.runs[0].data, q.spare = append(q.spare[:0], next.data[length:]...), nil
-		next.data = next.data[:length]
+		next.data, q.runs[0].resumesLine = next.data[:length], false
 	} else {
 		q.runs = slices.Delete(q.runs, 0, 1)
 	}

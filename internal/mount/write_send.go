@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 
@@ -22,12 +23,15 @@ func (q *writeQueue) send(r run) error {
 
 // sendAppend is one request under all the names that it tries. So an attempt that got no answer cannot store the bytes a second time.
 func (q *writeQueue) sendAppend(r run) error {
-	key := rand.Text()
+	key, lastEnd := rand.Text(), q.size.Load()
 	var inDoubt *client.File
 	return q.file.request(func(name client.File) error {
 		options := []client.WriteOption{client.IfFileID(q.file.id), client.WithIdempotencyKey(key)}
 		if inDoubt != nil {
 			options = append(options, client.FirstSentTo(*inDoubt))
+		}
+		if r.resumesLine {
+			options = append(options, client.IfSize(lastEnd))
 		}
 		result, err := name.Append(q.file.m.ctx, r.data, options...)
 		if err == nil {
@@ -35,6 +39,10 @@ func (q *writeQueue) sendAppend(r run) error {
 			q.ownSize.Store(r.kernelEnd)
 		} else if inDoubt == nil && errors.Is(err, client.ErrUnknownOutcome) {
 			inDoubt = &name
+		}
+		if r.resumesLine && isRefusal(err, client.ErrPreconditionFailed) {
+			_, err = q.file.m.statOf(name, q.file.id)
+			return cmp.Or(err, errTorn)
 		}
 		return err
 	})

@@ -28,7 +28,19 @@ func (q *writeQueue) boundCall(held []byte) {
 	}
 }
 
-// inCall reports whether the next piece may belong to the last one's call.
+// mayBeInCall reports whether it matters if the next piece belongs to the last one's call.
+func (q *writeQueue) mayBeInCall() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.ready < q.taken || q.endsWithinLine && q.call.thread != 0
+}
+
+// resumesLine reports whether a piece goes on with a line whose start, from the same call, has had to be sent.
+func (q *writeQueue) resumesLine(from call) bool {
+	return q.endsWithinLine && q.sent == q.taken && from == q.call && from.thread != 0 && !from.uncounted
+}
+
+// inCall reports whether bytes are held back for the rest of their call.
 func (q *writeQueue) inCall() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -56,7 +68,7 @@ func (q *writeQueue) patience() time.Duration {
 // watch looks once whether a call has returned.
 func (q *writeQueue) watch(c call) {
 	present := q.file.m.threads.presentCall(c.thread)
-	present.endsInFsync = c.endsInFsync
+	present.endsInFsync, present.uncounted = c.endsInFsync, c.uncounted
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.watching = false; present != c && q.call == c {

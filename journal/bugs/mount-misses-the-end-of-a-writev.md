@@ -8,10 +8,12 @@
 
 **Fix.** The mount reads the call's length in `/proc`, and holds pieces back until they add up to it.
 
-That needs the right to trace the writer. Without it the same request can be a whole call or the start of one, so the mount must either risk a loss or a tear. It chooses the tear, which stays open as `mount-tears-an-append-that-it-cannot-see`.
+That needs the right to trace the writer. Without it the same request can be a whole call or the start of one: `fuse_direct_io` sends the next piece only once this one is answered. So the mount must either risk a loss or a tear, or refuse every durable append of 256 bytes or more. It chooses the tear, which stays open as `mount-tears-an-append-that-it-cannot-see`.
+
+Where the thread's count of calls shows that a piece goes on with a line that was sent, as it does under Yama, that piece is conditional on the file's size. So the call fails if it was torn (`TestTheRestOfALineFailsIfAnotherHostHasComeBetween`). From another PID namespace, that would also fail every buffered logger beside a second host.
 
 **Rejected.** The page cache ends each call with an fsync, but would mix versions in the handle's reads, and cannot be chosen for one call with `RWF_DSYNC`.
 
-**Cost.** If the last piece fails, `fuse_direct_io` returns the count of the earlier ones, which are not stored either. The next call gets the error. A call that the kernel cuts short, as at a bad address, returns just before its bytes are sent.
+**Cost.** Holding pieces back made [a failure return a short count](failed-synced-append-returns-a-short-count.md), so a durable call is now stored ahead instead.
 
 **Tests.** `TestASyncedWritevOfAFileThatIsAlsoReadTearsNoLine`.

@@ -68,17 +68,56 @@ func TestAHiddenWriteAtTheEndOverwritesNoOtherHost(t *testing.T) {
 	stored.WantContent([]byte("One two other four"))
 }
 
+// needNoAppend skips a test before Linux 6.9, which it tells by a local file.
+func needNoAppend(t *testing.T) {
+	t.Helper()
+	if errors.Is(writeWith(host{t: t, dir: t.TempDir()}.appender("f"), "x", unix.RWF_NOAPPEND), syscall.EOPNOTSUPP) {
+		t.Skip("this kernel has no RWF_NOAPPEND")
+	}
+}
+
 func TestAHiddenWriteCanAskNotToAppend(t *testing.T) {
-	knownbug.Open(t, "mount-ignores-a-hidden-noappend")
+	t.Parallel()
+	needNoAppend(t)
 	h := mountHidden(t, shared.Get(t))
 	log := h.appender("log")
 	write(t, log, "ab")
-	check(t, errors.Join(writeWith(log, "c", unix.RWF_NOAPPEND), log.Sync())) // It came with Linux 6.9.
+	check(t, errors.Join(writeWith(log, "c", unix.RWF_NOAPPEND), log.Sync()))
+	h.want("cat log", "cb")
+	check(t, writeWith(h.appender("log"), "d", unix.RWF_NOAPPEND))
+	h.want("cat log", "db")
+}
+
+func TestAHiddenWriteAtTheKernelsEndCanAskNotToAppend(t *testing.T) {
+	knownbug.Open(t, "mount-ignores-a-hidden-noappend")
+	cluster := shared.Get(t)
+	h := mountHidden(t, cluster)
+	log := h.appender("log")
+	cluster.File(t, t.Name()+"/log").Append([]byte("ab"))
+	check(t, errors.Join(writeWith(log, "c", unix.RWF_NOAPPEND), log.Sync()))
 	h.want("cat log", "cb")
 }
 
+// The kernel's offset for such an append lies before the end of the descriptor's last one.
+func TestAHiddenAppendAfterAnotherHostsTruncationOverwritesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	h, stored := mountHidden(t, cluster), cluster.File(t, t.Name()+"/log")
+	log := h.appender("log")
+	write(t, log, "a long first line\n")
+	h.shell("ln log twin")
+	for _, name := range []string{"log", "twin"} {
+		stored.Put(nil)
+		h.shell("test -r " + name)
+		stored.Append([]byte("other\n"))
+		write(t, log, "own\n")
+		check(t, log.Sync())
+		stored.WantContent([]byte("other\nown\n"))
+	}
+}
+
 func TestALongDurableAppendThatFailsCountsNoBytes(t *testing.T) {
-	knownbug.Open(t, "failed-synced-append-returns-a-short-count")
+	t.Parallel()
 	cluster := shared.Get(t)
 	log := mount(t, cluster).open("log", os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC)
 	cluster.File(t, t.Name()+"/log").Delete()

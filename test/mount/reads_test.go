@@ -21,6 +21,9 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
+// mountsPatience is how long the mount waits for the rest of a call.
+const mountsPatience = 30 * time.Second
+
 // sendRest reads to the end with sendfile, and makes no other call on the file.
 func sendRest(t *testing.T, file *os.File) (string, error) {
 	t.Helper()
@@ -69,6 +72,24 @@ func TestSendfileFindsWhatAnotherHostAppendsToAnOpenFile(t *testing.T) {
 	}
 }
 
+func TestSendfileOfANewOpeningGetsNoOlderReadersVersion(t *testing.T) {
+	t.Parallel()
+	const size, first = 2 << 20, 64 << 10
+	cluster := shared.Get(t)
+	h, stored := mount(t, cluster), cluster.File(t, t.Name()+"/f")
+	stored.Put(bytes.Repeat([]byte("a"), size))
+	older := h.open("f", os.O_RDONLY)
+	readText(t, older, first)
+	stored.Put(bytes.Repeat([]byte("b"), size))
+	newer := h.open("f", os.O_RDONLY)
+	if got, err := sendRest(t, older); strings.Contains(got, "b") || err == nil && len(got) != size-first {
+		t.Errorf("the older reader gets %d bytes, of which %d are new: %v", len(got), strings.Count(got, "b"), err)
+	}
+	if got, err := sendRest(t, newer); err != nil || got != strings.Repeat("b", size) {
+		t.Errorf("the newer reader gets %d bytes, of which %d are old: %v", len(got), strings.Count(got, "a"), err)
+	}
+}
+
 // An append drops the page that sendfile is reading, and that read waits for the append.
 func TestSendfileFollowsALocalAppender(t *testing.T) {
 	t.Parallel()
@@ -77,7 +98,10 @@ func TestSendfileFollowsALocalAppender(t *testing.T) {
 	log := h.appender("log")
 	repeatDuring(t, func() {
 		for range lines {
-			write(t, log, line)
+			began := time.Now()
+			if write(t, log, line); time.Since(began) >= mountsPatience {
+				t.Fatal("an append has waited until the mount gave up on its call")
+			}
 		}
 	}, func() error {
 		file, err := os.Open(h.path("log"))
@@ -95,7 +119,7 @@ func TestSendfileFollowsALocalAppender(t *testing.T) {
 
 // sendfile locks the file's last page amid the append, which cannot return until it has dropped that page.
 func TestAnAppendAndASendfileDoNotWaitForEachOther(t *testing.T) {
-	const buffers, mountsPatience = 300, 30 * time.Second
+	const buffers = 300
 	const word = "0123456789" // A last piece of under 256 bytes would show by itself that the call ends.
 	source, end := mappedEnd(t)
 	h := mount(t, shared.Get(t))

@@ -4,6 +4,7 @@ package mount_test
 
 import (
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"fernhill.example/quarry/test/testcluster"
 )
 
 // These changes take the kernel's lock between a write and its fsync. If each waited for that fsync, the test would time out.
@@ -102,4 +105,24 @@ func TestSendfileFindsAnotherHostsLineDuringAShortSyncedAppend(t *testing.T) {
 			t.Fatalf("sendfile finds %q", got)
 		}
 	}
+}
+
+func TestALongDurableAppendStoresJustTheBytesThatItCounts(t *testing.T) {
+	t.Parallel()
+	const readable = 3 << 20
+	cluster := shared.Get(t)
+	h, content := mount(t, cluster), testcluster.Content("long", 20<<20)
+	guarded, err := unix.Mmap(-1, 0, 2*readable, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	check(t, err)
+	defer func() { check(t, unix.Munmap(guarded)) }()
+	copy(guarded, content)
+	check(t, unix.Mprotect(guarded[readable:], unix.PROT_NONE))
+	for want, buffers := range map[int][][]byte{len(content): slices.Collect(slices.Chunk(content, 33_333)), readable: {guarded}} {
+		name := strconv.Itoa(want)
+		if count, err := unix.Writev(int(h.open(name, os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC).Fd()), buffers); count != want {
+			t.Fatalf("writev returns %d, want %d: %v", count, want, err)
+		}
+		cluster.File(t, t.Name()+"/"+name).WantContent(content[:want])
+	}
+	h.want(`ulimit -f 2000; perl -MFcntl=:DEFAULT,O_SYNC -e 'sysopen F, "f", O_RDWR|O_CREAT|O_APPEND|O_SYNC; print syswrite(F, "x" x 3e6), " "'; wc -c <f`, "2048000 2048000\n")
 }

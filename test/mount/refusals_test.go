@@ -1,0 +1,94 @@
+//go:build tools
+
+package mount_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"fernhill.example/quarry/test/testcluster"
+)
+
+// submitWrite writes through io_submit, and waits for the result.
+func submitWrite(t *testing.T, file *os.File, data []byte) error {
+	t.Helper()
+	var queue uintptr
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&queue)), 0); errno != 0 {
+		t.Fatal(errno)
+	}
+	defer func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, queue, 0, 0) }()
+	var pins runtime.Pinner
+	defer pins.Unpin()
+	pins.Pin(&data[0])
+	const writeCommand = 1
+	request := &[8]uint64{2: writeCommand | uint64(file.Fd())<<32, 3: uint64(uintptr(unsafe.Pointer(&data[0]))), 4: uint64(len(data))}
+	pins.Pin(request)
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, queue, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		t.Fatal(errno)
+	}
+	var event [4]int64
+	for errno := unix.EINTR; errno == unix.EINTR; {
+		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, queue, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+	}
+	if result := event[2]; result < 0 {
+		return syscall.Errno(-result)
+	}
+	return nil
+}
+
+func TestARefusedAsynchronousAppendErasesNoOtherHostsLines(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	log := mountFull(t, cluster).open("log", os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC|unix.O_DIRECT)
+	stored := cluster.File(t, t.Name()+"/log")
+	stored.Append([]byte("other\n"))
+	if err := submitWrite(t, log, []byte("own\n")); !errors.Is(err, syscall.EDQUOT) {
+		t.Error("the append gives", err)
+	}
+	stored.WantContent([]byte("other\n"))
+}
+
+func TestAShellHearsThatItsLineWasRefused(t *testing.T) {
+	t.Parallel()
+	const refusalWait = 2 * time.Second
+	h := mountFull(t, shared.Get(t))
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
+		began := time.Now()
+		output, err := h.command("LC_ALL=C; echo line >>log").CombinedOutput()
+		if took := time.Since(began); err == nil && took >= refusalWait {
+			return fmt.Errorf("the refusal took %v", took)
+		} else if !strings.Contains(string(output), "quota exceeded") {
+			t.Errorf("echo prints %q: %v", output, err)
+		}
+		return nil
+	})
+}
+
+// mountFull has all its appends refused, as in a bucket at its quota.
+func mountFull(t *testing.T, cluster *testcluster.Cluster) host {
+	t.Helper()
+	address, err := url.Parse(cluster.Gateways[0])
+	check(t, err)
+	gateway := httputil.NewSingleHostReverseProxy(address)
+	return mountBehind(t, cluster, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !r.URL.Query().Has("append") {
+			gateway.ServeHTTP(w, r)
+			return
+		}
+		w.WriteHeader(http.StatusInsufficientStorage)
+		_, _ = fmt.Fprint(w, `{"code": "quota_exceeded", "message": "full"}`)
+	})))
+}
