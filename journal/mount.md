@@ -96,3 +96,10 @@ That was not profiled, for want of an idle machine. Only the kernel's writeback 
 
 Requests of 48 MiB would give a gateway's three writers two chunks each. On three cores under a load of 300, the noise hid any gain: 57, 113 and 123 MB/s,
 against 93, 74 and 70 with 32 MiB, and curl's 104, 140 and 81. So that was not changed.
+
+## Why `ls -l` stays slow
+
+`ls -l` asks for one file after another: `statx`, and on Debian 12 two calls for extended attributes, each with a lookup of its own. That makes four requests for a file.
+An answer is current only if the cluster gave it after the call began, and the next call begins only when this one has ended. So no listing can answer them, however new, and one request for each call is the least.
+The 0.3 s of the caches can come back only with leases that make every writer wait for the mounts, which the cluster does not have.
+Letting a `statx` use its own lookup would save one request of four. It was not built, as FUSE does not say that the two belong to one call.

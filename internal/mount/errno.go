@@ -48,6 +48,9 @@ func (m *Mount) errno(err error) syscall.Errno {
 	if err == nil {
 		return 0
 	}
+	if errno, plain := err.(syscall.Errno); plain { //nolint:errorlint // One that is wrapped is the network's, and not meant for the program.
+		return errno
+	}
 	for _, known := range errnos {
 		if errors.Is(err, known.cause) {
 			return known.errno

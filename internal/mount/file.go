@@ -89,6 +89,9 @@ func (f *file) lastName() (location, error) {
 
 // Open follows a lookup, unless it comes through /proc/self/fd. It asks the cluster again, as the file may have been replaced in between.
 func (f *file) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	if errno := mayChange(ctx); errno != 0 && flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		return nil, 0, errno
+	}
 	thread, size := threadOf(ctx), f.seen.Load().Size
 	try, _ := f.m.retries.take(thread)
 	var found opening
@@ -145,10 +148,14 @@ func (f *file) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) sy
 
 // Setattr passes over modes and owners, which are not kept: "cp -p", rsync, tar and logrotate would fail otherwise.
 func (f *file) Setattr(ctx context.Context, h fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
+	opened, isOpen := h.(*handle)
+	if errno := mayChange(ctx); errno != 0 && (!isOpen || opened.flags&syscall.O_ACCMODE == syscall.O_RDONLY) {
+		return errno
+	}
 	var err error
 	if size, ok := in.GetSize(); ok {
 		// The kernel follows a failed asynchronous write with a truncation to the size that it knows, which lacks other hosts' appends.
-		if opened, ok := h.(*handle); ok {
+		if isOpen {
 			err = opened.file.writes.failureOf(&opened.writer)
 		}
 		if err == nil {

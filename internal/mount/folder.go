@@ -1,11 +1,11 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unicode/utf8"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -26,10 +26,12 @@ type folder struct {
 	marked atomic.Bool
 	// lastSeen is the last state in which it existed, or nil.
 	lastSeen atomic.Pointer[folderState]
+	sight    atomic.Pointer[sight]
 }
 
 var _ interface {
 	fs.NodeLookuper
+	fs.NodeAccesser
 	fs.NodeGetattrer
 	fs.NodeSetattrer
 	fs.NodeStatfser
@@ -97,14 +99,14 @@ func (d *folder) lookup(ctx context.Context, name string, out *fuse.EntryOut) (*
 	if !errors.Is(err, client.ErrNotFound) || len(key) == maxKeyBytes {
 		return nil, d.m.errno(err)
 	}
-	state, err := d.m.stateOf(key + "/")
+	state, err := d.m.stateOf(key+"/", known)
 	if err != nil {
 		return nil, d.m.errno(err)
 	}
 	// A folder keeps its old name until its rename returns. Any other answer would make the kernel take it for deleted.
 	if now, moving := d.knownFolder(name); known != nil && (moving || now != known) {
 		if _, placed := known.prefix(); placed {
-			known.describe(folderState{}, &out.Attr)
+			known.describe(&out.Attr)
 			return &known.Inode, 0
 		}
 	}
@@ -112,8 +114,8 @@ func (d *folder) lookup(ctx context.Context, name string, out *fuse.EntryOut) (*
 		return nil, syscall.ENOENT
 	}
 	inner := d.innerFolder(name)
-	inner.describe(state, &out.Attr)
-	out.SetAttrTimeout(cacheTime)
+	inner.remember(state)
+	inner.describe(&out.Attr)
 	return &inner.Inode, 0
 }
 
@@ -135,36 +137,28 @@ func (d *folder) settleChild(name string) (id string) {
 	return f.id
 }
 
-func (d *folder) describe(state folderState, out *fuse.Attr) {
-	d.remember(state)
-	moment := cmp.Or(state.modified, d.m.began)
-	out.SetTimes(&moment, &moment, &moment)
+// describe answers a lookup or a change. No stat shows its time, as the kernel asks again.
+func (d *folder) describe(out *fuse.Attr) { describeFolder(time.Now(), out) }
+
+func describeFolder(modified time.Time, out *fuse.Attr) {
+	out.SetTimes(&modified, &modified, &modified)
 	out.Mode, out.Nlink = 0o755, 1 // One link tells find that the number of inner folders is unknown.
 }
 
 func (d *folder) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
 	defer d.m.tree.use(d)()
-	var state folderState
-	var err error
-	if prefix, placed := d.prefix(); d.IsRoot() {
-		state.modified = *d.m.rootTime.Load()
-	} else if placed {
-		state, err = d.m.stateOf(prefix)
-	}
-	d.describe(state, &out.Attr)
-	out.SetTimeout(cacheTime)
-	return d.m.errno(err)
+	describeFolder(d.modified(), &out.Attr)
+	return 0
 }
 
-func (d *folder) Setattr(ctx context.Context, h fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
-	if moment, ok := in.GetMTime(); ok {
-		done := d.m.tree.use(d)
-		err := d.setTime(moment)
-		if done(); err != nil {
-			return d.m.errno(err)
-		}
+func (d *folder) Setattr(ctx context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
+	defer d.m.tree.use(d)()
+	d.describe(&out.Attr)
+	errno := mayChange(ctx)
+	if moment, ok := in.GetMTime(); ok && errno == 0 {
+		errno = d.m.errno(d.keepTime(moment))
 	}
-	return d.Getattr(ctx, h, out)
+	return errno
 }
 
 // Fsync has nothing to do, as a change of names is durable when it returns.

@@ -72,7 +72,7 @@ func (d *folder) list() ([]fuse.DirEntry, syscall.Errno) {
 	if d.IsRoot() {
 		return entries, 0
 	}
-	state, err := m.stateOf(prefix)
+	state, err := m.stateOf(prefix, nil)
 	switch {
 	case err != nil:
 		return nil, m.errno(err)
@@ -86,19 +86,4 @@ func (d *folder) list() ([]fuse.DirEntry, syscall.Errno) {
 		}
 	}
 	return entries, 0
-}
-
-// checkEmptied is for a folder that has no key left. Another host may have renamed it, unless it had
-// no marker and all files that it last had exist nowhere. The C library would take ENOENT for a listing's end.
-func (d *folder) checkEmptied(prefix string) syscall.Errno {
-	last := d.lastSeen.Load()
-	if last == nil || last.files == nil {
-		return syscall.ESTALE
-	}
-	lost := search{m: d.m, ids: last.files}
-	found, err := lost.from(location{d.m.options.Bucket, prefix})
-	if found != nil || lost.partial {
-		return syscall.ESTALE
-	}
-	return d.m.errno(err)
 }

@@ -1,9 +1,10 @@
 package mount
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,31 +17,39 @@ const rememberedFiles = 64
 // folderState is what the cluster says of a prefix.
 type folderState struct {
 	exists, marked bool
-	// modified is the marker's time.
-	modified time.Time
-	// files has the ids of all files below a folder, unless that has a marker or more than rememberedFiles.
-	files []string
+	// files has the first files below a folder without a marker.
+	files []client.Entry
 }
 
-func (m *Mount) stateOf(prefix string) (folderState, error) {
-	marker, err := m.file(prefix).Stat(m.ctx)
-	if !errors.Is(err, client.ErrNotFound) {
-		return folderState{exists: err == nil, marked: err == nil, modified: cmp.Or(marker.Mtime, marker.Modified)}, err
+// stateOf takes the folder that last had the prefix, or nil.
+func (m *Mount) stateOf(prefix string, known *folder) (folderState, error) {
+	if _, err := m.file(prefix).Stat(m.ctx); !errors.Is(err, client.ErrNotFound) {
+		return folderState{exists: err == nil, marked: err == nil}, err
 	}
-	first, err := m.firstKeys(prefix, rememberedFiles+1)
-	state := folderState{exists: len(first) > 0}
-	if err == nil && len(first) <= rememberedFiles {
-		for _, entry := range first {
-			state.files = append(state.files, entry.FileID)
+	if known != nil {
+		if last := known.lastSeen.Load(); last != nil && m.stillHasOneOf(last.files) {
+			return *last, nil
 		}
 	}
-	return state, err
+	first, err := m.firstKeys(m.ctx, prefix, rememberedFiles)
+	return folderState{exists: len(first) > 0, files: first}, err
 }
 
-func (m *Mount) firstKeys(prefix string, count int) ([]client.Entry, error) {
+// stillHasOneOf can show that a folder exists while a shard is down, which a listing cannot.
+func (m *Mount) stillHasOneOf(files []client.Entry) bool {
+	const mostTried, patience = 4, 2 * time.Second
+	return slices.ContainsFunc(files[:min(len(files), mostTried)], func(file client.Entry) bool {
+		ctx, cancel := context.WithTimeout(m.ctx, patience)
+		defer cancel()
+		_, err := m.file(file.Key).Stat(ctx)
+		return err == nil
+	})
+}
+
+func (m *Mount) firstKeys(ctx context.Context, prefix string, count int) ([]client.Entry, error) {
 	var found []client.Entry
 	for after := ""; ; {
-		page, err := m.client.ListPage(m.ctx, m.options.Bucket, prefix, after, count-len(found))
+		page, err := m.client.ListPage(ctx, m.options.Bucket, prefix, after, count-len(found))
 		if found, after = append(found, page.Files...), page.Next; err != nil || after == "" || len(found) == count {
 			return found, err
 		}
@@ -61,6 +70,9 @@ func (d *folder) mark() error {
 	} else if d.IsRoot() || d.marked.Load() {
 		return nil
 	}
+	if errno := d.checkPresent(); errno != 0 {
+		return errno
+	}
 	if err := d.m.createMarker(marker); err != nil && !isTaken(err) {
 		return err
 	}
@@ -78,9 +90,7 @@ func (d *folder) setTime(moment time.Time) error {
 	if err := d.mark(); err != nil {
 		return err
 	}
-	if d.IsRoot() {
-		d.m.rootTime.Store(&moment)
-	}
+	d.sight.Store(nil)
 	marker, _ := d.prefix()
 	if marker == "" {
 		return nil

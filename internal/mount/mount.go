@@ -2,7 +2,7 @@
 // docs/mount.md says what it promises.
 //
 // No read, and hardly a write, passes through the kernel's page cache, which would split appends at
-// its pages' ends, and mix versions in a read. Nor does the kernel keep a name or a file's
+// its pages' ends, and mix versions in a read. Nor does the kernel keep a name or any
 // attributes, as nothing would tell it of another host's change.
 package mount
 
@@ -10,13 +10,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -26,8 +26,6 @@ import (
 )
 
 const (
-	// cacheTime is how long the kernel may keep a folder's attributes, which it needs at each step of a path. Each lookup renews them.
-	cacheTime = 500 * time.Millisecond
 	// The kernel cuts a call into pieces of at most pieceBytes. After one of longPieceBytes, the call may go on.
 	pieceBytes     = 1 << 20
 	longPieceBytes = pieceBytes / 2
@@ -53,9 +51,6 @@ type Mount struct {
 	client *client.Client
 	path   string
 	server *fuse.Server
-	began  time.Time
-	// rootTime is the mount point's, which must answer without the cluster.
-	rootTime atomic.Pointer[time.Time]
 
 	unsent  *semaphore.Weighted
 	open    openFiles
@@ -63,6 +58,8 @@ type Mount struct {
 	pieces  pieceFlags
 	retries secondTries
 	threads threads
+	// streams counts those that cursors hold.
+	streams atomic.Int64
 	// renames is shared by those in progress, so that an open file can wait for them.
 	renames sync.RWMutex
 }
@@ -73,12 +70,13 @@ func Start(ctx context.Context, c *client.Client, path string, options Options) 
 	if err != nil {
 		return nil, err
 	}
-	m := &Mount{options: options, ctx: ctx, client: c, path: path, began: time.Now(), unsent: semaphore.NewWeighted(unsentBytes)}
+	m := &Mount{options: options, ctx: ctx, client: c, path: path, unsent: semaphore.NewWeighted(unsentBytes)}
 	m.threads.files, m.tree.changed.L = map[threadFile]*os.File{}, &m.tree.mu
-	m.rootTime.Store(&m.began)
 	settings := fs.Options{UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), RootStableAttr: &fs.StableAttr{Ino: 1}}
+	// Incremental tar takes a folder that has the number of another one in an earlier mount for that one, renamed.
+	settings.FirstAutomaticIno = 1<<63 | rand.Uint64()>>2
 	settings.MountOptions = fuse.MountOptions{
-		Name: "quarry", FsName: options.Bucket, AllowOther: options.AllowOther, Options: []string{"default_permissions"},
+		Name: "quarry", FsName: options.Bucket, AllowOther: options.AllowOther,
 		MaxWrite: pieceBytes, DisableXAttrs: true, DirectMount: true,
 		DisableSplice:      true, // A whole piece fits no pipe, which the library would print at each read.
 		DisableReadDirPlus: true, // The kernel would keep nothing of it.

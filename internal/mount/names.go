@@ -13,12 +13,23 @@ import (
 	"fernhill.example/quarry/client"
 )
 
-const renameNoReplace = 1 // Linux's RENAME_NOREPLACE.
+const (
+	renameNoReplace = 1   // Linux's RENAME_NOREPLACE.
+	mostNames       = 256 // Of one file.
+)
+
+func (d *folder) keyToAdd(ctx context.Context, name string) (string, syscall.Errno) {
+	key, errno := d.keyToChange(ctx, name)
+	if errno != 0 {
+		return "", errno
+	}
+	return key, d.checkPresent()
+}
 
 func (d *folder) Create(ctx context.Context, name string, flags, _ uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
 	defer d.m.tree.use(d)()
 	d.m.retries.take(threadOf(ctx))
-	key, errno := d.keyFor(name)
+	key, errno := d.keyToAdd(ctx, name)
 	if errno != 0 {
 		return nil, nil, 0, errno
 	}
@@ -57,9 +68,9 @@ func (m *Mount) create(key string, options ...client.WriteOption) (client.Info, 
 // isTaken is for a caller that only needs the name to exist.
 func isTaken(err error) bool { return isRefusal(err, client.ErrPreconditionFailed) }
 
-func (d *folder) Mkdir(_ context.Context, name string, _ uint32, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+func (d *folder) Mkdir(ctx context.Context, name string, _ uint32, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	defer d.m.tree.use(d)()
-	marker, errno := d.keyFor(name + "/")
+	marker, errno := d.keyToAdd(ctx, name+"/")
 	if errno != 0 {
 		return nil, errno
 	}
@@ -70,7 +81,8 @@ func (d *folder) Mkdir(_ context.Context, name string, _ uint32, out *fuse.Entry
 	known, _ := d.knownFolder(name)
 	d.forget(name, known) // The kernel refuses an inode that it knows, as it may if another host has removed the folder.
 	inner := d.innerFolder(name)
-	inner.describe(folderState{marked: true}, &out.Attr)
+	inner.remember(folderState{exists: true, marked: true})
+	inner.describe(&out.Attr)
 	return &inner.Inode, 0
 }
 
@@ -80,12 +92,17 @@ func (d *folder) Link(ctx context.Context, target fs.InodeEmbedder, name string,
 	if !isFile {
 		return nil, syscall.EPERM
 	}
-	key, errno := d.keyFor(name)
+	key, errno := d.keyToAdd(ctx, name)
 	if errno != 0 {
 		return nil, errno
 	}
 	err := f.request(func(old client.File) error {
 		_, err := old.Link(d.m.ctx, d.m.file(key), client.IfFileID(f.id))
+		if errors.Is(err, client.ErrBadRequest) {
+			if info, _ := old.Stat(d.m.ctx); 1+info.OtherNames >= mostNames { // Otherwise the refusal stands as it is.
+				return syscall.EMLINK
+			}
+		}
 		return err
 	})
 	if err != nil {
@@ -95,9 +112,9 @@ func (d *folder) Link(ctx context.Context, target fs.InodeEmbedder, name string,
 	return d.lookup(ctx, name, out) // A link's answer lacks some attributes.
 }
 
-func (d *folder) Unlink(_ context.Context, name string) syscall.Errno {
+func (d *folder) Unlink(ctx context.Context, name string) syscall.Errno {
 	defer d.m.tree.use(d)()
-	key, errno := d.keyFor(name)
+	key, errno := d.keyToChange(ctx, name)
 	if errno != 0 {
 		return errno
 	}
@@ -116,9 +133,9 @@ func (d *folder) remove(key string) error {
 	return nil
 }
 
-func (d *folder) Rmdir(_ context.Context, name string) syscall.Errno {
+func (d *folder) Rmdir(ctx context.Context, name string) syscall.Errno {
 	defer d.m.tree.use(d)()
-	marker, errno := d.keyFor(name + "/")
+	marker, errno := d.keyToChange(ctx, name+"/")
 	if errno == 0 {
 		errno = d.m.checkEmpty(marker)
 	}
@@ -135,7 +152,7 @@ func (d *folder) Rmdir(_ context.Context, name string) syscall.Errno {
 
 // checkEmpty counts a marker that has content as a file, so that no byte goes with a folder.
 func (m *Mount) checkEmpty(prefix string) syscall.Errno {
-	first, err := m.firstKeys(prefix, 2)
+	first, err := m.firstKeys(m.ctx, prefix, 2)
 	for _, entry := range first {
 		if entry.Key != prefix || entry.Size > 0 {
 			return syscall.ENOTEMPTY
@@ -144,14 +161,14 @@ func (m *Mount) checkEmpty(prefix string) syscall.Errno {
 	return m.errno(err)
 }
 
-func (d *folder) Rename(_ context.Context, name string, parent fs.InodeEmbedder, newName string, flags uint32) syscall.Errno {
+func (d *folder) Rename(ctx context.Context, name string, parent fs.InodeEmbedder, newName string, flags uint32) syscall.Errno {
 	target, isFolder := parent.(*folder)
 	if !isFolder || flags&^renameNoReplace != 0 {
 		return syscall.EINVAL
 	}
 	defer d.m.tree.use(d, target)()
-	from, fromErrno := d.keyFor(name)
-	to, errno := target.keyFor(newName)
+	from, fromErrno := d.keyToChange(ctx, name)
+	to, errno := target.keyToAdd(ctx, newName)
 	if errno = cmp.Or(fromErrno, errno); errno == 0 && target != d {
 		errno = d.m.errno(d.mark())
 	}

@@ -9,6 +9,9 @@ import (
 	"fernhill.example/quarry/client"
 )
 
+// mostStreams is below the large reads that a gateway allows one key. Files that are half read would otherwise block their own reader.
+const mostStreams = 1000
+
 // reading is a piece of a call that reads.
 type reading struct {
 	into   []byte
@@ -111,11 +114,11 @@ func (c *cursor) readVersion(r reading, outdated bool) (int, error) {
 	}
 }
 
-// streamLength is all that is left of the file, unless the program reads at scattered places. Then it is the length of its call.
+// streamLength is all that is left of the file, unless the program reads at scattered places, or too many are open. Then it is the length of its call.
 func (c *cursor) streamLength(r reading) int64 {
 	length := int64(len(r.into))
 	switch {
-	case c.seeks <= 1 || length >= longPieceBytes:
+	case (c.seeks <= 1 || length >= longPieceBytes) && c.file.m.streams.Load() < mostStreams:
 		return math.MaxInt64 - r.offset
 	case r.paged || length < piecePages:
 		return length
@@ -141,6 +144,7 @@ func (c *cursor) openStream(offset, length int64) error {
 			c.kept = nil
 		}
 		c.closeStream()
+		c.file.m.streams.Add(1)
 		c.stream, c.version, c.end = stream, found, min(offset+length, found.Size)
 		return nil
 	})
@@ -150,5 +154,6 @@ func (c *cursor) closeStream() {
 	if c.stream != nil {
 		_ = c.stream.Close() // Nothing that was read depends on it.
 		c.stream = nil
+		c.file.m.streams.Add(-1)
 	}
 }

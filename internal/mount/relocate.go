@@ -4,7 +4,6 @@ import (
 	"errors"
 	"iter"
 	"path"
-	"slices"
 
 	"fernhill.example/quarry/client"
 )
@@ -23,7 +22,8 @@ func (f *openFile) relocate(old *location) error {
 	if renamedHere {
 		return nil
 	}
-	found, err := (&search{m: f.m, ids: []string{f.id}}).from(*old)
+	isIt := func(_ string, entry client.Entry) (bool, error) { return entry.FileID == f.id, nil }
+	found, err := (&search{m: f.m, matches: isIt}).from(*old)
 	if err == nil {
 		f.location.CompareAndSwap(old, found)
 	}
@@ -32,8 +32,8 @@ func (f *openFile) relocate(old *location) error {
 
 // search is for any one of some files that have lost their names.
 type search struct {
-	m   *Mount
-	ids []string
+	m       *Mount
+	matches func(bucket string, entry client.Entry) (bool, error)
 	// partial says that a listing was too long, so a file may exist though it was not found.
 	partial bool
 }
@@ -78,7 +78,10 @@ func (s *search) findIn(bucket string, listing iter.Seq2[client.Entry, error]) (
 			return nil, nil
 		case err != nil:
 			return nil, err
-		case slices.Contains(s.ids, entry.FileID):
+		}
+		if found, err := s.matches(bucket, entry); err != nil {
+			return nil, err
+		} else if found {
 			return &location{bucket, entry.Key}, nil
 		}
 	}

@@ -57,17 +57,29 @@ func (m *Mount) renameFolder(from, to string) syscall.Errno {
 		} else if len(names) == 0 {
 			return 0
 		}
-		if pass == 0 && names[0] == "" { // The marker replaces the empty target's. If it has gone, so has the folder.
-			if err := m.rename(from, to); err != nil {
+		if pass == 0 {
+			if names, err = m.moveMarker(from, to, names); err != nil {
 				return m.errno(err)
 			}
-			names = names[1:]
 		}
 		if err := m.moveAll(claimed, from, to, names); err != nil {
 			return m.errno(err)
 		}
 	}
 	return syscall.EBUSY
+}
+
+// moveMarker returns the other names. The marker replaces the empty target's. If it has gone, so has the folder.
+func (m *Mount) moveMarker(from, to string, names []string) ([]string, error) {
+	if names[0] == "" {
+		names = names[1:]
+	} else if err := m.createMarker(from); err != nil && !isTaken(err) {
+		return nil, err
+	}
+	if err := m.noteDeparture(from); err != nil {
+		return nil, err
+	}
+	return names, m.rename(from, to)
 }
 
 func (m *Mount) moveAll(claimed context.Context, from, to string, names []string) error {

@@ -6,7 +6,7 @@
 
 **Cause.** A folder showed its marker's time, which only `touch` changed.
 
-**Fix.** Each change of a name sets the time of its folder's marker, and makes one if there is none. So all mounts see it. Other clients know no markers, which stays open as `folder-time-misses-other-clients`.
+**Fix.** Each change of a name sets the time of its folder's marker, and makes one if there is none. So all mounts see it. Other clients know no markers, which took [another fix](folder-time-misses-other-clients.md).
 
 **Rejected.** The newest time among its files would take a whole listing for each step of a path, and miss deletions. Always showing the present would make each folder seem to change while a program archives it.
 

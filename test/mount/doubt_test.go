@@ -19,14 +19,14 @@ import (
 )
 
 // mountBehind closes the proxy once the mount has ended.
-func mountBehind(t *testing.T, cluster *testcluster.Cluster, proxy *httptest.Server) host {
+func mountBehind(t *testing.T, cluster *testcluster.Cluster, proxy *httptest.Server, flags ...string) host {
 	t.Helper()
 	t.Cleanup(proxy.Close)
 	description, err := json.Marshal(client.Cluster{Gateways: []string{proxy.URL}, Token: cluster.Token})
 	check(t, err)
 	behindProxy := t.TempDir() + "/cluster.json"
 	check(t, os.WriteFile(behindProxy, description, 0o600))
-	return mount(t, cluster, "--cluster", behindProxy)
+	return mount(t, cluster, append(flags, "--cluster", behindProxy)...)
 }
 
 // A proxy answers an append with 503, and delivers it only after the file has been renamed, written and renamed back.

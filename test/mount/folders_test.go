@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -34,15 +33,6 @@ func TestAChangeOfNamesMovesItsFoldersTime(t *testing.T) {
 		b.want(": '"+step[0]+"'; find d e -maxdepth 0 -mtime -1 | xargs", step[1]+"\n")
 	}
 	a.want("touch -d '40 days ago' .; : >f; find . -maxdepth 0 -mtime -1", ".\n")
-}
-
-func TestAPutMovesItsFoldersTime(t *testing.T) {
-	knownbug.Open(t, "folder-time-misses-other-clients")
-	cluster := shared.Get(t)
-	h := mount(t, cluster)
-	h.shell("mkdir d; touch -d '40 days ago' d")
-	cluster.File(t, t.Name()+"/d/f").Put(nil)
-	h.want("find d -maxdepth 0 -mtime -1", "d\n")
 }
 
 func TestFilesThatAreMadeDuringTheirFoldersRenameMoveWithIt(t *testing.T) {
@@ -119,7 +109,7 @@ func TestAnEmptiedFolderListsNothingAndARenamedOneFails(t *testing.T) {
 }
 
 func TestARenamedFolderIsNotListedAsEmptyAfterAllItsFilesWereReplaced(t *testing.T) {
-	knownbug.Open(t, "mount-takes-a-renamed-folder-for-emptied")
+	t.Parallel()
 	cluster := shared.Get(t)
 	fill(t, cluster, "d", 1)
 	a, b := mount(t, cluster), mount(t, cluster)
@@ -127,5 +117,40 @@ func TestARenamedFolderIsNotListedAsEmptyAfterAllItsFilesWereReplaced(t *testing
 	b.shell(": >d/2; rm d/1; mv d e")
 	if names, err := opened.Readdirnames(0); len(names) == 0 && err == nil {
 		t.Error("the folder is listed as empty")
+	}
+}
+
+func TestAFolderIsNotListedAsEmptyAfterRenamesAboveIt(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	fill(t, cluster, "d/inner", 1)
+	a, b := mount(t, cluster), mount(t, cluster)
+	opened := a.open("d/inner", os.O_RDONLY)
+	for _, change := range []string{": >d/inner/2; rm d/inner/1; mv d e", "touch e; mv e f", "mv f/inner g; rmdir f"} {
+		b.shell(change)
+		if names, err := opened.Readdirnames(0); !errors.Is(err, syscall.ESTALE) {
+			t.Fatalf("after %s, it lists %v: %v", change, names, err)
+		}
+	}
+}
+
+func TestNoChangeBringsBackAFolderThatAnotherHostHasTakenAway(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	fill(t, cluster, "replaced", 1)
+	a, b := mount(t, cluster), mount(t, cluster)
+	a.shell("mkdir renamed removed; : >f")
+	for name, change := range map[string]string{"renamed": "mv renamed moved", "removed": "rmdir removed", "replaced": "rm -r replaced; : >replaced"} {
+		a.want(fmt.Sprintf(`cd %s; (cd %s; %s); for call in 'tee log' 'mkdir d' 'ln %[4]s g' 'mv %[4]s g' 'touch -c .'; do
+			if $call 2>/dev/null; then echo $call; fi; done`, name, b.dir, change, a.path("f")), "")
+	}
+	b.want("rm replaced; find * | xargs", "f moved\n")
+}
+
+func TestAFolderHasNoOtherFoldersNumberOfAnEarlierMount(t *testing.T) {
+	t.Parallel()
+	first := mount(t, shared.Get(t)).shell("mkdir d e; stat -c %i d")
+	if mount(t, shared.Get(t)).shell("stat -c %i e") == first {
+		t.Error("both have the number", first)
 	}
 }

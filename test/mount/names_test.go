@@ -56,3 +56,8 @@ func TestAnOpenFileSurvivesAMoveOutOfTheMount(t *testing.T) {
 	}
 	cluster.Gateway(0).Do(t, http.MethodGet, "/v1/files/"+name, nil).WantBody(t, []byte("line\nline\n"))
 }
+
+func TestALinkTooManyHasItsErrno(t *testing.T) {
+	t.Parallel()
+	mount(t, shared.Get(t)).want(`: >0; perl -e '1 while link 0, ++$n; print $n if $!{EMLINK}'`, "256")
+}

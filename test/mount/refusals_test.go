@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -80,15 +82,45 @@ func TestAShellHearsThatItsLineWasRefused(t *testing.T) {
 // mountFull has all its appends refused, as in a bucket at its quota.
 func mountFull(t *testing.T, cluster *testcluster.Cluster) host {
 	t.Helper()
+	return mountBehind(t, cluster, refusing(t, cluster, http.StatusInsufficientStorage, "quota_exceeded", func(query url.Values) bool { return query.Has("append") }))
+}
+
+// refusing returns a proxy that answers some requests itself.
+func refusing(t *testing.T, cluster *testcluster.Cluster, status int, code string, refuses func(url.Values) bool) *httptest.Server {
+	t.Helper()
 	address, err := url.Parse(cluster.Gateways[0])
 	check(t, err)
 	gateway := httputil.NewSingleHostReverseProxy(address)
-	return mountBehind(t, cluster, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !r.URL.Query().Has("append") {
+	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !refuses(r.URL.Query()) {
 			gateway.ServeHTTP(w, r)
 			return
 		}
-		w.WriteHeader(http.StatusInsufficientStorage)
-		_, _ = fmt.Fprint(w, `{"code": "quota_exceeded", "message": "full"}`)
-	})))
+		w.WriteHeader(status)
+		_, _ = fmt.Fprintf(w, `{"code": %q, "message": "refused"}`, code)
+	}))
+}
+
+// mountBesideStoppedShard has seen the file d/1. Since then it gets no listing, as that needs all shards.
+func mountBesideStoppedShard(t *testing.T) host {
+	t.Helper()
+	var stopped atomic.Bool
+	cluster := shared.Get(t)
+	fill(t, cluster, "d", 1)
+	proxy := refusing(t, cluster, http.StatusServiceUnavailable, "unavailable", func(query url.Values) bool { return stopped.Load() && query.Has("list") })
+	h := mountBehind(t, cluster, proxy, "--retry-for", "10s")
+	h.shell("cat d/1")
+	stopped.Store(true)
+	return h
+}
+
+func TestAFileInAKnownFolderIsWrittenWhileAnotherShardIsDown(t *testing.T) {
+	t.Parallel()
+	h := mountBesideStoppedShard(t)
+	testcluster.Eventually(t, testcluster.Timeout, func() error { return h.command("echo line >>d/1").Run() }) // A slow answer counts as none.
+}
+
+func TestAFileIsCreatedWhileAnotherShardIsDown(t *testing.T) {
+	knownbug.Open(t, "stopped-shard-holds-up-a-mounts-new-names")
+	mountBesideStoppedShard(t).shell(": >new")
 }
