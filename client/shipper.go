@@ -31,7 +31,7 @@ const (
 // that the data may be there twice: see [Shipped]. It never takes bytes that it finds for its own.
 type Shipper struct {
 	// Waiting, if set, hears of each failure that the Shipper will wait out, and of
-	// how long the call has been failing. By returning false it makes the call give up.
+	// the time since its first failure. By returning false it makes the call give up.
 	Waiting func(cause error, failingFor time.Duration) bool
 	// Hurried, if set, is asked from other goroutines. While it returns true, an attempt that
 	// shows no progress ends after the stall timeout, even if that may be for a slow link.
@@ -53,7 +53,8 @@ type Shipped struct {
 // shipment is an append on its way.
 type shipment struct {
 	Append
-	*Shipped
+	Shipped
+	index int
 	// end is where the file ended before any attempt that may have landed.
 	end      *fileEnd
 	doubt    doubt
@@ -77,35 +78,64 @@ func (c *Client) withoutRepeats() *Client {
 // AppendAll makes appends, each to another file and without If options, and returns the
 // result of each. An append fails only if it is refused for good, or if ctx or Waiting ends the call.
 func (s *Shipper) AppendAll(ctx context.Context, appends []Append) []Shipped {
+	results := make([]Shipped, len(appends))
+	s.AppendEach(ctx, appends, func(finished map[int]Shipped) {
+		for i, result := range finished {
+			results[i] = result
+		}
+	})
+	return results
+}
+
+// AppendEach is [Shipper.AppendAll] for a caller that must not wait for one file to hear of the others.
+// It reports each result once, by the index of its append, as soon as a round of attempts has decided it.
+func (s *Shipper) AppendEach(ctx context.Context, appends []Append, report func(finished map[int]Shipped)) {
 	if len(s.ends) > maxKnownEnds {
 		clear(s.ends)
 	}
 	ctx = context.WithValue(ctx, hurriedKey{}, s.Hurried)
-	results, pending := make([]Shipped, len(appends)), make([]*shipment, len(appends))
+	pending := make([]*shipment, len(appends))
 	for i, a := range appends {
 		a.File.client = s.client
 		a.Options = append([]WriteOption{WithIdempotencyKey(rand.Text())}, a.Options...) // All attempts share it, unless the caller has one.
-		pending[i] = &shipment{Append: a, Shipped: &results[i]}
+		pending[i] = &shipment{Append: a, index: i}
 		if end, known := s.ends[a.File.String()]; known {
 			pending[i].end = &end
 		}
 	}
-	all, began := slices.Clone(pending), time.Now()
+	var firstFailure time.Time // The first attempt's time does not count, as it may have gone into a slow transfer.
 	for pauses := (backoff{limit: math.MaxInt64}); ; {
 		s.lookUp(ctx, pending)
 		s.send(ctx, pending)
-		if pending = slices.DeleteFunc(pending, func(p *shipment) bool { return p.finished }); len(pending) == 0 {
-			break
+		if pending = s.reportFinished(pending, report); len(pending) == 0 {
+			return
 		}
 		cause := pending[0].Err
-		if ctx.Err() != nil || s.Waiting != nil && !s.Waiting(cause, time.Since(began)) || pauses.wait(ctx, cause) != nil {
+		firstFailure = cmp.Or(firstFailure, time.Now())
+		if ctx.Err() != nil || s.Waiting != nil && !s.Waiting(cause, time.Since(firstFailure)) || pauses.wait(ctx, cause) != nil {
 			break
 		}
 	}
-	for _, p := range all {
-		s.conclude(p)
+	for _, p := range pending {
+		p.finished = true
 	}
-	return results
+	s.reportFinished(pending, report)
+}
+
+// reportFinished returns the others.
+func (s *Shipper) reportFinished(pending []*shipment, report func(map[int]Shipped)) []*shipment {
+	finished := map[int]Shipped{}
+	pending = slices.DeleteFunc(pending, func(p *shipment) bool {
+		if p.finished {
+			s.conclude(p)
+			finished[p.index] = p.Shipped
+		}
+		return p.finished
+	})
+	if len(finished) > 0 {
+		report(finished)
+	}
+	return pending
 }
 
 // ready reports whether sending the append now cannot store it twice.

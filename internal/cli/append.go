@@ -113,7 +113,7 @@ func (s *stream) appendTo(name string) error {
 	send := func(data []byte) {
 		for len(data) > 0 || !sent {
 			piece := firstLines(data, mostBytes)
-			result := s.ship([]client.Append{{File: file, Data: piece}})[0]
+			result := s.shipOne(client.Append{File: file, Data: piece})
 			if isTooLarge(result.Err) && lineLength(piece) < len(piece) {
 				mostBytes = len(piece) / 2
 				continue

@@ -19,7 +19,7 @@ var (
 	errNotSent    = errors.New("an earlier failure ended the run")
 )
 
-// lossReport hears what became of every byte of the input, in order, and tells of those that are not stored exactly once.
+// lossReport hears what became of every byte of the input, and tells of those that are not stored exactly once.
 type lossReport struct {
 	messages io.Writer
 	// kept, if set, gets the lines that were not stored. Otherwise quote has them shown, as they exist nowhere else.
@@ -31,10 +31,23 @@ type lossReport struct {
 	unstored, unsure, repeated int64
 }
 
+// inputPlace is where some bytes of the input begin.
+type inputPlace struct{ line, offset int64 }
+
+// count takes the next bytes of the input, whose fate is not yet known.
+func (r *lossReport) count(data []byte) inputPlace {
+	at := inputPlace{r.lines + 1, r.bytes}
+	r.lines, r.bytes = r.lines+int64(bytes.Count(data, []byte("\n"))), r.bytes+int64(len(data))
+	return at
+}
+
 // record takes the next bytes of the input.
 func (r *lossReport) record(data []byte, result client.Shipped) {
-	first, from := r.lines+1, r.bytes
-	r.lines, r.bytes = r.lines+int64(bytes.Count(data, []byte("\n"))), r.bytes+int64(len(data))
+	r.recordAt(r.count(data), data, result)
+}
+
+func (r *lossReport) recordAt(at inputPlace, data []byte, result client.Shipped) {
+	first, from := at.line, at.offset
 	if len(data) == 0 || result.Err == nil && !result.Repeated {
 		return
 	}

@@ -18,9 +18,6 @@ var (
 	errLongLine = fmt.Errorf("it is longer than %s", formatBytes(maxPortionBytes))
 )
 
-// maxShareBytes bounds the lines that are joined for one file. With its headers, that append is within nginx's default limit of 1 MiB.
-const maxShareBytes = 1000 << 10
-
 // splitter appends each line of a stream to the file that its key names.
 type splitter struct {
 	*stream
@@ -30,6 +27,7 @@ type splitter struct {
 	unfinished []byte
 	// skipping is set inside a line that is too long.
 	skipping bool
+	queues   splitQueues
 }
 
 func (s *stream) splitInto(prefix string) (err error) {
@@ -39,20 +37,30 @@ func (s *stream) splitInto(prefix string) (err error) {
 		}
 	}
 	split := &splitter{stream: s, prefix: prefix}
+	split.queues.byFile, split.queues.changed.L = map[client.File]*fileQueue{}, &s.mu
 	return s.run(split.take, split.finish)
 }
 
 // finish stores a last line without a newline only if the input ended there, and not by a signal.
 // Otherwise it is half a line, and the next append would be joined to it.
 func (s *splitter) finish() {
-	if len(s.unfinished) == 0 || s.input.endedByItself() {
+	whole := len(s.unfinished) == 0 || s.input.endedByItself()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.skipping = false; whole {
 		s.send(s.unfinished)
-	} else {
+	}
+	for s.queues.calls > 0 {
+		s.queues.changed.Wait()
+	}
+	if s.report(); !whole {
 		s.losses.record(s.unfinished, failed(errHalfLine))
 	}
 }
 
 func (s *splitter) take(portion []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	// The texts are stored as they are, and pieces of UTF-16 that were cut at single bytes would be no text at all.
 	if s.losses.bytes == 0 && len(s.unfinished) == 0 && input.IsUTF16(portion) {
 		s.stop(errUTF16)
@@ -97,56 +105,6 @@ func (s *splitter) skip(piece []byte) {
 
 func failed(err error) client.Shipped {
 	return client.Shipped{AppendResult: client.AppendResult{Err: err}}
-}
-
-// send appends to each file that the lines name, and reports on the lines in their order.
-func (s *splitter) send(lines []byte) {
-	var appends []client.Append
-	places, taken := map[client.File]int{}, 0
-	for line := range bytes.Lines(lines) {
-		file, text, err := s.parse(line)
-		if place, seen := places[file]; seen && len(appends[place].Data)+len(text) > maxShareBytes {
-			break
-		}
-		if taken += len(line); err != nil {
-			continue
-		}
-		if _, seen := places[file]; !seen {
-			places[file], appends = len(appends), append(appends, client.Append{File: file})
-		}
-		appends[places[file]].Data = append(appends[places[file]].Data, text...)
-	}
-	results := s.ship(appends)
-	for i, result := range results {
-		if name := appends[i].File.String(); result.Err == nil {
-			s.show(namedAppend{name, result.Appended})
-		} else if s.concernsAll(result.Err) {
-			s.stop(result.Err)
-		}
-	}
-	s.report(lines[:taken], func(file client.File) client.Shipped { return results[places[file]] })
-	if taken < len(lines) {
-		s.send(lines[taken:])
-	}
-}
-
-// report records the lines in runs that met the same fate.
-func (s *splitter) report(lines []byte, resultOf func(client.File) client.Shipped) {
-	var run client.Shipped
-	from, to := 0, 0
-	for line := range bytes.Lines(lines) {
-		file, _, err := s.parse(line)
-		result := failed(err)
-		if err == nil {
-			result = resultOf(file)
-		}
-		if !sameFate(result, run) {
-			s.losses.record(lines[from:to], run)
-			from, run = to, result
-		}
-		to += len(line)
-	}
-	s.losses.record(lines[from:], run)
 }
 
 func sameFate(a, b client.Shipped) bool {

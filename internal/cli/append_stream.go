@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -43,8 +44,14 @@ type stream struct {
 	// size is that of a local file, and not positive for a pipe.
 	size int64
 
-	input   *stoppableInput
-	shipper *client.Shipper
+	input *stoppableInput
+
+	// mu guards the rest, and losses, while a splitter has calls under way.
+	mu sync.Mutex
+	// idle has the shippers that no call uses.
+	idle []*client.Shipper
+	// announced counts the calls for which it has said that it waits.
+	announced int
 	// stopped is why nothing more is sent. What is still read is reported as not stored.
 	stopped  error
 	printErr error
@@ -62,8 +69,7 @@ func (a *app) appendStream(cmd *cobra.Command, source *os.File, s *stream, work 
 	options := a.clientOptions()
 	options.RetryFor = min(options.RetryFor, longestClientRetry) // The shipper outlasts longer outages by itself.
 	return a.withClientOf(options, func(c *client.Client) error {
-		s.client, s.shipper = c, c.Shipper()
-		s.shipper.Hurried = func() bool { return s.input.finishingFor() >= max(a.retryFor, 0) }
+		s.client = c
 		return work()
 	})
 }
@@ -106,39 +112,78 @@ func (s *stream) handleSignals(ctx context.Context, giveUp func()) {
 	}()
 }
 
-// ship makes appends, each to another file, and says on stderr when it has to wait.
-func (s *stream) ship(appends []client.Append) []client.Shipped {
-	ctx := s.cmd.Context()
-	if s.stopped != nil {
-		results := make([]client.Shipped, len(appends))
-		for i := range results {
-			results[i].Err = errNotSent
-		}
-		return results
+// shipOne makes an append, unless the stream has stopped.
+func (s *stream) shipOne(one client.Append) client.Shipped {
+	result := failed(errNotSent)
+	if s.stopped == nil {
+		s.ship([]client.Append{one}, func() {}, func(finished map[int]client.Shipped) { result = finished[0] })
 	}
+	return result
+}
+
+// ship makes appends, each to another file. It calls heldUp at each failure that it waits out, and says so on stderr if that lasts.
+func (s *stream) ship(appends []client.Append, heldUp func(), report func(finished map[int]client.Shipped)) {
+	ctx, shipper, began := s.cmd.Context(), s.takeShipper(), time.Now()
 	announced, gaveUp := false, false
-	s.shipper.Waiting = func(cause error, failingFor time.Duration) bool {
-		if gaveUp = !s.waitsOn(failingFor); !gaveUp && !announced && failingFor > announceAfter {
-			announced = true
-			s.cmd.PrintErrln(waitingMessage, cause)
+	shipper.Waiting = func(cause error, failingFor time.Duration) bool {
+		if gaveUp = !s.waitsOn(failingFor); gaveUp {
+			return false
 		}
-		return !gaveUp
+		if heldUp(); !announced && time.Since(began) > announceAfter {
+			announced = true
+			s.announce(cause)
+		}
+		return true
 	}
 	for i := range appends {
 		appends[i].Options = []client.WriteOption{client.WithExpiry(s.expiry)}
 	}
-	results := s.shipper.AppendAll(ctx, appends)
-	for i, sent := range appends {
-		if err := keepIfAsked(ctx, s.expiry, sent.File, &results[i].Info); err != nil {
-			s.unkept[results[i].FileID] = err
-		} else {
-			delete(s.unkept, results[i].FileID)
+	shipper.AppendEach(ctx, appends, func(finished map[int]client.Shipped) {
+		for i, result := range finished {
+			s.noteKept(result.FileID, keepIfAsked(ctx, s.expiry, appends[i].File, &result.Info))
+			finished[i] = result
 		}
+		report(finished)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.idle = append(s.idle, shipper); !announced {
+		return
 	}
-	if announced && !gaveUp && ctx.Err() == nil {
+	if s.announced--; s.announced == 0 && !gaveUp && ctx.Err() == nil {
 		s.cmd.PrintErrln("quarry: the cluster answers again")
 	}
-	return results
+}
+
+func (s *stream) takeShipper() *client.Shipper {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := len(s.idle) - 1; last >= 0 {
+		shipper := s.idle[last]
+		s.idle = s.idle[:last]
+		return shipper
+	}
+	shipper := s.client.Shipper()
+	shipper.Hurried = func() bool { return s.input.finishingFor() >= max(s.app.retryFor, 0) }
+	return shipper
+}
+
+func (s *stream) announce(cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.announced++; s.announced == 1 {
+		s.cmd.PrintErrln(waitingMessage, cause)
+	}
+}
+
+func (s *stream) noteKept(id string, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.unkept[id] = err
+	} else {
+		delete(s.unkept, id)
+	}
 }
 
 // waitsForever holds for a pipe, which loses data by giving up where a local file does not.

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,7 +19,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -155,21 +155,54 @@ func TestAFastStreamGetsThroughAProxyThatLimitsBodies(t *testing.T) {
 }
 
 func TestAStoppedShardHoldsUpOnlyItsOwnLinesOfASplitPipe(t *testing.T) {
-	knownbug.Open(t, "stopped-shard-holds-up-a-split-pipe")
-	cluster, direct := behindProxy(t, func(w http.ResponseWriter, r *http.Request) bool {
-		stopped := strings.HasSuffix(r.URL.Path, "/stopped")
-		if stopped {
-			w.WriteHeader(http.StatusServiceUnavailable)
+	t.Parallel()
+	for _, returns := range []bool{true, false} {
+		var back atomic.Bool
+		cluster, direct := behindProxy(t, func(w http.ResponseWriter, r *http.Request) bool {
+			stopped := strings.HasSuffix(r.URL.Path, "/stopped") && !back.Load()
+			if stopped {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			return !stopped
+		})
+		folder, unstored := rand.Text()+"/", filepath.Join(t.TempDir(), "unstored")
+		p := start(t, cluster, "append", "default/"+folder, "--split", "--unstored", unstored)
+		p.write("stopped\tone\nsound\tone\n")
+		p.await("waiting for the cluster")
+		p.write("stopped\ttwo\nsound\ttwo\n")
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
+			if info, err := direct.File("default", folder+"sound").Stat(t.Context()); info.Size != int64(len("one\ntwo\n")) {
+				return errors.Join(fmt.Errorf("the sound file has %d bytes", info.Size), err)
+			}
+			return nil
+		})
+		if back.Store(returns); returns {
+			check(t, p.stdin.Close())
+			p.exits(0, "answers again")
+			shared.Get(t).File(t, folder+"stopped").WantContent([]byte("one\ntwo\n"))
+			continue
 		}
-		return !stopped
+		check(t, p.Process.Signal(syscall.SIGTERM))
+		p.exits(9, "not stored: line 1 (12 bytes from offset 0)", "not stored: line 3 (12 bytes from offset 22)")
+		wantFile(t, unstored, "stopped\tone\nstopped\ttwo\n")
+	}
+}
+
+func TestAppendRepeatsATransferThatFailsOnlyAfterItsLimitOnOutages(t *testing.T) {
+	t.Parallel()
+	const limit = 5 * time.Second
+	var attempts atomic.Int64
+	cluster, _ := behindProxy(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPost && attempts.Add(1) == 1 {
+			time.Sleep(limit)
+			panic(http.ErrAbortHandler)
+		}
+		return true
 	})
-	folder := rand.Text() + "/"
-	p := start(t, cluster, "append", "default/"+folder, "--split")
-	p.write("stopped\tone\n")
-	p.await("waiting for the cluster")
-	p.write("sound\ttwo\n")
-	testcluster.Eventually(t, 10*time.Second, func() error {
-		_, err := direct.File("default", folder+"sound").Stat(t.Context())
-		return err
-	})
+	p := start(t, cluster, "append", "default/"+rand.Text(), "--retry-for", limit.String())
+	p.write("line\n")
+	check(t, p.stdin.Close())
+	if err := p.Wait(); attempts.Load() == 1 {
+		t.Errorf("it has made one attempt: %v\n%s", err, p.output())
+	}
 }
