@@ -66,6 +66,24 @@ func TestLiveShowsALongLogsEndAndNoCompressedCopy(t *testing.T) {
 	v.await("[...document.querySelectorAll('#lines p')].slice(-3).map((p) => p.textContent)", "^x,last,next$")
 }
 
+func TestLiveTakesALogsLastLinesFromItsCompressedCopy(t *testing.T) {
+	t.Parallel()
+	v := newLogPage(t, "shrunk")
+	v.post("a.log?append", "one\n")
+	v.open("live=yes")
+	v.awaitLines("one")
+
+	release := v.hold("list")
+	v.awaitText("#log-note", "Waiting for the gateway")
+	v.post("a.log?append", "two\n")
+	v.post("a.log.2.gz?append", string(gzipped(t, "one\ntwo\n")))
+	v.post("a.log?rename=default/shrunk-away", "")
+	v.post("a.log.1.gz?append", string(gzipped(t, "three\n")))
+	v.post("a.log?append", "four\n")
+	release()
+	v.awaitLines("one", "two", "three", "four")
+}
+
 func TestLiveTellsOfAPauseAndDoesNotProlongIt(t *testing.T) {
 	t.Parallel()
 	v := newLogPage(t, "paused")

@@ -5,7 +5,10 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"fernhill.example/quarry/test/knownbug"
 )
@@ -33,4 +36,13 @@ func TestAnOverwrittenFileShowsAnMD5(t *testing.T) {
 	b.native("PUT", "a", []byte("old")).Want(t, http.StatusOK)
 	b.native("PATCH", "a?offset=0", []byte("new")).Want(t, http.StatusOK)
 	equal(t, "what s3cmd reads", must(b.head("a"))(t).Metadata["s3cmd-attrs"], fmt.Sprintf("md5:%x", md5.Sum([]byte("new"))))
+}
+
+func TestTheShownMD5DoesNotStickToOtherBytes(t *testing.T) {
+	b := newBucket(t)
+	b.native("PUT", "a", []byte("old")).Want(t, http.StatusOK)
+	shown := must(b.head("a"))(t).Metadata
+	shown["owner"] = "me"
+	must(b.PutObject(t.Context(), &s3.PutObjectInput{Bucket: b.name, Key: new("a"), Body: strings.NewReader("new"), Metadata: shown}))(t)
+	equal(t, "the metadata", fmt.Sprint(must(b.head("a"))(t).Metadata), "map[owner:me]")
 }

@@ -72,9 +72,31 @@ func (x *exchange) requestedAttributes() (*entry.Attributes, entry.Tier, error) 
 		return nil, 0, withFields(err, "Size", fieldBytes, "MaxSizeAllowed", entry.MaxFieldBytes)
 	}
 	slices.SortFunc(fields, func(a, b *entry.Field) int { return cmp.Compare(a.Name, b.Name) })
+	fields = withoutShownMD5(fields)
 	tags, tagsErr := x.requestedTags()
 	tier, err := tierOf(cmp.Or(x.header("X-Amz-Storage-Class"), storageClasses[entry.Tier_TIER_HOT]))
 	return &entry.Attributes{Fields: fields, ObjectTags: tags}, tier, cmp.Or(err, tagsErr)
+}
+
+const rcloneMD5Field = userPrefix + "md5chksum"
+
+// md5Fields is how a file's MD5 is shown as metadata.
+func md5Fields(sum []byte) []*entry.Field {
+	return []*entry.Field{
+		{Name: rcloneMD5Field, Value: base64.StdEncoding.EncodeToString(sum)},
+		{Name: userPrefix + "s3cmd-attrs", Value: fmt.Sprintf("md5:%x", sum)},
+	}
+}
+
+// withoutShownMD5 drops the md5Fields that a client has merely sent back, perhaps with other bytes. No tool makes that pair.
+func withoutShownMD5(fields []*entry.Field) []*entry.Field {
+	sum, _ := base64.StdEncoding.DecodeString((&entry.Attributes{Fields: fields}).Field(rcloneMD5Field)) // Then nothing matches.
+	shown := md5Fields(sum)
+	rest := slices.DeleteFunc(slices.Clone(fields), func(field *entry.Field) bool { return slices.ContainsFunc(shown, field.EqualVT) })
+	if len(rest)+len(shown) == len(fields) {
+		return rest
+	}
+	return fields
 }
 
 // showVersion sets the headers that every answer about an object has.
@@ -91,8 +113,9 @@ func (x *exchange) showAttributes(info *catalog.Info) {
 	header.Set("Content-Type", defaultContentType)
 	// If a listing's ETag is no MD5, s3cmd and rclone ask for these. Without them they take equal sizes for equal contents.
 	if sum := info.Attributes.GetMd5(); len(sum) > 0 && x.r.Method == http.MethodHead {
-		header[userPrefix+"s3cmd-attrs"] = []string{fmt.Sprintf("md5:%x", sum)}
-		header[userPrefix+"md5chksum"] = []string{base64.StdEncoding.EncodeToString(sum)}
+		for _, field := range md5Fields(sum) {
+			header[field.Name] = []string{field.Value}
+		}
 	}
 	for _, field := range info.Attributes.GetFields() {
 		if strings.HasPrefix(field.Name, userPrefix) {

@@ -31,6 +31,8 @@ export class Tail {
   // Every name that a listing has had. And the files that the chosen key has led to, by their ids.
   #names = new Set();
   #chosen = new Map();
+  // The marks of the last listing, oldest first.
+  #listed = new Set();
 
   constructor(subject, warn) {
     [this.#subject, this.#since, this.#warn] = [subject, subject.since, warn];
@@ -41,9 +43,12 @@ export class Tail {
     const files = (await (this.#subject.key ? this.#listChosen(signal) : listAll(this.#subject, signal)))
       .sort((a, b) => Date.parse(a.modified) - Date.parse(b.modified));
     this.#since ||= new Date(files.length > 0 ? Date.parse(files.at(-1).modified) - leadIn : 0).toISOString();
+    for (const file of files) this.#markOf(file).key = file.key;
+    this.#goOnInCopies(files);
     for (const file of files) {
       const mark = this.#markOf(file);
-      if (!mark.isCopy && mark.size !== file.size && Date.parse(file.modified) >= Date.parse(mark.since)) {
+      if (Date.parse(file.modified) < Date.parse(mark.since)) mark.size = file.size;
+      if (!mark.isCopy && mark.size !== file.size) {
         if (!(await this.#catchUp(file, mark, signal))) break; // Its lines come before those of its successor.
       }
     }
@@ -72,11 +77,24 @@ export class Tail {
     return stem !== undefined && (this.#names.has(stem) || this.#names.has(stem + number));
   }
 
+  // A log that has vanished may have had more lines, so its oldest compressed copy takes over where it was left.
+  // Newer copies may be of logs that no listing has had, and are shown whole.
+  #goOnInCopies(files) {
+    const listed = new Set(files.map((file) => this.#markOf(file)));
+    const copies = new Set([...listed].filter(({ isCopy }) => isCopy));
+    for (const original of [...this.#listed].filter((mark) => !listed.has(mark) && !compressed.test(mark.key))) {
+      const heirs = [...copies].filter(({ key }) => original.key.startsWith(compressed.exec(key)[1]));
+      for (const heir of heirs) heir.isCopy = false;
+      if (copies.delete(heirs[0])) Object.assign(heirs[0], { offset: original.offset, element: original.element, shownBytes: original.size });
+    }
+    this.#listed = listed;
+  }
+
   #markOf({ file_id: id, rewrite_version: rewrite, key }) {
     const known = this.#marks.get(id);
     if (known && known.rewrite === rewrite) return known;
     if (known) this.#warn(`${key} was rewritten, so lines may repeat.`);
-    return this.#marks.set(id, { rewrite, size: 0, since: known?.since ?? this.#since, offset: -1, isCopy: this.#isCopy(key) }).get(id);
+    return this.#marks.set(id, { rewrite, size: 0, shownBytes: 0, since: known?.since ?? this.#since, offset: -1, isCopy: this.#isCopy(key) }).get(id);
   }
 
   // catchUp returns false if the file was renamed meanwhile, since a search goes by name.
@@ -96,7 +114,7 @@ export class Tail {
   }
 
   #show(lines, mark) {
-    const fresh = lines.filter(({ offset }) => offset > mark.offset).slice(-keptLines);
+    const fresh = lines.filter(({ offset }) => offset > mark.offset && offset >= mark.shownBytes).slice(-keptLines);
     const finished = lines.find(({ offset }) => offset === mark.offset); // It may have lacked its end.
     whileFollowing(() => {
       if (finished) amendLine(mark.element, finished);
