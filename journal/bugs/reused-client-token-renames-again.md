@@ -14,8 +14,20 @@ frees its token with another commit (`Service.RenameTo`). An S3 append has the k
 
 A tester of that fix reused a token that had once been refused, after the refusal was forgotten and within ten minutes of its success. A success after a refusal is now noted too (`TestATokenThatWasOnceRefusedStaysWithItsSource`), and so is [every other](token-after-a-503-forgets-its-source.md).
 
-**Cost.** One more commit for each batch with an id, and four for each rename, with more after refusals. In the seconds before a gateway takes a shard for stopped, a batch whose id falls to it gets 503, and its retry passes.
+## Stopped shards and duplicates
 
-**What remains.** In the first version, a stopped shard refused whole batches of other shards' files, which is worse than this bug. Now another shard stands in (`TestAStoppedShardHoldsUpNoBatch`).
-So an id is not recognized if its shard has stopped or returned between its two uses: `TestAnIDIsRecognizedAfterItsShardHasStopped` is marked. Only telling most shards of each batch would close that.
-By reading, an attempt at a rename that is still under way when its twin is refused can also take effect beside a later rename of another source under that token. Either way the client gets what it asked for.
+That fix left two ways open. At first one shard bound a batch, and its outage refused whole batches of other shards' files. Then another shard stood in,
+so an id was not recognized if its shard had stopped or returned between two uses. And a refused rename freed its token although a duplicate was still under way, which could take effect beside a rename of another source.
+
+**Fix.** A batch tells up to 16 shards at once, and goes on when most of them have heard of no other keys under its id (`Service.BindBatch`). The root group breaks a tie.
+Any two majorities share a voter. Going on with fewer cannot be right, as two uses that reach no common group cannot learn of each other.
+
+Each attempt at a rename now takes a round of its own, and can end only that one. It reads all rounds in the log entry in which it takes its own. `BindKey` is gone.
+Checking the token while the rename holds its lock was rejected on paper: a duplicate that has locked before the refusal still commits.
+
+**Tests.** `TestAnIDIsRecognizedAfterItsShardHasStopped`, `TestAnIDIsRecognizedAfterItsShardHasReturned`, `TestABatchDoesNotWaitForAShardThatHasJustStopped`, `TestNoIDIsBoundByAFewShards`,
+`TestARefusalFreesNoTokenWhileADuplicateIsUnderWay`, `TestATokenIsFreeOnceAllItsAttemptsAreRefused`.
+
+**Cost.** A batch with an id makes up to 16 more commits side by side, and gets 503 while most of those shards are down. It no longer waits for a single shard that has just stopped.
+Of three different batches that race under one id, all may be refused. A rename with a token makes three more commits. After an attempt of unknown outcome, no refusal frees the token.
+During an upgrade, a gateway of the last release keeps its own weaker record of ids.

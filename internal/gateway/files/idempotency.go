@@ -99,9 +99,7 @@ func (s *Service) FirstChoice(ctx context.Context, name, question, idempotencyKe
 	if idempotencyKey == "" {
 		return choice, nil
 	}
-	remember := &catalog.Remember{Key: s.choiceKey(ctx, name, question, idempotencyKey), Note: choice}
-	result, err := s.doAtName(ctx, name, &catalog.Command{Kind: &catalog.Command_Remember{Remember: remember}})
-	return result.GetInfo().GetTag(), err
+	return s.firstNote(ctx, entry.ShardOfName(name, s.meta.Shards()), s.choiceKey(ctx, name, question, idempotencyKey), choice)
 }
 
 // choiceKey is the key of no write, because no append has a destination.
@@ -110,43 +108,41 @@ func (s *Service) choiceKey(ctx context.Context, name, question, idempotencyKey 
 	return key[:]
 }
 
-// doAtName commits a command in a name's shard.
-func (s *Service) doAtName(ctx context.Context, name string, command *catalog.Command) (*catalog.Result, error) {
-	shard := entry.ShardOfName(name, s.meta.Shards())
-	permit, err := s.committer.changes[shard].Acquire(ctx, flowKeyOf(ctx), 1+lengthWeight(command.SizeVT()))
+// doInShard commits commands about receipts in one log entry.
+func (s *Service) doInShard(ctx context.Context, shard uint32, commands ...*catalog.Command) ([]*catalog.Result, error) {
+	permit, err := s.committer.changes[shard].Acquire(ctx, flowKeyOf(ctx), 1+lengthWeight((&catalog.Batch{Commands: commands}).SizeVT()))
 	if err != nil {
 		return nil, err
 	}
 	defer permit.Release()
-	result, err := s.meta.Do(ctx, shard, command)
-	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
-		err = refusal(result)
+	results, err := s.meta.DoAll(ctx, shard, commands)
+	for _, result := range results {
+		if result.Outcome != catalog.Outcome_OUTCOME_DONE {
+			return nil, refusal(result)
+		}
 	}
-	return result, err
+	return results, err
 }
 
-// BindKey ties an idempotency key to the names that a request gives outside its URL, and fails with ErrKeyReused
-// if it came with others before. A receipt cannot tell that, because each lies in the shard of its own name.
-func (s *Service) BindKey(ctx context.Context, name, question, idempotencyKey string, names ...string) error {
+// firstNote returns the note that a shard has under a key, which is this one if it had none.
+func (s *Service) firstNote(ctx context.Context, shard uint32, key []byte, note string) (string, error) {
+	results, err := s.doInShard(ctx, shard, rememberNote(key, note))
+	if err != nil {
+		return "", err
+	}
+	return results[0].Info.GetTag(), nil
+}
+
+func rememberNote(key []byte, note string) *catalog.Command {
+	return &catalog.Command{Kind: &catalog.Command_Remember{Remember: &catalog.Remember{Key: key, Note: note}}}
+}
+
+// digestOfNames stands for the names that a request gives outside its URL. No receipt of a
+// write can tell that its key came with other names before, because each lies in the shard of its own name.
+func digestOfNames(names ...string) string {
 	sum := sha256.New()
 	for _, named := range names {
 		_, _ = fmt.Fprintf(sum, "%d %s", len(named), named) // A hash takes all.
 	}
-	digest := hex.EncodeToString(sum.Sum(nil)[:catalog.KeyBytes])
-	first, err := s.FirstChoice(ctx, name, question, idempotencyKey, digest)
-	if err == nil && first != digest {
-		return ErrKeyReused
-	}
-	return err
-}
-
-// BindBatch is BindKey for a request that has no name of its own. Its key picks a shard, and the next
-// one stands in for a shard that is down, which must hold up only its own files.
-func (s *Service) BindBatch(ctx context.Context, bucket, idempotencyKey string, names ...string) error {
-	const mostPicks = 64
-	name := bucket + "/" + idempotencyKey
-	for pick := 0; pick < mostPicks && s.meta.IsDown(entry.ShardOfName(name, s.meta.Shards())); pick++ {
-		name += "'"
-	}
-	return s.BindKey(ctx, name, "the keys of a batch", idempotencyKey, names...)
+	return hex.EncodeToString(sum.Sum(nil)[:catalog.KeyBytes])
 }

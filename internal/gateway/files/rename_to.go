@@ -5,19 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
-// mostRounds bounds how often refusals free an idempotency key. After that it stays with its last source.
+// mostRounds bounds the attempts whose refusal frees an idempotency key. Later ones share a round that never ends.
 const mostRounds = 16
 
-// renamedSource is noted after a success. A binding dates from the first try, so it may be forgotten long before the receipt.
+// renamedSource is noted after a success. A shared round dates from its first attempt, so it may be forgotten long before the receipt.
 const renamedSource = "the source that was renamed"
 
 // RenameTo carries out a rename whose URL has only the destination, so its idempotency key must be bound to its source.
-// A refusal does not use the key up. A binding cannot be undone, so the refusal ends its round, and the next has a new one.
+// Each attempt takes a round of its own in the destination's shard, and ends it if it has certainly changed nothing.
+// Another source can have the key only once all rounds have ended.
 func (s *Service) RenameTo(ctx context.Context, r *Request) (*catalog.Info, error) {
 	if r.IdempotencyKey == "" {
 		return s.Change(ctx, r)
@@ -25,21 +28,14 @@ func (s *Service) RenameTo(ctx context.Context, r *Request) (*catalog.Info, erro
 	if err := s.check(ctx, r); err != nil {
 		return nil, err
 	}
-	if done, err := s.recallChoice(ctx, r, renamedSource); err != nil {
-		return nil, err
-	} else if done != nil && done.Info.GetTag() != r.Name {
-		return nil, ErrKeyReused
+	var info *catalog.Info
+	taker := fmt.Sprint(digestOfNames(r.Name), " ", s.rt.Random())
+	own, err := s.takeRound(ctx, r, taker)
+	if err == nil {
+		info, err = s.change(ctx, r)
 	}
-	round, err := s.openRound(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.BindKey(ctx, r.Destination, fmt.Sprint("the source in round ", round), r.IdempotencyKey, r.Name); err != nil {
-		return nil, err
-	}
-	info, err := s.change(ctx, r)
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConditionFailed) || errors.Is(err, keyring.ErrForbidden) {
-		_, notEnded := s.FirstChoice(ctx, r.Destination, endOfRound(round), r.IdempotencyKey, "")
+	if err != nil && !errors.Is(err, ErrUncertain) && own < mostRounds {
+		_, notEnded := s.FirstChoice(context.WithoutCancel(ctx), r.Destination, endOfRound(own), r.IdempotencyKey, taker)
 		return nil, cmp.Or(notEnded, err)
 	}
 	if err != nil {
@@ -51,21 +47,55 @@ func (s *Service) RenameTo(ctx context.Context, r *Request) (*catalog.Info, erro
 	return info, nil
 }
 
-func endOfRound(round int) string { return fmt.Sprint("the end of round ", round) }
+func takerOfRound(number int) string { return fmt.Sprint("the taker of round ", number) }
+func endOfRound(number int) string   { return fmt.Sprint("the refusal in round ", number) }
 
-// openRound returns the first round that no refusal has ended.
-func (s *Service) openRound(ctx context.Context, r *Request) (int, error) {
-	for round := range mostRounds {
-		if ended, err := s.recallChoice(ctx, r, endOfRound(round)); err != nil || ended == nil {
-			return round, err
-		}
+// renameRound is what a shard remembers of one attempt. The taker is the digest of its source, and a random number.
+// The round has ended if that same attempt was refused.
+type renameRound struct{ taker, refused string }
+
+// takeRound returns an attempt's round, which is mostRounds if it has none of its own. It may have one despite an error.
+func (s *Service) takeRound(ctx context.Context, r *Request, taker string) (own int, err error) {
+	source := digestOfNames(r.Name)
+	isRival := func(o renameRound) bool {
+		return o.taker != "" && o.taker != o.refused && !strings.HasPrefix(o.taker, source)
 	}
-	return mostRounds, nil
+	for claim := []*catalog.Command(nil); ; {
+		rounds, renamed, err := s.recallRounds(ctx, r, claim)
+		if err != nil {
+			return mostRounds, err
+		}
+		if own = slices.IndexFunc(rounds, func(o renameRound) bool { return o.taker == taker }); own < 0 {
+			own = mostRounds
+		}
+		if renamed != "" && renamed != r.Name || renamed == "" && slices.ContainsFunc(rounds, isRival) {
+			return own, ErrKeyReused
+		}
+		free := slices.Index(rounds, renameRound{})
+		if own < mostRounds || free < 0 {
+			return own, nil
+		}
+		claim = []*catalog.Command{rememberNote(s.choiceKey(ctx, r.Destination, takerOfRound(free), r.IdempotencyKey), taker)}
+	}
 }
 
-// recallChoice returns the receipt of a FirstChoice for a rename, or nil.
-func (s *Service) recallChoice(ctx context.Context, r *Request, question string) (*catalog.Receipt, error) {
-	recall := &catalog.Recall{Key: s.choiceKey(ctx, r.Destination, question, r.IdempotencyKey), Name: r.Destination}
-	result, err := s.doAtName(ctx, r.Destination, &catalog.Command{Kind: &catalog.Command_Recall{Recall: recall}})
-	return result.GetReceipt(), err
+// recallRounds returns all rounds and the renamed source, as they are just after some commands.
+func (s *Service) recallRounds(ctx context.Context, r *Request, commands []*catalog.Command) (rounds []renameRound, renamed string, err error) {
+	questions := []string{renamedSource}
+	for number := range mostRounds + 1 {
+		questions = append(questions, takerOfRound(number), endOfRound(number))
+	}
+	for _, question := range questions {
+		recall := &catalog.Recall{Key: s.choiceKey(ctx, r.Destination, question, r.IdempotencyKey)}
+		commands = append(commands, &catalog.Command{Kind: &catalog.Command_Recall{Recall: recall}})
+	}
+	results, err := s.doInShard(ctx, entry.ShardOfName(r.Destination, s.meta.Shards()), commands...)
+	if err != nil {
+		return nil, "", err
+	}
+	answers := results[len(results)-len(questions):]
+	for pair := range slices.Chunk(answers[1:], 2) {
+		rounds = append(rounds, renameRound{taker: pair[0].Receipt.GetInfo().GetTag(), refused: pair[1].Receipt.GetInfo().GetTag()})
+	}
+	return rounds, answers[0].Receipt.GetInfo().GetTag(), nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -79,5 +80,40 @@ func TestARenameWhoseSuccessCannotBeNotedIsUncertain(t *testing.T) {
 		c.Check(errors.Is(err, files.ErrUncertain), "the rename got %v", err)
 		c.Carry = nil
 		c.Must(rename())
+	})
+}
+
+func renameWithToken(c *rig.Cluster, source string) error {
+	_, err := c.Files.RenameTo(context.Background(), &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: source, Destination: "default/d", IdempotencyKey: "token"})
+	return err
+}
+
+func TestARefusalFreesNoTokenWhileADuplicateIsUnderWay(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+		putText(c, "default/b", "b")
+		c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
+			if rig.Proposes(message, func(command *catalog.Command) bool { return command.GetChange() != nil }) {
+				c.Carry = nil
+				c.Check(errors.Is(renameWithToken(c, "default/a"), files.ErrNotFound), "the duplicate was not refused")
+				err := renameWithToken(c, "default/b")
+				c.Check(errors.Is(err, files.ErrKeyReused), "renaming another source got %v", err)
+				putText(c, "default/a", "a")
+			}
+			return nil
+		}
+		c.Must(renameWithToken(c, "default/a"))
+	})
+}
+
+func TestATokenIsFreeOnceAllItsAttemptsAreRefused(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+		putText(c, "default/b", "b")
+		task.Each(c.Runtime, 16, 4, func(int) {
+			err := renameWithToken(c, "default/a")
+			c.Check(errors.Is(err, files.ErrNotFound), "renaming a missing file got %v", err)
+		})
+		for range 3 {
+			c.Must(renameWithToken(c, "default/b"))
+		}
 	})
 }
