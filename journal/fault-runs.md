@@ -1408,3 +1408,11 @@ They shared four cores, so their rates were low. No run lost an acknowledged byt
 
 Each doubled request had one doubled line. That fits bodies of one record, which [are stored again on purpose](bugs/equal-events-taken-for-retries.md), and the check still demands the old promise.
 The record has no sizes of bodies, so that is not proven. The extended checks were not shown planted bugs.
+
+## The fault tests on af84c429, at a load of 450
+
+Three **FAILED** while other work saturated the cores and the disk. None broke a promise.
+
+- `TestPromisesHoldUnderFaults` and `TestPromisesHoldThroughAnUpgrade` never exercised "conditions". That check judged only files with no write in doubt, and none with a condition was left.
+  It now also judges each write that directly follows a known version. Both histories pass the stricter check, and exercise it.
+- In `TestPromisesHoldWhileTheClusterChanges`, `quarry node replicas 5` gave up on a gateway that stalled. Healing took up to 86 s in that run. It was not traced further.

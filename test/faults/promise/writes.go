@@ -57,11 +57,13 @@ func atMostOnce(r *record, v *Verdict) {
 // conditions: a write with a condition succeeds only on a version that meets
 // it. It counts those successes; that each 412 was due is left to linearizable.
 func conditions(r *record, v *Verdict) {
-	for f := range r.knownFiles() {
+	for _, f := range r.files {
 		var before history.Version
-		for _, op := range f.writes {
-			v.count(op.Condition != history.Condition{})
-			v.require(meets(before, op.Condition), "a write went through against its condition", before, op)
+		for i, op := range f.writes {
+			if f.known || i > 0 && version(op) == before.Number+1 { // No write that the history lacks fits in between.
+				v.count(op.Condition != history.Condition{})
+				v.require(meets(before, op.Condition), "a write went through against its condition", before, op)
+			}
 			before = op.Answer.Version
 		}
 	}
