@@ -89,6 +89,9 @@ func (p *prefixFollower) watch(ctx context.Context) error {
 	for first := true; ; first = false {
 		began := time.Now()
 		listed, err := p.list(ctx)
+		if first && err == nil {
+			listed, err = p.withMissed(ctx, listed)
+		}
 		if err != nil {
 			return err
 		}
@@ -109,6 +112,16 @@ func (p *prefixFollower) watch(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// withMissed lists again, as a file that the first listing has missed during a rename would later count as new.
+func (p *prefixFollower) withMissed(ctx context.Context, first map[string]listedFile) (map[string]listedFile, error) {
+	all, err := p.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(all, first)
+	return all, nil
 }
 
 func (p *prefixFollower) list(ctx context.Context) (map[string]listedFile, error) {

@@ -137,7 +137,7 @@ func (f *followedFile) open(ctx context.Context, out lineSender) (*Follower, err
 	} else if !follower.Info().Extends(version) {
 		return nil, errors.Join(ErrNotFound, follower.Close())
 	}
-	f.cutOff = false
+	f.cutOff, f.leftOut = false, false
 	return follower, nil
 }
 

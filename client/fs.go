@@ -60,7 +60,7 @@ func (b bucketFS) find(operation, name string, try func(File) error) (fs.FileMod
 	err := try(b.client.File(b.bucket, name))
 	if err == nil {
 		return 0, nil
-	} else if !errors.Is(err, ErrNotFound) {
+	} else if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrForbidden) { // An access key may reach just the directory.
 		return fail(err)
 	}
 	// A page can come back empty, yet not be the last, if its files have just expired.

@@ -89,7 +89,7 @@ func (g *grep) run(cmd *cobra.Command, args []string) (err error) {
 			return err
 		}
 		switch err := cmp.Or(g.endFile(), out.flush()); {
-		case out.troubles > 0:
+		case out.troubles > 0 && (!g.quiet || g.inFile == 0): // With -q, one match is the whole answer.
 			return fmt.Errorf("%s could not be searched to the end; the last was %w", formatCount(out.troubles, "file"), out.trouble)
 		case g.inFile > 0 || err != nil:
 			return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,28 +15,39 @@ import (
 func (a *app) rmCommand() *cobra.Command {
 	var force bool
 	var tree treeFlags
-	forgive := func(err error) error {
-		if force && errors.Is(err, client.ErrNotFound) {
-			return nil
-		}
-		return err
-	}
 	cmd := &cobra.Command{
 		Use:               "rm NAME...",
 		Short:             "Remove names; a file goes with its last one",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: a.completeName,
 		RunE: func(cmd *cobra.Command, names []string) error {
+			// A name that is missing stops no other. The last such is the command's error.
+			var missing error
+			goOn := func(err, named error) error {
+				if err == nil || force && errors.Is(err, client.ErrNotFound) {
+					return nil
+				} else if missing != nil {
+					warnf(cmd, "%v", missing)
+				}
+				if missing = named; errors.Is(err, client.ErrNotFound) {
+					return nil
+				}
+				return err
+			}
 			if !tree.recursive {
-				return a.withFiles(cmd, names, func(file client.File) error { return forgive(file.Delete(cmd.Context())) })
+				err := a.withFiles(cmd, names, func(file client.File) error {
+					err := file.Delete(cmd.Context())
+					return goOn(err, fmt.Errorf("%s: %w", file, err))
+				})
+				return cmp.Or(err, missing)
 			}
 			for _, name := range names {
 				err := a.withTree(cmd, tree, func(ctx context.Context, c *client.Client) (*mirror.Plan, error) { return planRemoval(ctx, c, name) })
-				if forgive(err) != nil {
+				if goOn(err, err) != nil {
 					return err
 				}
 			}
-			return nil
+			return missing
 		},
 	}
 	cmd.Flags().BoolVarP(&force, "force", "f", false, "ignore names that do not exist")

@@ -46,6 +46,14 @@ func TestScripts(t *testing.T) {
 // A busy machine can bring on an election. During one a sound cluster answers with these.
 const unknownOutcome, needsAttention = 7, 8
 
+// mayBeElection holds for a status that should be sound, and for a write that should be refused. No other command is repeated.
+func mayBeElection(args []string, code int) bool {
+	if args[0] == "0" {
+		return code == needsAttention && args[1] == "status"
+	}
+	return code == unknownOutcome
+}
+
 func exits(ts *testscript.TestScript, _ bool, args []string) {
 	for deadline := time.Now().Add(testcluster.Timeout); ; time.Sleep(100 * time.Millisecond) {
 		code, err := 0, ts.Exec("quarry", args[1:]...)
@@ -57,7 +65,7 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 		if strconv.Itoa(code) == args[0] {
 			return
 		}
-		if code != unknownOutcome && code != needsAttention || time.Now().After(deadline) {
+		if !mayBeElection(args, code) || time.Now().After(deadline) {
 			ts.Fatalf("want exit code %s, got %d", args[0], code)
 		}
 	}

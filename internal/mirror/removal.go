@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -28,6 +29,7 @@ func ListNamed(ctx context.Context, c *client.Client, bucket, name string) iter.
 		}
 		if name != AsFolder(name) {
 			switch page, err := c.ListPage(ctx, bucket, name, "", 1); {
+			case errors.Is(err, client.ErrForbidden): // A key may reach just the folder. If not, the listing below says so.
 			case err != nil:
 				explain(client.Entry{}, err)
 				return

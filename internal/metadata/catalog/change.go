@@ -176,13 +176,13 @@ func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset 
 		markRewritten(e, 0)
 		s.write(e, 0, c, times)
 	case Verb_VERB_OVERWRITE:
-		markRewritten(e, min(c.Offset, e.Size))
+		s.markEdited(e, c)
 		if len(c.Chunks) == 0 && c.Offset > e.Size { // No bytes are written, but the gap before them is.
 			s.layouts.truncate(e, c.Offset)
 		}
 		s.write(e, c.Offset, c, times)
 	case Verb_VERB_TRUNCATE:
-		markRewritten(e, min(c.Offset, e.Size))
+		s.markEdited(e, c)
 		if times != nil {
 			s.layouts.redate(e, c.Offset, times)
 		} else {
@@ -338,4 +338,15 @@ func (s *Shard) setAttributes(e *entry.Entry, c *Change) {
 func markRewritten(e *entry.Entry, from int64) {
 	e.RewriteVersion, e.SizedEtag, e.BeforeAppends = e.Version, false, nil
 	markDirty(e, from)
+}
+
+// markEdited is for an overwrite or a truncation. One that changes no byte keeps the rewrite version, so that followers go on.
+func (s *Shard) markEdited(e *entry.Entry, c *Change) {
+	before := e.RewriteVersion
+	markRewritten(e, min(c.Offset, e.Size))
+	emptyOverwrite := c.Verb == Verb_VERB_OVERWRITE && len(c.Chunks) == 0 && c.Offset <= e.Size
+	idleCut := c.Verb == Verb_VERB_TRUNCATE && c.Offset == e.Size && c.Times == nil
+	if (emptyOverwrite || idleCut) && c.Past == nil && s.summary.Allows(protocol.Safeguards) {
+		e.RewriteVersion = before
+	}
 }

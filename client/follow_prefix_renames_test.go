@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/test/testcluster"
+)
+
+// followBucket returns the next line or error at each call. Each file that is there already gets the line "new" as it is taken up.
+func followBucket(t *testing.T, c *client.Client, bucket string) func() (client.Line, error, bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	t.Cleanup(cancel)
+	next, stop := iter.Pull2(c.FollowPrefix(ctx, bucket, "", func(file client.File, version client.Info) (int64, error) {
+		_, err := file.Append(ctx, []byte("new\n"))
+		return version.Size, err
+	}))
+	t.Cleanup(stop)
+	return next
+}
+
+func wantLine(t *testing.T, next func() (client.Line, error, bool), want string) {
+	t.Helper()
+	if line, err, _ := next(); line.Text != want {
+		t.Fatalf("followed %q and %v, want %q", line.Text, err, want)
+	}
+}
+
+func TestAFileThatTheFirstListingMissesIsNotFollowedFromItsStart(t *testing.T) {
+	var listings atomic.Int64
+	cluster := sharedCluster(t)
+	direct := connect(t, cluster, client.Options{})
+	bucket := freshBucket(t, direct)
+	must(direct.File(bucket, "log").Append(t.Context(), []byte("old\n")))
+	c := connect(t, cluster, client.Options{Transport: faultyNetwork{func(response *http.Response) (err error) {
+		if response.Request.URL.Query().Has("list") && response.StatusCode == http.StatusOK && listings.Add(1) == 1 {
+			err, response.Body = response.Body.Close(), io.NopCloser(strings.NewReader("{}"))
+		}
+		return err
+	}}})
+	wantLine(t, followBucket(t, c, bucket), "new")
+}
+
+func TestAFileThatWasLeftOutUnderAnotherNameIsFollowedLikeAnyOther(t *testing.T) {
+	c := connect(t, sharedCluster(t), client.Options{})
+	bucket := freshBucket(t, c)
+	compressed, plain := c.File(bucket, "log.gz"), c.File(bucket, "log")
+	must(compressed.Append(t.Context(), nil))
+	next := followBucket(t, c, bucket)
+	if _, err, _ := next(); err == nil || !strings.Contains(err.Error(), "compressed") {
+		t.Fatal("it began with", err)
+	}
+	must(compressed.Rename(t.Context(), plain))
+	must(plain.Append(t.Context(), []byte("one\n")))
+	wantLine(t, next, "one")
+	must(plain.Put(t.Context(), strings.NewReader("two\n")))
+	if line, err, _ := next(); !errors.Is(err, client.ErrChanged) {
+		t.Fatalf("after a rewrite it followed %q and %v", line.Text, err)
+	}
+	wantLine(t, next, "two")
+}
+
+func TestAChangeOfNoByteHasNoFileFollowedAgain(t *testing.T) {
+	c := connect(t, sharedCluster(t), client.Options{})
+	bucket := freshBucket(t, c)
+	log := c.File(bucket, "log")
+	must(log.Append(t.Context(), []byte("old\n")))
+	next := followBucket(t, c, bucket)
+	wantLine(t, next, "new")
+	must(log.Truncate(t.Context(), int64(len("old\nnew\n"))))
+	must(log.Overwrite(t.Context(), 1, nil))
+	must(log.Append(t.Context(), []byte("last\n")))
+	wantLine(t, next, "last")
+}

@@ -1,0 +1,16 @@
+# Suspicions about `tail`, `grep`, `append` and the Go client
+
+| suspicion | outcome |
+|---|---|
+| `tail` stays silent at a gateway that reaches no store | [fixed earlier](../bugs/grep-stays-with-a-gateway-that-reaches-no-store.md): a stream that breaks resumes elsewhere. Not tried again |
+| `grep -q` fails despite a match | [fixed](../bugs/quiet-grep-fails-despite-a-match.md) |
+| `tail -F` prints a file again after a change of no byte | [fixed](../bugs/tail-prefix-prints-a-file-again.md) |
+| It does so after a `PATCH` at the end | unchanged: the API counts that as a rewrite, and the warning is printed |
+| It does so after a copy in parts onto itself, without a warning | unchanged, and not tried again: the copy has a new id, and so is a new file |
+| It takes a file that its first listing missed for new | [fixed](../bugs/tail-prefix-prints-a-file-again.md) |
+| It gives up a file that it once left out | [fixed](../bugs/tail-prefix-keeps-a-file-left-out.md) |
+| Lost bytes near a file's end make it leave out all later lines | fixed earlier: `TestAFollowedPrefixBeginsWithAWholeLine` |
+| `Client.FS` refuses a key its own directory | [fixed](../bugs/key-is-refused-its-own-folder.md) |
+| A proxy's 408 stops a pipe | fixed earlier: it is repeated like a 5xx |
+| `quarry append` gives up a slow transfer after a signal | [fixed](../bugs/append-gives-up-a-slow-transfer.md) |
+| The command line's scripts hide faults by repeating two exit codes | narrowed: 8 is repeated only for a status that should be sound, and 7 only for a command that should be refused. [Frozen nodes](../unit-flakes.md) were shown to cause both, and both are then the right answers |

@@ -1,0 +1,15 @@
+# Suspicions about the mount, `du` and `rm`
+
+| suspicion | outcome |
+|---|---|
+| A write in a working folder brings it back after another host has taken it away | [fixed](../bugs/mount-brings-back-a-folder-that-has-gone.md) |
+| A deletion or rename that fails makes the marker of a removed folder again | [the same fix](../bugs/mount-brings-back-a-folder-that-has-gone.md) guards each new marker. That race was not provoked |
+| One stopped shard stops a whole mount | [fixed in part, and open with a test](../bugs/stopped-shard-holds-up-a-mounts-new-names.md) |
+| Very many half-read files use up their key's memory for reads | [fixed](../bugs/half-read-files-block-their-reader.md), by reading |
+| A nearly full cluster refuses a long write and takes the short one behind it | [fixed earlier](../bugs/mount-sends-a-write-from-behind-a-failed-one.md). Not tried on a full cluster |
+| Folders swap their numbers at a remount | [fixed](../bugs/remount-swaps-folders-numbers.md) |
+| A shell's append succeeds in a full bucket | [fixed](../bugs/mount-lets-a-shell-miss-a-refusal.md) |
+| A link too many has the wrong errno | [fixed](../bugs/mount-gives-a-link-too-many-einval.md) |
+| A gzip-encoded file that is rewritten with plain text keeps its encoding | true by reading, and unchanged. The API keeps that header until the next put, and a put by the mount would also drop the file's tags and its own expiry |
+| `du` and `rm -r` refuse a key its own folder | [fixed](../bugs/key-is-refused-its-own-folder.md) |
+| `rm -r` stops at a missing name | [fixed](../bugs/rm-stops-at-a-missing-name.md) |
