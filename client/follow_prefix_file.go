@@ -128,9 +128,6 @@ func (f *followedFile) open(ctx context.Context, out lineSender) (*Follower, err
 		}
 		f.read.Size, f.start = offset, nil
 	}
-	if !f.startChecked && f.read.Size >= utf16MarkBytes && f.beginsAsUTF16(ctx, file, version) {
-		return nil, errUTF16
-	}
 	follower, err := file.Follow(ctx, f.read.Size)
 	if err != nil {
 		return nil, err
@@ -157,19 +154,17 @@ func (f *followedFile) firstOffset(ctx context.Context, out lineSender, file Fil
 	return offset, err
 }
 
-// beginsAsUTF16 is for a file that is read from further on. If its first bytes are out of reach, its new lines are still followed.
-func (f *followedFile) beginsAsUTF16(ctx context.Context, file File, version Info) bool {
-	reader, err := file.OpenRange(ctx, 0, utf16MarkBytes)
-	if err != nil {
+// turnsOutUTF16 takes the next bytes of a file that may be read from further on. Only a zero, which each line in UTF-16 has, makes it
+// look at the file's first bytes, and only once. If those are out of reach, the new lines are still followed.
+func (f *followedFile) turnsOutUTF16(ctx context.Context, data []byte) bool {
+	if f.startChecked || bytes.IndexByte(data, 0) < 0 {
 		return false
 	}
-	defer reader.Close()
-	start, err := io.ReadAll(reader)
-	if err != nil || !reader.Info().Extends(version) {
-		return false
-	}
-	f.startChecked = !isUTF16(start)
-	return isUTF16(start)
+	start := make([]byte, utf16MarkBytes)
+	version := Info{FileID: f.read.ID, RewriteVersion: f.read.RewriteVersion, Size: utf16MarkBytes}
+	_, err := (&Reader{ctx: ctx, file: f.prefix.client.File(f.prefix.bucket, f.listed.Load().Key), info: version}).ReadAt(start, 0)
+	f.startChecked = err != nil || !isUTF16(start)
+	return !f.startChecked
 }
 
 func isUTF16(text []byte) bool {
@@ -194,6 +189,9 @@ type lineSender struct {
 }
 
 func (s lineSender) Write(data []byte) (int, error) {
+	if s.turnsOutUTF16(s.ctx, data) {
+		return 0, errUTF16
+	}
 	for part := range bytes.Lines(data) {
 		s.partial, s.read.Size = append(s.partial, part...), s.read.Size+int64(len(part))
 		if s.read.Size == int64(len(s.partial)) && isUTF16(s.partial) {

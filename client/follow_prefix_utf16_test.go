@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -23,4 +24,16 @@ func TestFollowingAPrefixLeavesOutUTF16(t *testing.T) {
 			break
 		}
 	}
+}
+
+func TestAPlainLogIsFollowedWithoutItsFirstBytes(t *testing.T) {
+	c := connect(t, sharedCluster(t), client.Options{Transport: faultyNetwork{func(response *http.Response) error {
+		if strings.HasPrefix(response.Request.Header.Get("Range"), "bytes=0-") {
+			t.Error("it asks for the first bytes, which may be out of reach")
+		}
+		return nil
+	}}})
+	bucket := freshBucket(t, c)
+	must(c.File(bucket, "log").Append(t.Context(), []byte("old\n")))
+	wantLine(t, followBucket(t, c, bucket), "new")
 }

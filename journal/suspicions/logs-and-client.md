@@ -14,3 +14,4 @@
 | A proxy's 408 stops a pipe | fixed earlier: it is repeated like a 5xx |
 | `quarry append` gives up a slow transfer after a signal | [fixed](../bugs/append-gives-up-a-slow-transfer.md) |
 | The command line's scripts hide faults by repeating two exit codes | narrowed: 8 is repeated only for a status that should be sound, and 7 only for a command that should be refused. [Frozen nodes](../unit-flakes.md) were shown to cause both, and both are then the right answers |
+| `TestAppendsSpreadOverTheGatewaysAndLeaveAFrozenOne` fails on a busy machine | did not show in three runs on three shared cores of a very busy machine. Two were timed, at 28 and 51 s of its 180. [It fails](../unit-flakes.md) only at that deadline, with under a twentieth of a core, which no change of the client can make up for. The test is unchanged |
