@@ -8,6 +8,10 @@ type Description struct {
 	// An import gives the file one name, and heeds only whether it has none but guest names.
 	Names      []string `json:"names,omitempty"`
 	GuestNames []string `json:"guest_names,omitempty"`
+	// RulingNames are the guest names whose buckets' rules count for the file's life, because a rename has taken it there.
+	RulingNames []string `json:"ruling_names,omitempty"`
+	// TrashAs is the last name that the file had in a bucket whose trash still takes it.
+	TrashAs string `json:"trash_as,omitempty"`
 	// Created is the time of the last put, and Modified that of the last change of content.
 	Created  time.Time `json:"created"`
 	Modified time.Time `json:"modified"`
@@ -26,6 +30,8 @@ type Description struct {
 	ETag      string            `json:"etag,omitempty"`
 	Checksums map[string]string `json:"checksums,omitempty"`
 	Parts     []Parts           `json:"parts,omitempty"`
+	// MD5, in hexadecimal, is that of content which was put through the HTTP API.
+	MD5 string `json:"md5,omitempty"`
 }
 
 // Lifetime is what decides when a file expires. Without At and TTL it never does.
@@ -43,6 +49,9 @@ type Lifetime struct {
 	Ingested bool   `json:"ingested,omitzero"`
 	// SlidesAs is a second name whose rule counts: it gave the TTL, and that of RuledAs gave LeastLife.
 	SlidesAs string `json:"slides_as,omitempty"`
+	// CreatedDoubt and ModifiedDoubt say how much later those moments may have been, if the cluster's clocks disagreed. The file is kept that much longer.
+	CreatedDoubt  time.Duration `json:"created_doubt_nanoseconds,omitzero"`
+	ModifiedDoubt time.Duration `json:"modified_doubt_nanoseconds,omitzero"`
 }
 
 // Parts is some consecutive parts of an upload that have one length.

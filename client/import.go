@@ -127,6 +127,11 @@ func (c *Client) ImportLink(ctx context.Context, name, newName string, options .
 	return c.importStep(ctx, c.adminChange(http.MethodPost, "/v1/files/"+name), "import-link="+escape(newName), options)
 }
 
+// ImportRulingLink is [Client.ImportLink] for one of a description's RulingNames.
+func (c *Client) ImportRulingLink(ctx context.Context, name, newName string, options ...WriteOption) error {
+	return c.importStep(ctx, c.adminChange(http.MethodPost, "/v1/files/"+name), "import-link="+escape(newName)+"&ruling", options)
+}
+
 // ImportRename is to [File.Rename] what [Client.ImportLink] is to a link.
 func (c *Client) ImportRename(ctx context.Context, name, newName string, options ...WriteOption) error {
 	return c.importStep(ctx, c.adminChange(http.MethodPost, "/v1/files/"+name), "import-rename="+escape(newName), options)

@@ -141,6 +141,18 @@ func (p *Point) Select(prefix string) *Selection {
 	return s
 }
 
+// AddDecidingBuckets adds those in which the files get no name, but whose rules or trashes count for them. Without its rule, a file would be permanent.
+func (s *Selection) AddDecidingBuckets() {
+	for _, f := range s.files {
+		d := f.Description
+		for _, name := range append([]string{d.Lifetime.RuledAs, d.Lifetime.SlidesAs, d.TrashAs}, d.RulingNames...) {
+			if document := s.point.state.Buckets[entry.BucketOf(name)]; document != nil {
+				s.Buckets[entry.BucketOf(name)] = json.RawMessage(document)
+			}
+		}
+	}
+}
+
 // censusOrder is that in which the files were packed.
 func censusOrder(a, b uint64) int {
 	return cmp.Or(cmp.Compare(entry.ShardOf(a), entry.ShardOf(b)), cmp.Compare(a, b))

@@ -26,6 +26,7 @@ type restoreRun struct {
 	prefix, folder string
 	overwrite      bool
 
+	buckets restore.Buckets
 	counts  map[restore.Result]int64
 	damaged bool
 }
@@ -106,12 +107,17 @@ func (r *restoreRun) restore(ctx context.Context, cmd *cobra.Command, selection 
 			return err
 		}
 		policy := existing.Policy()
-		policy.Refuse = buckets.Refuse
+		r.buckets, policy.Refuse, policy.Exposes = buckets, buckets.Refuse, buckets.Exposes
 		if err := r.restoreFiles(ctx, cmd, selection, restore.IntoClusterBy(c, policy)); err != nil {
 			return err
 		}
-		return buckets.ShortenTrashes(ctx, c, selection.Buckets)
+		return buckets.Finish(ctx, c, func(bucket restore.Outcome) { r.failBucket(cmd, bucket) })
 	})
+}
+
+func (r *restoreRun) failBucket(cmd *cobra.Command, bucket restore.Outcome) {
+	warnf(cmd, "bucket %s: %v", bucket.Name, bucket.Err)
+	r.counts[restore.Failed]++
 }
 
 // restoreBuckets brings back no rule or public prefix that someone may have removed, unless it is told to, and says what it sets.
@@ -119,6 +125,9 @@ func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *
 	cluster, err := c.ClusterID(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if cluster != selection.Cluster { // In their own, such a bucket is missing only if somebody has deleted it.
+		selection.AddDecidingBuckets()
 	}
 	buckets, err := restore.MakeBuckets(ctx, c, selection.Buckets, func(bucket string) restore.Existing {
 		switch whole := r.prefix == "" || r.prefix == bucket+"/"; {
@@ -132,8 +141,7 @@ func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *
 	for _, bucket := range buckets.Sorted() {
 		switch document := selection.Buckets[bucket.Name]; {
 		case bucket.Result == restore.Failed:
-			warnf(cmd, "bucket %s: %v", bucket.Name, bucket.Err)
-			r.counts[restore.Failed]++
+			r.failBucket(cmd, bucket)
 		case bucket.Result == restore.Taken:
 			warnf(cmd, "bucket %s keeps its rules and settings, which differ from the backup's", bucket.Name)
 		case bucket.Result == restore.Restored && (r.overwrite || !restore.IsBare(document)):
@@ -155,6 +163,7 @@ func (r *restoreRun) restoreFiles(ctx context.Context, cmd *cobra.Command, selec
 	defer bar.finish()
 	err := selection.Restore(ctx, target, bar.add, func(o restore.Outcome) {
 		r.counts[o.Result]++
+		r.buckets.Note(o)
 		left := leftOut{Name: o.Name, Result: o.Result}
 		switch o.Result {
 		case restore.Restored, restore.Present:

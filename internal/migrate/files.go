@@ -41,6 +41,9 @@ func (c *copier) copyFiles(ctx context.Context, files []*original) error {
 		attempts = append(attempts, &attempt{original: file})
 	}
 	for try := 1; len(attempts) > 0; try++ {
+		if err := c.buckets.Reconsider(ctx, c.from.client); err != nil { // It may have closed a prefix before it got these versions.
+			return fromSource(err)
+		}
 		if err := c.put(ctx, attempts, try); err != nil {
 			return err
 		}
@@ -92,6 +95,7 @@ func (c *copier) conclude(a *attempt) {
 	}
 	for _, outcome := range a.outcomes {
 		c.report.Outcome(outcome)
+		c.buckets.Note(outcome)
 		c.sourceHasFiles, c.incomplete = true, c.incomplete || !isPlaced(outcome) && outcome.Result != restore.Expired
 	}
 	if !slices.ContainsFunc(a.outcomes, isPlaced) {
@@ -118,6 +122,8 @@ func (o *original) settleNames() {
 			o.Names = append(o.Names, name)
 		}
 	}
+	// The oldest guest's bucket may be charged for the file.
+	slices.SortStableFunc(o.GuestNames, func(a, b string) int { return slices.Index(guests, a) - slices.Index(guests, b) })
 }
 
 func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
@@ -144,7 +150,7 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 		Spare: func(file *restore.File, found *client.Exported) restore.Result {
 			return c.spare(byName[file.AllNames()[0]], found)
 		},
-		Refuse: c.refuse, TrustNotes: c.Quick && try == 1,
+		Refuse: c.buckets.Refuse, Exposes: c.buckets.Exposes, TrustNotes: c.Quick && try == 1,
 	})
 	return restore.Run(ctx, target, func(yield func(restore.File, error) bool) {
 		for _, a := range attempts {

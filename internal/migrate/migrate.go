@@ -70,14 +70,13 @@ type copier struct {
 	// partial holds, by their ids, the files of which the listing has yet to bring some names.
 	partial map[string]*original
 	buckets restore.Buckets
-	public  map[string]publicPrefixes
 	// incomplete says that some file has not been copied.
 	sourceHasFiles, incomplete bool
 }
 
 // Run copies all buckets and files. An error ends it; what concerns one file is only reported.
 func Run(ctx context.Context, from *Source, to *client.Client, options Options, report Reporter) error {
-	c := &copier{Options: options, from: from, to: to, report: report, partial: map[string]*original{}, public: map[string]publicPrefixes{}}
+	c := &copier{Options: options, from: from, to: to, report: report, partial: map[string]*original{}}
 	if own, err := to.ClusterID(ctx); err != nil {
 		return err
 	} else if own == from.id {
@@ -106,7 +105,10 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 	if err := c.findExtras(ctx); err != nil {
 		return err
 	}
-	return c.buckets.ShortenTrashes(ctx, to, from.documents)
+	if err := c.buckets.Reconsider(ctx, from.client); err != nil {
+		return fromSource(err)
+	}
+	return c.buckets.Finish(ctx, to, report.Outcome)
 }
 
 func (c *copier) nameOmissions(ctx context.Context) error {

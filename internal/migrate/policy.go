@@ -2,8 +2,6 @@ package migrate
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,8 +11,6 @@ import (
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/restore"
 )
-
-var errPublic = errors.New("it is private in the source, and its bucket here would show it to anyone; --overwrite gives that the source's settings")
 
 // noteOn returns the CopyOf of a version's copies, which names the cluster and those very bytes.
 func (s *Source) noteOn(file *original) string {
@@ -39,9 +35,6 @@ func (c *copier) spare(a *attempt, found *client.Exported) restore.Result {
 	return restore.Taken
 }
 
-// publicPrefixes are those of a bucket that has kept other settings than the source's.
-type publicPrefixes struct{ source, target []string }
-
 func (c *copier) makeBuckets(ctx context.Context) (err error) {
 	existing := restore.Keep
 	if c.Overwrite {
@@ -51,27 +44,9 @@ func (c *copier) makeBuckets(ctx context.Context) (err error) {
 		return err
 	}
 	for _, bucket := range c.buckets.Sorted() {
-		if bucket.Result == restore.Taken {
-			var theirs client.BucketSettings
-			ours, err := c.to.BucketSettings(ctx, bucket.Name)
-			if err := errors.Join(err, json.Unmarshal(c.from.documents[bucket.Name], &theirs)); err != nil {
-				return err
-			}
-			c.public[bucket.Name] = publicPrefixes{theirs.PublicPrefixes, ours.PublicPrefixes}
-		}
 		if !isPlaced(bucket) {
 			c.report.Outcome(bucket)
 		}
 	}
 	return nil
-}
-
-// refuse lets no private file become public.
-func (c *copier) refuse(name string) error {
-	bucket, key, _ := strings.Cut(name, "/")
-	covers := func(prefix string) bool { return strings.HasPrefix(key, prefix) }
-	if public := c.public[bucket]; slices.ContainsFunc(public.target, covers) && !slices.ContainsFunc(public.source, covers) {
-		return errPublic
-	}
-	return c.buckets.Refuse(name)
 }

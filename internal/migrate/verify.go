@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"fernhill.example/quarry/client"
@@ -73,30 +72,14 @@ func (c *copier) verify(ctx context.Context, a *attempt) error {
 	return nil
 }
 
-// compare allows for what the rules do by themselves: they make files cold, and lengthen the lives that they decide.
 func (a *attempt) compare(copied *client.Exported, placed []restore.Outcome) error {
-	ours, theirs := copied.Lifetime, a.Lifetime
-	for _, check := range []struct {
-		what string
-		same bool
-	}{
-		{"size", copied.Size == a.size},
-		{"type or metadata", maps.Equal(copied.Headers, a.Headers) && copied.ETag == a.ETag && maps.Equal(copied.Checksums, a.Checksums)},
-		{"tags", maps.Equal(copied.Tags, a.Tags)},
-		{"its owner", a.file.SameOwner(&copied.Description)},
-		{"tier", copied.Cold || !a.Cold},
-		{"expiry", ours.At.Equal(theirs.At) && ours.Ruled == theirs.Ruled && (ours.TTL == theirs.TTL && ours.Slides == theirs.Slides || ours.Ruled && outlasts(ours, theirs))},
-		{"links", !slices.ContainsFunc(placed, func(o restore.Outcome) bool { return !slices.Contains(copied.AllNames(), o.Name) })},
-	} {
-		if !check.same {
-			return fmt.Errorf("its copy differs in %s", check.what)
-		}
+	switch {
+	case copied.Size != a.size:
+		return errors.New("its copy differs in size")
+	case slices.ContainsFunc(placed, func(o restore.Outcome) bool { return !slices.Contains(copied.AllNames(), o.Name) }):
+		return errors.New("its copy differs in links")
 	}
-	return nil
-}
-
-func outlasts(a, b client.Lifetime) bool {
-	return a.TTL == 0 || b.TTL != 0 && max(a.TTL, a.LeastLife) >= b.TTL
+	return a.file.CheckCopy(&copied.Description)
 }
 
 func (s *Source) sum(ctx context.Context, file *original) ([]byte, error) {

@@ -15,17 +15,27 @@ import (
 )
 
 // Buckets is what became of each bucket. One that is Taken has kept other rules or settings.
-type Buckets map[string]Outcome
+type Buckets map[string]*bucket
+
+type bucket struct {
+	Outcome
+	document json.RawMessage
+	// public is what the bucket shows to anyone while the run lasts.
+	public, publicInSource prefixes
+	// placed has the keys of the run's files that are yet to become public.
+	placed map[string]bool
+}
 
 // MakeBuckets gives buckets the rules and settings of their [client.Client.BucketDocument]. It needs the admin token.
 // With Keep, a bucket still gets them if it has none and no files, like the bucket "default" of a new cluster.
-// A longer trash stays until [Buckets.ShortenTrashes].
+// A longer trash stays, and a prefix that may have files stays private, until [Buckets.Finish].
 func MakeBuckets(ctx context.Context, c *client.Client, documents map[string]json.RawMessage, existing func(bucket string) Existing) (Buckets, error) {
 	buckets, pending := Buckets{}, largestFirst(documents)
 	for before := 0; len(pending) != before; { // A bucket that has shrunk may have made room for one that was refused.
 		before = len(pending)
 		for _, name := range pending {
-			result, err := makeBucket(ctx, c, name, documents[name], existing(name))
+			made := &bucket{Outcome: Outcome{Name: name}, document: documents[name], publicInSource: publicPrefixes(documents[name]), placed: map[string]bool{}}
+			result, err := made.make(ctx, c, existing(name))
 			outcome := Outcome{Result: result}
 			if err != nil {
 				if outcome, err = failure(ctx, err); err != nil {
@@ -33,7 +43,7 @@ func MakeBuckets(ctx context.Context, c *client.Client, documents map[string]jso
 				}
 			}
 			outcome.Name = name
-			buckets[name] = outcome
+			made.Outcome, buckets[name] = outcome, made
 		}
 		pending = slices.DeleteFunc(pending, func(name string) bool { return buckets[name].Result != Failed })
 	}
@@ -60,27 +70,52 @@ func largestFirst(documents map[string]json.RawMessage) []string {
 }
 
 // Sorted is in the order of the names.
-func (b Buckets) Sorted() []Outcome {
-	return slices.SortedFunc(maps.Values(b), func(x, y Outcome) int { return cmp.Compare(x.Name, y.Name) })
+func (b Buckets) Sorted() (outcomes []Outcome) {
+	for _, name := range slices.Sorted(maps.Keys(b)) {
+		outcomes = append(outcomes, b[name].Outcome)
+	}
+	return outcomes
+}
+
+// Finish comes after the files, and reports the buckets that have Failed. If a run ends before it, the next finds the settings different, and does it.
+func (b Buckets) Finish(ctx context.Context, c *client.Client, report func(Outcome)) error {
+	for name, made := range b {
+		if made.Result != Restored {
+			continue
+		}
+		refusal, err := made.open(ctx, c)
+		if refusal != nil {
+			report(Outcome{Name: name, Result: Failed, Err: refusal})
+		}
+		if err == nil {
+			err = made.shortenTrash(ctx, c)
+		}
+		if err != nil {
+			return fmt.Errorf("bucket %s: %w", name, err)
+		}
+	}
+	return nil
 }
 
 // Refuse is the [Policy.Refuse] that keeps files out of the buckets that did not get their rules and settings.
 func (b Buckets) Refuse(name string) error {
-	if b[entry.BucketOf(name)].Result == Failed {
+	if made := b[entry.BucketOf(name)]; made != nil && made.Result == Failed {
 		return errors.New("its bucket did not get its rules and settings")
 	}
 	return nil
 }
 
-func makeBucket(ctx context.Context, c *client.Client, name string, document json.RawMessage, existing Existing) (Result, error) {
+func (b *bucket) make(ctx context.Context, c *client.Client, existing Existing) (Result, error) {
+	name, document := b.Name, b.document
 	current, err := c.BucketDocument(ctx, name)
-	switch {
+	switch b.public = publicPrefixes(current); {
 	case errors.Is(err, client.ErrNoSuchBucket):
 	case err != nil:
 		return Failed, err
 	case sameJSON(current, document):
 		return Present, nil
 	case existing == Overwrite:
+		document = withoutOpenings(document, current)
 	case existing == KeepEvenIfBare || !IsBare(current):
 		return Taken, nil
 	default:
@@ -88,7 +123,7 @@ func makeBucket(ctx context.Context, c *client.Client, name string, document jso
 			return Taken, err
 		}
 	}
-	document = withLongerTrash(document, current)
+	document, b.public = withLongerTrash(document, current), publicPrefixes(document)
 	if err := c.PutBucketDocument(ctx, name, withDefaults(document, current)); err != nil {
 		return Failed, err
 	}
@@ -113,6 +148,19 @@ func withDefaults(document, current json.RawMessage) json.RawMessage {
 		}
 	}
 	document, _ = json.Marshal(wanted) // They have just been decoded.
+	return document
+}
+
+// withSetting removes a setting if the value is nil.
+func withSetting(document json.RawMessage, setting string, value any) json.RawMessage {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(document, &fields) != nil || fields == nil {
+		return document
+	}
+	if delete(fields, setting); value != nil {
+		fields[setting], _ = json.Marshal(value) // It is a number, or texts.
+	}
+	document, _ = json.Marshal(fields) // They have just been decoded.
 	return document
 }
 

@@ -41,6 +41,8 @@ type Policy struct {
 	Spare func(file *File, found *client.Exported) Result
 	// Refuse, if set, returns why a name must not be written, or nil.
 	Refuse func(name string) error
+	// Exposes is like Refuse, but a name that has the file already still counts as present.
+	Exposes func(name string) error
 	// TrustNotes compares no bytes of a file that has the same [File.CopyOf].
 	TrustNotes bool
 	// ReplaceGrowing says that no append can make Spare keep a file.
@@ -61,6 +63,9 @@ func IntoCluster(c *client.Client, existing Existing) Target {
 
 // IntoClusterBy is [IntoCluster] with a choice for each file.
 func IntoClusterBy(c *client.Client, policy Policy) Target {
+	if policy.Exposes == nil {
+		policy.Exposes = func(string) error { return nil }
+	}
 	return &cluster{client: c, Policy: policy}
 }
 
@@ -138,7 +143,8 @@ func (c *cluster) createInBatch(ctx context.Context, files []File, found []*clie
 	var contents [][]byte
 	var indexes []int
 	for i := range files {
-		if file := &files[i]; !isFile(found[i]) && file.Holes == nil && file.Size > 0 && max(file.Size, int64(len(file.Times))) <= client.MaxBatchedImport {
+		if file := &files[i]; !isFile(found[i]) && c.Exposes(file.AllNames()[0]) == nil &&
+			file.Holes == nil && file.Size > 0 && max(file.Size, int64(len(file.Times))) <= client.MaxBatchedImport {
 			bytes := make([]byte, file.Size)
 			if _, err := io.ReadFull(file.content(ctx), bytes); err != nil {
 				first[i].Outcome = Outcome{Result: Failed, Err: err}

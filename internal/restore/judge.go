@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
-	"slices"
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/copying"
@@ -109,19 +107,4 @@ func (f *File) equals(ctx context.Context, other copying.Bytes) (bool, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return copying.Equal(f.Size, copying.Bytes{Reader: f.content(ctx), Holes: f.Holes}, other)
-}
-
-// sameAttributes compares what can change without the content.
-func (f *File) sameAttributes(found *client.Description) bool {
-	a, b := f.Lifetime, found.Lifetime
-	return f.Cold == found.Cold && maps.Equal(f.Headers, found.Headers) && maps.Equal(f.Tags, found.Tags) && f.ETag == found.ETag &&
-		maps.Equal(f.Checksums, found.Checksums) && a.At.Equal(b.At) && a.TTL == b.TTL && a.Slides == b.Slides && a.Ruled == b.Ruled && f.SameOwner(found)
-}
-
-// SameOwner reports whether none of the file's own names is a guest in a copy, nor the other way round.
-func (f *File) SameOwner(found *client.Description) bool {
-	overlap := func(a, b []string) bool {
-		return slices.ContainsFunc(a, func(name string) bool { return slices.Contains(b, name) })
-	}
-	return f.OwnerIsGuessed || !overlap(f.Names, found.GuestNames) && !overlap(f.GuestNames, found.Names)
 }

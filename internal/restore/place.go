@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 
 	"fernhill.example/quarry/client"
@@ -50,6 +51,9 @@ func (c *cluster) putAlone(ctx context.Context, file *File, index int, found *cl
 				return p, err
 			}
 		}
+		if err := c.Exposes(put.Name); err != nil {
+			return p, err
+		}
 		p.Result = Restored
 		p.fileID, err = c.write(ctx, file, put, old)
 		return p, err
@@ -74,6 +78,9 @@ func (c *cluster) write(ctx context.Context, file *File, put client.Import, old 
 	}
 	err := copying.ThroughDraft(ctx, c.client, name, func(draft client.File) (err error) {
 		put.Name = draft.String()
+		if i := slices.Index(put.RulingNames, name); i >= 0 {
+			put.RulingNames = slices.Replace(slices.Clone(put.RulingNames), i, i+1, put.Name)
+		}
 		if fileID, err = send(ctx, file, put); err != nil {
 			return err
 		}
@@ -98,9 +105,12 @@ func (c *cluster) sendIf(ctx context.Context, file *File, put client.Import, con
 
 // link gives a file that has been placed a further name.
 func (c *cluster) link(ctx context.Context, file *File, placed, fileID, name string) (Outcome, error) {
-	ours := client.IfFileID(fileID)
+	ours, importLink := client.IfFileID(fileID), c.client.ImportLink
+	if slices.Contains(file.RulingNames, name) {
+		importLink = c.client.ImportRulingLink
+	}
 	linkAs := func(name string) error {
-		err := c.client.ImportLink(ctx, placed, name, ours)
+		err := importLink(ctx, placed, name, ours)
 		if copying.IsAny(err, client.ErrNotFound, client.ErrPreconditionFailed) {
 			return errors.New(placed + " has expired or been replaced before it could be linked")
 		}
@@ -108,16 +118,21 @@ func (c *cluster) link(ctx context.Context, file *File, placed, fileID, name str
 	}
 	p, err := c.settle(ctx, func(pin pinner) (placement, error) {
 		p := placement{Outcome: Outcome{Result: Restored}}
-		if err := linkAs(name); !errors.Is(err, client.ErrExists) {
-			return p, err
+		exposure := c.Exposes(name)
+		if exposure == nil {
+			if err := linkAs(name); !errors.Is(err, client.ErrExists) {
+				return p, err
+			}
 		}
 		there, err := c.occupant(ctx, name)
 		if there == nil || err != nil {
-			return p, cmp.Or(err, client.ErrChanged)
+			return p, cmp.Or(err, exposure, client.ErrChanged)
 		} else if strconv.FormatUint(there.FileID, 10) == fileID {
 			return placement{Outcome: Outcome{Result: Present}}, nil
 		} else if spared := c.Spare(file, there); spared != "" {
 			return placement{Outcome: Outcome{Result: spared}}, nil
+		} else if exposure != nil {
+			return p, exposure
 		}
 		old, err := pin(ctx, copying.FileOf(c.client, name), there.Content)
 		if err != nil {

@@ -2,6 +2,7 @@ package entry
 
 import (
 	"cmp"
+	"slices"
 
 	"fernhill.example/quarry/internal/base/protocol"
 )
@@ -9,11 +10,14 @@ import (
 // Restore gives a file that has just been put the dates that it had elsewhere, so that its life does not start anew.
 // No date is later than now. If rules gave the expiry, a rule here that is longer, or the lack of one, counts too.
 func (e *Entry) Restore(past *Past, name string, rules *RuleSet, now int64, version uint32) {
-	e.CreatedAt, e.CreatedDoubt, e.ModifiedAt, e.ModifiedDoubt = min(past.CreatedAt, now), 0, min(past.ModifiedAt, now), 0
+	e.CreatedAt, e.CreatedDoubt, e.ModifiedAt, e.ModifiedDoubt = min(past.CreatedAt, now), past.CreatedDoubt, min(past.ModifiedAt, now), past.ModifiedDoubt
 	e.LastNamedAt, e.TierSetAt, e.Ingested = min(past.LastNamedAt, now), min(past.TierSetAt, now), past.Ingested
-	e.CopyOf = past.CopyOf
+	e.CopyOf, e.TrashAs = past.CopyOf, past.TrashAs
+	if e.TrashAs != "" {
+		e.TrashAsOf = rules.GetRevision()
+	}
 	for _, link := range e.Links {
-		link.NamedAt, link.Guest = 0, past.Guest
+		link.NamedAt, link.Guest, link.Ruling = 0, past.Guest, past.Guest && slices.Contains(past.RulingNames, name)
 	}
 	if past.Ruled {
 		ruledAs := cmp.Or(past.RuledAs, name)
@@ -25,6 +29,7 @@ func (e *Entry) Restore(past *Past, name string, rules *RuleSet, now int64, vers
 		if past.SlidesAs != "" {
 			e.lengthen(past.SlidesAs, rules.DefaultExpiry(past.SlidesAs), version)
 		}
+		e.comeUnder(past.RulingNames, rules, version) // It must not count as expired before it has those links.
 	}
 }
 
@@ -35,9 +40,16 @@ func (e *Entry) Past(rules *RuleSet) *Past {
 	past := &Past{
 		CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt, LastNamedAt: e.LastNamedAt, TierSetAt: e.TierSetAt, Ingested: e.Ingested,
 		Ruled: settled.ExpirySource == ExpirySource_EXPIRY_SOURCE_RULES, RuledAs: settled.RuledAs, SlidesAs: e.SlidesAs, Guest: e.Bucket() == "",
+		CreatedDoubt: e.CreatedDoubt, ModifiedDoubt: e.ModifiedDoubt,
+	}
+	if rules.FormerTrashFor(e) > 0 {
+		past.TrashAs = e.TrashAs
 	}
 	for _, link := range e.Links {
 		past.LastNamedAt = max(past.LastNamedAt, link.NamedAt)
+		if link.Guest && link.Ruling {
+			past.RulingNames = append(past.RulingNames, link.Name)
+		}
 	}
 	return past
 }

@@ -2372,8 +2372,13 @@ type Past struct {
 	Guest bool `protobuf:"varint,8,opt,name=guest,proto3" json:"guest,omitempty"`
 	// As in an Entry. Only an import has it, and no description.
 	CopyOf string `protobuf:"bytes,1020,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
-	// As in an Entry.
+	// These need protocol.Safeguards. The first four are as in an Entry.
 	SlidesAs      string `protobuf:"bytes,1000,opt,name=slides_as,json=slidesAs,proto3" json:"slides_as,omitempty"`
+	TrashAs       string `protobuf:"bytes,1021,opt,name=trash_as,json=trashAs,proto3" json:"trash_as,omitempty"`
+	CreatedDoubt  int64  `protobuf:"varint,1022,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
+	ModifiedDoubt int64  `protobuf:"varint,1023,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
+	// The guest links that are ruling.
+	RulingNames   []string `protobuf:"bytes,1024,rep,name=ruling_names,json=rulingNames,proto3" json:"ruling_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2476,6 +2481,34 @@ func (x *Past) GetSlidesAs() string {
 		return x.SlidesAs
 	}
 	return ""
+}
+
+func (x *Past) GetTrashAs() string {
+	if x != nil {
+		return x.TrashAs
+	}
+	return ""
+}
+
+func (x *Past) GetCreatedDoubt() int64 {
+	if x != nil {
+		return x.CreatedDoubt
+	}
+	return 0
+}
+
+func (x *Past) GetModifiedDoubt() int64 {
+	if x != nil {
+		return x.ModifiedDoubt
+	}
+	return 0
+}
+
+func (x *Past) GetRulingNames() []string {
+	if x != nil {
+		return x.RulingNames
+	}
+	return nil
 }
 
 // Description is all that a backup keeps of a version, but for its bytes. It holds nothing that a repack changes.
@@ -2778,7 +2811,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02at\x18\x06 \x01(\x03R\x02at\x12\x19\n" +
 	"\aversion\x18\xe8\a \x01(\rR\aversion\x12\x16\n" +
-	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\"\xa5\x02\n" +
+	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\"\xb3\x03\n" +
 	"\x04Past\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x01 \x01(\x03R\tcreatedAt\x12\x1f\n" +
@@ -2791,7 +2824,11 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\bingested\x18\a \x01(\bR\bingested\x12\x14\n" +
 	"\x05guest\x18\b \x01(\bR\x05guest\x12\x18\n" +
 	"\acopy_of\x18\xfc\a \x01(\tR\x06copyOf\x12\x1c\n" +
-	"\tslides_as\x18\xe8\a \x01(\tR\bslidesAs\"\xfc\x01\n" +
+	"\tslides_as\x18\xe8\a \x01(\tR\bslidesAs\x12\x1a\n" +
+	"\btrash_as\x18\xfd\a \x01(\tR\atrashAs\x12$\n" +
+	"\rcreated_doubt\x18\xfe\a \x01(\x03R\fcreatedDoubt\x12&\n" +
+	"\x0emodified_doubt\x18\xff\a \x01(\x03R\rmodifiedDoubt\x12\"\n" +
+	"\fruling_names\x18\x80\b \x03(\tR\vrulingNames\"\xfc\x01\n" +
 	"\vDescription\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1f\n" +
 	"\vguest_names\x18\x02 \x03(\tR\n" +

@@ -646,6 +646,14 @@ func (m *Past) CloneVT() *Past {
 	r.Guest = m.Guest
 	r.CopyOf = m.CopyOf
 	r.SlidesAs = m.SlidesAs
+	r.TrashAs = m.TrashAs
+	r.CreatedDoubt = m.CreatedDoubt
+	r.ModifiedDoubt = m.ModifiedDoubt
+	if rhs := m.RulingNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RulingNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1692,6 +1700,24 @@ func (this *Past) EqualVT(that *Past) bool {
 	}
 	if this.CopyOf != that.CopyOf {
 		return false
+	}
+	if this.TrashAs != that.TrashAs {
+		return false
+	}
+	if this.CreatedDoubt != that.CreatedDoubt {
+		return false
+	}
+	if this.ModifiedDoubt != that.ModifiedDoubt {
+		return false
+	}
+	if len(this.RulingNames) != len(that.RulingNames) {
+		return false
+	}
+	for i, vx := range this.RulingNames {
+		vy := that.RulingNames[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3684,6 +3710,40 @@ func (m *Past) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RulingNames) > 0 {
+		for iNdEx := len(m.RulingNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RulingNames[iNdEx])
+			copy(dAtA[i:], m.RulingNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RulingNames[iNdEx])))
+			i--
+			dAtA[i] = 0x40
+			i--
+			dAtA[i] = 0x82
+		}
+	}
+	if m.ModifiedDoubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedDoubt))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.CreatedDoubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedDoubt))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xf0
+	}
+	if len(m.TrashAs) > 0 {
+		i -= len(m.TrashAs)
+		copy(dAtA[i:], m.TrashAs)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TrashAs)))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xea
+	}
 	if len(m.CopyOf) > 0 {
 		i -= len(m.CopyOf)
 		copy(dAtA[i:], m.CopyOf)
@@ -4650,6 +4710,22 @@ func (m *Past) SizeVT() (n int) {
 	l = len(m.CopyOf)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.TrashAs)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CreatedDoubt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedDoubt))
+	}
+	if m.ModifiedDoubt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModifiedDoubt))
+	}
+	if len(m.RulingNames) > 0 {
+		for _, s := range m.RulingNames {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9869,6 +9945,108 @@ func (m *Past) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CopyOf = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 1021:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashAs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrashAs = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 1022:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedDoubt", wireType)
+			}
+			m.CreatedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1023:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedDoubt", wireType)
+			}
+			m.ModifiedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModifiedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1024:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulingNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RulingNames = append(m.RulingNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -15391,6 +15569,116 @@ func (m *Past) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.CopyOf = stringValue
+			iNdEx = postIndex
+		case 1021:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashAs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.TrashAs = stringValue
+			iNdEx = postIndex
+		case 1022:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedDoubt", wireType)
+			}
+			m.CreatedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1023:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedDoubt", wireType)
+			}
+			m.ModifiedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModifiedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1024:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulingNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RulingNames = append(m.RulingNames, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

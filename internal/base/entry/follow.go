@@ -198,10 +198,13 @@ func (e *Entry) ReplaceExpiry(name string, expiry *Expiry, source ExpirySource) 
 // ComeUnder keeps a file for as long as the rule of each of its names says. A name without a rule has no say.
 // The version is the one that the file's shard has adopted.
 func (e *Entry) ComeUnder(rules *RuleSet, version uint32) {
-	if e.ExpirySource != ExpirySource_EXPIRY_SOURCE_RULES {
-		return
+	if e.ExpirySource == ExpirySource_EXPIRY_SOURCE_RULES {
+		e.comeUnder(e.ownNames(), rules, version)
 	}
-	for _, name := range e.ownNames() {
+}
+
+func (e *Entry) comeUnder(names []string, rules *RuleSet, version uint32) {
+	for _, name := range names {
 		if rule := rules.deciding(name, (*Rule).TTL); rule != nil {
 			e.lengthen(name, rule.Expiry, version)
 		}

@@ -2,6 +2,7 @@ package entry
 
 import (
 	"fmt"
+	"maps"
 	"strconv"
 	"strings"
 	"time"
@@ -69,6 +70,20 @@ func (s *RuleSet) FormerTrashFor(e *Entry) time.Duration {
 		return 0
 	}
 	return s.TrashFor(e.TrashAs)
+}
+
+// HasTrashesOf reports whether the same buckets have a trash in another set, however long.
+func (s *RuleSet) HasTrashesOf(other *RuleSet) bool {
+	trashes := func(set *RuleSet) map[string]uint64 {
+		since := map[string]uint64{}
+		for _, settings := range set.GetSettings() {
+			if settings.GetTrashSeconds() > 0 {
+				since[settings.Bucket] = settings.TrashSince
+			}
+		}
+		return since
+	}
+	return maps.Equal(trashes(s), trashes(other))
 }
 
 // limit ends a life with the time in the trash. It may be called on nil.

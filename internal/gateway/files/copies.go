@@ -12,9 +12,13 @@ import (
 
 // markImport gives the change of an import only the fields that every replica knows.
 func (w *write) markImport(c *catalog.Change) {
-	if c.Imports = w.meta.Roster().Allows(protocol.Safeguards); !c.Imports && c.Past.GetCopyOf() != "" {
-		c.Past = c.Past.CloneVT()
-		c.Past.CopyOf = ""
+	if c.Imports = w.meta.Roster().Allows(protocol.Safeguards); c.Imports || c.Past == nil {
+		return
+	}
+	c.Past = c.Past.CloneVT()
+	c.Past.CopyOf, c.Past.CreatedDoubt, c.Past.ModifiedDoubt = "", 0, 0
+	if c.Attributes = c.Attributes.CloneVT(); c.Attributes != nil {
+		c.Attributes.Md5 = nil
 	}
 }
 

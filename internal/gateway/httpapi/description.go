@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"cmp"
+	"crypto/md5"
+	"encoding/hex"
 	"maps"
 	"slices"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // maxSumBytes bounds an imported ETag and checksums together.
@@ -44,7 +47,9 @@ func exportedDescription(d *entry.Description) client.Description {
 		Lifetime: client.Lifetime{
 			At: moment(expiry.GetAt()), TTL: time.Duration(expiry.GetTtl()), Slides: expiry.Slides(), LeastLife: time.Duration(expiry.GetLeastLife()),
 			Ruled: past.Ruled, RuledAs: past.RuledAs, SlidesAs: past.SlidesAs, Ingested: past.Ingested,
+			CreatedDoubt: time.Duration(past.CreatedDoubt), ModifiedDoubt: time.Duration(past.ModifiedDoubt),
 		},
+		RulingNames: past.RulingNames, TrashAs: past.TrashAs, MD5: hex.EncodeToString(d.Attributes.GetMd5()),
 		Cold: d.Tier == entry.Tier_TIER_COLD, TierSet: moment(past.TierSetAt),
 		Headers: byName(d.Attributes.GetFields()), ETag: d.Attributes.GetTag(), Checksums: byName(d.Attributes.GetSums()),
 		Tags: byName(d.Attributes.GetObjectTags().GetItems()),
@@ -70,7 +75,8 @@ func importRequest(file *client.Import) (*files.Request, error) {
 	r := &files.Request{Verb: catalog.Verb_VERB_PUT, Name: file.Name, Length: file.Size, Expiry: entry.Permanent(), Past: &entry.Past{
 		CreatedAt: moment(file.Created), ModifiedAt: moment(file.Modified), LastNamedAt: moment(file.Named), TierSetAt: moment(file.TierSet),
 		Ruled: life.Ruled, RuledAs: life.RuledAs, Ingested: life.Ingested, Guest: len(file.Names) == 0 && len(file.GuestNames) > 0,
-		CopyOf: file.CopyOf, SlidesAs: life.SlidesAs,
+		CopyOf: file.CopyOf, SlidesAs: life.SlidesAs, RulingNames: file.RulingNames, TrashAs: file.TrashAs,
+		CreatedDoubt: int64(life.CreatedDoubt), ModifiedDoubt: int64(life.ModifiedDoubt),
 	}}
 	if !life.At.IsZero() || life.TTL != 0 {
 		r.Expiry = &entry.Expiry{At: moment(life.At), Ttl: int64(life.TTL), LeastLife: int64(life.LeastLife)}
@@ -94,13 +100,23 @@ func importRequest(file *client.Import) (*files.Request, error) {
 		return nil, invalid("an import needs size, created and modified")
 	case len(file.CopyOf) > maxCopyOfBytes:
 		return nil, invalid("copy_of has at most %d bytes", maxCopyOfBytes)
-	case min(life.TTL, life.LeastLife) < 0, max(life.TTL, life.LeastLife) > entry.MaxTTL, max(len(life.RuledAs), len(life.SlidesAs)) > 2*files.MaxKeyBytes,
+	case len(file.RulingNames) > entry.MaxLinks || slices.ContainsFunc(file.RulingNames, isNoName):
+		return nil, invalid("ruling_names are at most %d names of the form BUCKET/KEY", entry.MaxLinks)
+	case file.TrashAs != "" && isNoName(file.TrashAs):
+		return nil, invalid("trash_as has the form BUCKET/KEY")
+	case min(life.TTL, life.LeastLife, life.CreatedDoubt, life.ModifiedDoubt) < 0, max(life.TTL, life.LeastLife, life.CreatedDoubt, life.ModifiedDoubt) > entry.MaxTTL,
+		max(len(life.RuledAs), len(life.SlidesAs)) > 2*files.MaxKeyBytes,
 		life.TTL == 0 && life.Slides, life.LeastLife != 0 && !life.Slides, !life.At.IsZero() && (life.TTL != 0 || life.Ruled):
 		return nil, invalid("a lifetime is a moment that no rule has given, or a time to live of up to a hundred years")
 	}
 	var err error
 	r.Attributes, err = importedAttributes(file)
 	return r, cmp.Or(flaw, err)
+}
+
+func isNoName(name string) bool {
+	bucket, key, _ := strings.Cut(name, "/")
+	return roster.CheckBucketName(bucket) != nil || key == "" || len(key) > files.MaxKeyBytes
 }
 
 // importedAttributes refuses what no other write could have stored, because reads turn it into headers.
@@ -112,7 +128,11 @@ func importedAttributes(file *client.Import) (*entry.Attributes, error) {
 		strings.ContainsFunc(file.ETag, func(c rune) bool { return c == '"' || !unicode.IsGraphic(c) }) {
 		return nil, invalid("headers have names in lower case and at most %d bytes, and like etag and checksums no control characters", entry.MaxFieldBytes)
 	}
-	attributes, parts, left := &entry.Attributes{Fields: headers, Tag: file.ETag, Sums: sums}, int64(0), file.Size
+	sum, err := hex.DecodeString(file.MD5)
+	if err != nil || len(sum) != 0 && len(sum) != md5.Size {
+		return nil, invalid("md5 has 32 hexadecimal digits")
+	}
+	attributes, parts, left := &entry.Attributes{Fields: headers, Tag: file.ETag, Sums: sums, Md5: sum}, int64(0), file.Size
 	for _, run := range file.Parts {
 		if parts += run.Count; run.Count < 1 || run.Count > catalog.MaxParts || parts > catalog.MaxParts || run.Length < 0 || run.Length > left/run.Count {
 			return nil, invalid("there are at most %d parts, and they lie within the file", catalog.MaxParts)

@@ -117,7 +117,13 @@ func (x *exchange) importWritten() error {
 }
 
 func (x *exchange) importLink() error {
-	return x.change(&files.Request{Verb: catalog.Verb_VERB_LINK, Destination: x.query.Get("import-link"), Past: &entry.Past{}})
+	request := &files.Request{Verb: catalog.Verb_VERB_LINK, Destination: x.query.Get("import-link"), Past: &entry.Past{}}
+	if !isSet(x.query.Get("ruling")) {
+		return invalid("ruling takes no value")
+	} else if x.query.Has("ruling") {
+		request.Past.RulingNames = []string{request.Destination}
+	}
+	return x.change(request)
 }
 
 func (x *exchange) importRename() error {

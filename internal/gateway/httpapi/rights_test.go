@@ -75,6 +75,7 @@ var attempts = []attempt{
 	{"import", "PUT /v1/files/{A}/file?import", `{"replace": true, "size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}` + "\nx", "", "cluster", ""},
 	{"import_written", "POST /v1/files/{A}/file?import", `{"size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}`, "", "cluster", ""},
 	{"import_link", "POST /v1/files/{A}/file?import-link={A}/new", "", "", "cluster", ""},
+	{"import_link", "POST /v1/files/{A}/file?import-link={A}/new&ruling", "", "", "cluster", ""},
 	{"import_rename", "POST /v1/files/{A}/file?import-rename={A}/new", "", "", "cluster", ""},
 	{"import_range", "PATCH /v1/files/{A}/file?import-offset=0", "x", "", "cluster", ""},
 	{"import_batch", "POST /v1/imports", `{"name": "{A}/new", "size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}` + "\nx", "", "cluster", ""},

@@ -950,6 +950,7 @@ func (m *Decide) CloneVT() *Decide {
 	r.DatesFile = m.DatesFile
 	r.StandsIn = m.StandsIn
 	r.Restores = m.Restores
+	r.Ruling = m.Ruling
 	r.FollowsRules = m.FollowsRules
 	r.Deadline = m.Deadline
 	r.BeganAt = m.BeganAt
@@ -3555,6 +3556,9 @@ func (this *Decide) EqualVT(that *Decide) bool {
 		return false
 	}
 	if this.Restores != that.Restores {
+		return false
+	}
+	if this.Ruling != that.Ruling {
 		return false
 	}
 	if this.RulesCheck != that.RulesCheck {
@@ -7173,6 +7177,18 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.Ruling {
+		i--
+		if m.Ruling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Restores {
 		i--
 		if m.Restores {
@@ -10697,6 +10713,9 @@ func (m *Decide) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Restores {
+		n += 3
+	}
+	if m.Ruling {
 		n += 3
 	}
 	if m.RulesCheck != 0 {
@@ -17026,6 +17045,26 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restores = bool(v != 0)
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ruling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ruling = bool(v != 0)
 		case 1050:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RulesCheck", wireType)
@@ -27536,6 +27575,26 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Restores = bool(v != 0)
+		case 1020:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ruling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ruling = bool(v != 0)
 		case 1050:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RulesCheck", wireType)

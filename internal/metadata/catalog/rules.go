@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // Each shard has a copy of the buckets' rules in its log, so that it applies them
@@ -71,6 +72,9 @@ func (t *ruleTable) adopt(rules *entry.RuleSet) {
 		t.recordChanges(rules)
 	}
 	before := t.current()
+	if !rules.HasTrashesOf(before) && t.summary.Allows(protocol.Safeguards) { // A description says whether a former trash takes its file.
+		changeFeed{t.core}.end()
+	}
 	if rules.GetRevision() > before.GetRevision()+1 {
 		before = &entry.RuleSet{} // Other shards may have gone without any of these rules meanwhile.
 	}
