@@ -7,7 +7,7 @@
 //	state.go     the files that a chain of indexes adds up to
 //	round.go     brings a backup up to date, through resume.go, changes.go, fetch.go, packer.go and chain.go
 //	point.go     the files of one point, with blocks.go and gather.go for their bytes
-//	verify.go, prune.go
+//	verify.go, prune.go, reserve.go
 //
 // No object is ever changed, and nobody takes a lock: see prune.go for why that is safe.
 package backup
@@ -70,7 +70,11 @@ type Key struct {
 
 // ParseKey reads what age-keygen writes.
 func ParseKey(text []byte) (*Key, error) {
-	identities, err := age.ParseIdentities(bytes.NewReader(text))
+	var trimmed []byte
+	for line := range bytes.Lines(text) {
+		trimmed = append(append(trimmed, bytes.TrimSpace(line)...), '\n')
+	}
+	identities, err := age.ParseIdentities(bytes.NewReader(trimmed))
 	if err != nil || len(identities) > 1 { // The library's error may quote the secret.
 		return nil, errors.New(`it must have one secret key, as "age-keygen -o FILE" writes it`)
 	}
@@ -135,6 +139,7 @@ func Open(ctx context.Context, s store.Store, key *Key) (*Archive, error) {
 
 // OpenOrCreate is Open for whoever will write. It also replaces a label that is lost.
 func OpenOrCreate(ctx context.Context, s store.Store, key *Key) (*Archive, error) {
+	s = withReserve(s)
 	a, err := Open(ctx, s, key)
 	if err != nil && !errors.Is(err, ErrNoPoint) {
 		return nil, err

@@ -4,22 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"fernhill.example/quarry/client"
 )
 
-// carryUnread takes the last good versions of files that the cluster has lost from the place's other chains, if this one has none.
-func (r *round) carryUnread(ctx context.Context) error {
+// borrowedRewrite is the rewrite version of bytes that have been another file's. No cluster gives it out, and jq can still count that far.
+const borrowedRewrite = 1<<53 - 1
+
+// carryUnread looks through all kept points for the last good versions of files that the cluster has lost, if this chain has none now.
+func (r *round) carryUnread(ctx context.Context, unread []*client.Exported) error {
 	c := r.chain
-	var lacking []uint64
-	for wanted := range r.unread {
-		if wanted.Name == "" && !c.sought[wanted.FileID] {
-			lacking = append(lacking, wanted.FileID)
-		}
+	isSettled := func(now *client.Exported) bool {
+		return c.sought[now.FileID] || c.state.files[now.FileID].names() != nil
 	}
-	has := func(file uint64) bool { return c.state.files[file].names() != nil }
-	if lacking = slices.DeleteFunc(lacking, has); len(lacking) == 0 {
+	lacking := slices.DeleteFunc(slices.Clone(unread), isSettled)
+	if len(lacking) == 0 {
 		return nil
 	}
 	h, err := r.Archive.readHistory(ctx)
@@ -29,38 +32,71 @@ func (r *round) carryUnread(ctx context.Context) error {
 	roots, _ := h.roots()
 	tried := map[id]bool{}
 	for _, point := range slices.Backward(h.points()) {
-		if lacking = slices.DeleteFunc(lacking, has); len(lacking) == 0 || tried[roots[point]] {
+		if len(lacking) == 0 || tried[roots[point]] {
 			continue
 		}
 		tried[roots[point]] = true
-		if err := r.carryFrom(ctx, h, point, lacking); err != nil {
+		found, err := r.findLastGood(ctx, h, point, lacking)
+		if err != nil {
+			return err
+		} else if err := r.carry(ctx, found); err != nil {
 			return err
 		}
+		lacking = slices.DeleteFunc(lacking, isSettled)
 	}
 	if mark, err := r.Archive.readMark(ctx); err != nil {
 		return err
 	} else if mark != h.prunedBefore { // What looked like damage may have been a prune.
-		return r.carryUnread(ctx)
+		return r.carryUnread(ctx, lacking)
 	}
-	for _, file := range lacking {
-		c.sought[file] = true
+	for _, now := range lacking {
+		c.sought[now.FileID] = true
 	}
 	return nil
 }
 
-// carryFrom copies the bytes, because a prune relies on a new index naming only new packs.
-func (r *round) carryFrom(ctx context.Context, h *history, point id, files []uint64) error {
-	earlier := newState()
-	if err := r.Archive.replay(ctx, h, point, earlier); err != nil || earlier.Cluster != r.chain.state.Cluster {
-		return err
+// findLastGood searches a point and its ancestors. A file that has gone counts too, as a recovery may have brought
+// its id back. For a file that was never backed up, the one that it has replaced stands in, as it would after a put.
+func (r *round) findLastGood(ctx context.Context, h *history, point id, lacking []*client.Exported) (map[uint64]*file, error) {
+	found, owners := map[uint64]*file{}, map[string]uint64{}
+	for _, now := range lacking {
+		found[now.FileID] = nil
+		for _, name := range now.Names {
+			owners[name] = now.FileID
+		}
 	}
+	earlier := newState()
+	earlier.departing = func(id uint64, f *file) {
+		if f.names() == nil || earlier.Cluster != r.chain.state.Cluster || r.chain.state.files[id].names() != nil {
+			return
+		} else if _, isLacking := found[id]; isLacking {
+			found[id] = f
+			return
+		}
+		for _, name := range f.Description.Names {
+			if heir, other := owners[name], found[owners[name]]; heir != 0 && (other == nil || other.rewrite == borrowedRewrite && other.seen < f.seen) {
+				borrowed := *f
+				borrowed.rewrite, borrowed.AsOf, borrowed.Stamp = borrowedRewrite, 0, 0
+				found[heir] = &borrowed
+			}
+		}
+	}
+	err := r.Archive.replay(ctx, h, point, earlier)
+	for id, f := range earlier.files {
+		earlier.departing(id, f)
+	}
+	return found, err
+}
+
+// carry copies the bytes, because a prune relies on a new index naming only new packs.
+func (r *round) carry(ctx context.Context, files map[uint64]*file) error {
 	group, uploading := errgroup.WithContext(ctx)
 	group.SetLimit(packsAtOnce)
 	p := packer{uploads: &uploads{chain: r.chain, group: group, ctx: uploading}}
 	blocks := newBlockCache(newGathering(windowBytes), func(b *block) ([]byte, error) { return r.Archive.readBlock(ctx, b) })
-	for _, id := range files {
-		f := earlier.files[id]
-		if f.names() == nil {
+	for _, id := range slices.SortedFunc(maps.Keys(files), censusOrder) {
+		f := files[id]
+		if f == nil {
 			continue
 		}
 		if err := p.carry(id, f, blocks); errors.Is(err, ErrDamaged) {

@@ -16,6 +16,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/backup/store"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // indexCopies is two, since an index is small, and its loss would cost every later point.
@@ -28,6 +29,8 @@ var indexJSON = json.JoinOptions(json.RejectUnknownMembers(true), jsonv1.FormatD
 type header struct {
 	Format int `json:"format"`
 	ID     id  `json:"id"`
+	// Protocol is the newest version that the writer knew. It has left out what later ones add to a description.
+	Protocol int `json:"protocol,omitzero"`
 	// Cluster is the one whose files the ids name.
 	Cluster string `json:"cluster"`
 	// The rest is only in a point. All that was committed before Began is in it.
@@ -115,7 +118,7 @@ func (b *indexBody) add(lines ...line) error {
 }
 
 func (a *Archive) writeIndex(ctx context.Context, name indexName, h header, body *indexBody) (sent int64, _ error) {
-	h.Format, h.ID = Format, name.id
+	h.Format, h.ID, h.Protocol = Format, name.id, protocol.Version
 	text, err := json.Marshal(h, indexJSON)
 	if err != nil {
 		return 0, err
@@ -159,16 +162,25 @@ type index struct {
 }
 
 // readIndex parses the first copy that is sound.
-func (a *Archive) readIndex(ctx context.Context, name indexName) (x *index, err error) {
+func (a *Archive) readIndex(ctx context.Context, name indexName) (_ *index, failure error) {
 	for number := 1; number <= name.copies(); number++ {
-		if x, err = a.readCopy(ctx, name, number); !errors.Is(err, ErrDamaged) {
-			break
+		if x, err := a.readCopy(ctx, name, number); err == nil {
+			return x, x.parse()
+		} else if failure == nil || errors.Is(failure, ErrDamaged) { // The index is lost only if each copy is.
+			failure = err
 		}
 	}
-	if err != nil {
-		return nil, err
+	return nil, failure
+}
+
+// outdate has the next round look at all files, and store the index's descriptions again.
+func (x *index) outdate() {
+	x.Cursor = ""
+	for _, l := range x.files {
+		if l.Version != nil {
+			l.Version.Stamp = 0
+		}
 	}
-	return x, x.parse()
 }
 
 func (a *Archive) readCopy(ctx context.Context, name indexName, number int) (*index, error) {

@@ -64,26 +64,32 @@ func (a *Archive) PlanPrune(ctx context.Context, keep Retention) (Pruning, error
 
 // Prune carries a plan out. It deletes nothing while a point that it keeps has lost an index.
 func (a *Archive) Prune(ctx context.Context, plan Pruning) (Pruning, error) {
-	if err := a.store.Prepare(ctx, prunedFolder); err != nil {
-		return plan, err
-	}
-	h, err := a.readHistory(ctx)
+	err := a.usingReserve(ctx, func() error { return a.giveUp(ctx, plan.before) })
 	if err != nil {
 		return plan, err
 	}
-	if _, missing := h.ancestry(plan.before); plan.before > h.prunedBefore {
-		if missing == "" && !h.sound(plan.before) || missing != "" && missing < h.prunedBefore {
-			return plan, errors.New("nothing was deleted, because the oldest point to keep came too late for an earlier prune. Make a backup, and try again")
-		}
-		if err := a.writeBases(ctx, h, plan.before); err != nil {
-			return plan, err
-		}
-		if err := a.store.Put(ctx, prunedFolder+"/"+string(plan.before), nil); err != nil {
-			return plan, err
-		}
+	if plan.DeletedPacks, err = a.sweep(ctx); err != nil || plan.DroppedPoints == 0 {
+		return plan, err
 	}
-	plan.DeletedPacks, err = a.sweep(ctx)
-	return plan, err
+	return plan, a.store.Delete(ctx, reserveName) // The next backup makes a smaller one.
+}
+
+// giveUp takes the first two steps.
+func (a *Archive) giveUp(ctx context.Context, before id) error {
+	if err := a.store.Prepare(ctx, prunedFolder); err != nil {
+		return err
+	}
+	h, err := a.readHistory(ctx)
+	if err != nil || before <= h.prunedBefore {
+		return err
+	}
+	if _, missing := h.ancestry(before); missing == "" && !h.sound(before) || missing != "" && missing < h.prunedBefore {
+		return errors.New("nothing was deleted, because the oldest point to keep came too late for an earlier prune. Make a backup, and try again")
+	}
+	if err := a.writeBases(ctx, h, before); err != nil {
+		return err
+	}
+	return a.store.Put(ctx, prunedFolder+"/"+string(before), nil)
 }
 
 func (a *Archive) writeBases(ctx context.Context, h *history, before id) error {

@@ -9,41 +9,66 @@ import (
 	"fernhill.example/quarry/client"
 )
 
-// relabelUnread gives the last good versions of files that have lost bytes the names and the lives that those have now.
-// Their headers and checksums stay, as they describe the bytes.
-func (r *round) relabelUnread(ctx context.Context) error {
-	changed, err := r.describeUnread(ctx)
-	if err != nil || len(changed) == 0 {
+// keepLastGood follows the fetch, in which some files may have proved to have lost bytes.
+func (r *round) keepLastGood(ctx context.Context) error {
+	unread, err := r.describeUnread(ctx)
+	if err != nil || len(unread) == 0 {
 		return err
-	} else if err := r.chain.saveStep(ctx); err != nil {
-		return err
-	}
-	h, err := r.Archive.readHistory(ctx)
-	if err != nil {
+	} else if err := r.carryUnread(ctx, unread); err != nil {
 		return err
 	}
-	whole := newState() // The chain's own has only the names.
-	if err := r.Archive.replay(ctx, h, r.chain.head.id, whole); err != nil {
-		return err
-	}
+	return r.relabelUnread(ctx, unread)
+}
+
+// relabelUnread gives the last good versions of files that have lost bytes the names and the lives that those have now,
+// with the times from which the lives count. Their headers and checksums stay, as they describe the bytes.
+func (r *round) relabelUnread(ctx context.Context, unread []*client.Exported) (err error) {
+	var whole *state // The chain's own has only the names.
 	var lines []line
-	for _, now := range changed {
-		if f := whole.files[now.FileID]; f.names() != nil {
-			d := f.Description
-			d.Names, d.GuestNames, d.Named, d.Lifetime, d.Tags = now.Names, now.GuestNames, now.Named, now.Lifetime, now.Tags
-			f.Stamp = relabelled(now.Stamp)
-			lines = append(lines, line{File: now.FileID, Rewrite: f.rewrite, Version: &f.version})
+	for _, now := range unread {
+		f := r.chain.state.files[now.FileID]
+		if f.names() == nil {
+			continue
 		}
+		v := &version{Size: f.Size, Modified: now.Modified, AsOf: f.AsOf}
+		if f.Stamp != now.Stamp && f.Stamp != relabelled(now.Stamp) {
+			if whole == nil {
+				if whole, err = r.wholeState(ctx); err != nil {
+					return err
+				}
+			}
+			if whole.files[now.FileID].names() == nil {
+				continue
+			}
+			d, kept := now.Description, whole.files[now.FileID].Description
+			d.Headers, d.ETag, d.Checksums, d.Parts, d.MD5 = kept.Headers, kept.ETag, kept.Checksums, kept.Parts, kept.MD5
+			v.Stamp, v.Description = relabelled(now.Stamp), &d
+		} else if f.Modified.Equal(now.Modified) {
+			continue
+		}
+		lines = append(lines, line{File: now.FileID, Rewrite: f.rewrite, Version: v})
 	}
 	r.changed.Add(int64(len(lines)))
 	return r.chain.add(ctx, lines...)
 }
 
+func (r *round) wholeState(ctx context.Context) (*state, error) {
+	if err := r.chain.saveStep(ctx); err != nil {
+		return nil, err
+	}
+	h, err := r.Archive.readHistory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	whole := newState()
+	return whole, r.Archive.replay(ctx, h, r.chain.head.id, whole)
+}
+
 // relabelled is not the file's own stamp, so its whole description is stored once it can be read again.
 func relabelled(stamp uint64) uint64 { return ^stamp }
 
-// describeUnread returns the files that have lost bytes, have a last good version, and have another description than that.
-func (r *round) describeUnread(ctx context.Context) (changed []*client.Exported, _ error) {
+// describeUnread returns the files that have lost bytes, as they are now.
+func (r *round) describeUnread(ctx context.Context) (unread []*client.Exported, _ error) {
 	var wanted []client.Wanted
 	for w := range r.unread {
 		w.SkipBytes = true
@@ -54,8 +79,8 @@ func (r *round) describeUnread(ctx context.Context) (changed []*client.Exported,
 			if now.Refusal != nil && !errors.Is(now.Refusal, client.ErrNotFound) && !errors.Is(now.Refusal, client.ErrDataLost) {
 				return now.Refusal
 			}
-			if f := r.chain.state.files[now.FileID]; f.names() != nil && f.Stamp != now.Stamp && f.Stamp != relabelled(now.Stamp) {
-				changed = append(changed, now)
+			if now.Refusal == nil {
+				unread = append(unread, now)
 			}
 			return nil
 		})
@@ -63,5 +88,5 @@ func (r *round) describeUnread(ctx context.Context) (changed []*client.Exported,
 			return nil, err
 		}
 	}
-	return changed, nil
+	return unread, nil
 }

@@ -158,10 +158,7 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 		}
 		r.changed.Add(1)
 	}
-	if err := r.carryUnread(ctx); err != nil {
-		return Summary{}, err
-	}
-	if err := r.relabelUnread(ctx); err != nil {
+	if err := r.keepLastGood(ctx); err != nil {
 		return Summary{}, err
 	}
 	listed, err := r.settleNames(ctx, source)

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // extent is a piece whose block has been looked up.
@@ -45,6 +46,8 @@ type state struct {
 	brief bool
 	// damage has the indexes that are lost. The files may then be older, fewer or more than they should.
 	damage []error
+	// departing, if set, sees each file that is about to be dropped.
+	departing func(id uint64, f *file)
 }
 
 func newState() *state { return &state{files: map[uint64]*file{}} }
@@ -53,6 +56,9 @@ func (s *state) apply(l *line, blocks []*block) {
 	if l.Block != nil {
 		return
 	} else if l.Gone {
+		if s.departing != nil {
+			s.departing(l.File, s.files[l.File])
+		}
 		delete(s.files, l.File)
 		return
 	}
@@ -165,6 +171,9 @@ func (a *Archive) replay(ctx context.Context, h *history, last id, s *state) err
 			continue
 		} else if err != nil {
 			return err
+		}
+		if x.Protocol < protocol.Version {
+			x.outdate()
 		}
 		if x.Cluster != s.Cluster {
 			clear(s.files)

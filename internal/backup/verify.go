@@ -20,6 +20,11 @@ type Verdict struct {
 	LostEarlier []string `json:"lost_earlier"`
 }
 
+type fileOfCluster struct {
+	cluster string
+	file    uint64
+}
+
 type verification struct {
 	archive  *Archive
 	progress func(bytes int64)
@@ -57,7 +62,7 @@ func (v *verification) run(ctx context.Context, h *history) error {
 		_ = v.note(damaged(LabelName, "the next backup replaces it"))
 	}
 	// The names are those that the files had last.
-	hit, names := map[uint64]bool{}, map[uint64][]string{}
+	hit, names := map[fileOfCluster]bool{}, map[fileOfCluster][]string{}
 	// The writer of an index may be about to write its second copy, or have been killed. Nothing relies on it before it has both.
 	reliedOn := map[id]bool{}
 	for _, i := range h.ids {
@@ -72,11 +77,12 @@ func (v *verification) run(ctx context.Context, h *history) error {
 		if h.lacksParent(i) {
 			_ = v.note(missingIndex(h.needed(i).parent))
 		}
-		if err := v.checkIndex(ctx, h.needed(i), copies, func(l *line, blocks []*block) {
+		if err := v.checkIndex(ctx, h.needed(i), copies, func(l *line, x *index) {
+			id := fileOfCluster{x.Cluster, l.File}
 			if l.Version != nil && l.Version.Description != nil {
-				names[l.File] = l.Version.Description.AllNames()
+				names[id] = l.Version.Description.AllNames()
 			}
-			hit[l.File] = hit[l.File] || slices.ContainsFunc(l.Pieces, func(p piece) bool { return p.Block != 0 && !v.checked[*blocks[p.Block-1]] })
+			hit[id] = hit[id] || slices.ContainsFunc(l.Pieces, func(p piece) bool { return p.Block != 0 && !v.checked[*x.blocks[p.Block-1]] })
 		}); err != nil {
 			return err
 		}
@@ -85,7 +91,7 @@ func (v *verification) run(ctx context.Context, h *history) error {
 	v.verdict.Lost, v.verdict.LostEarlier = []string{}, []string{}
 	for id, f := range newest.state.files {
 		if f.size < f.Size || slices.ContainsFunc(f.needed(), v.isDamaged) {
-			v.verdict.Lost, hit[id] = append(v.verdict.Lost, f.names()...), false
+			v.verdict.Lost, hit[fileOfCluster{newest.state.Cluster, id}] = append(v.verdict.Lost, f.names()...), false
 		}
 	}
 	for id, isHit := range hit {
@@ -116,7 +122,7 @@ func (v *verification) note(err error) error {
 }
 
 // checkIndex checks the copies and all blocks, and then visits the lines.
-func (v *verification) checkIndex(ctx context.Context, name indexName, copies int, visit func(*line, []*block)) error {
+func (v *verification) checkIndex(ctx context.Context, name indexName, copies int, visit func(*line, *index)) error {
 	var sound *index
 	for number := 1; number <= copies; number++ {
 		if x, err := v.archive.readCopy(ctx, name, number); err == nil {
@@ -133,7 +139,7 @@ func (v *verification) checkIndex(ctx context.Context, name indexName, copies in
 		err = eachAtOnce(sound.blocks, func(b *block) error { return v.checkBlock(ctx, b) })
 	}
 	for _, l := range sound.files {
-		visit(l, sound.blocks)
+		visit(l, sound)
 	}
 	return err
 }

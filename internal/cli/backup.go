@@ -79,6 +79,9 @@ func (b *backupRun) run(cmd *cobra.Command, c *client.Client, args []string) err
 	if _, err := c.ClusterID(ctx); err != nil && !b.outlasts(ctx, err, s, key) { // A wrong token or address leaves nothing behind.
 		return err
 	}
+	if err := b.checkPlace(ctx, cmd, c, s, key); err != nil {
+		return err
+	}
 	archive, err := backup.OpenOrCreate(ctx, s, key)
 	if err != nil {
 		return err
@@ -111,6 +114,32 @@ func (b *backupRun) run(cmd *cobra.Command, c *client.Client, args []string) err
 	}
 }
 
+func reportedTarget(place fmt.Stringer) string {
+	host, _ := os.Hostname() // The place alone will do.
+	return place.String() + " from " + host
+}
+
+// checkPlace keeps a service from beginning a new backup beneath the mount point of a disk that is missing.
+func (b *backupRun) checkPlace(ctx context.Context, cmd *cobra.Command, c *client.Client, s store.Store, key *backup.Key) error {
+	if _, err := backup.Open(ctx, s, key); !errors.Is(err, backup.ErrNoPoint) {
+		return err
+	} else if b.full {
+		return nil
+	}
+	status, err := c.Status(ctx)
+	for _, earlier := range status.Backups {
+		if earlier.Target != reportedTarget(s) {
+			continue
+		}
+		away := fmt.Sprintf("%s no longer has the backup %s, so check that its disk is mounted", s, earlier.ID)
+		if b.follow {
+			return fmt.Errorf(`%s. To begin a new one there, first run "quarry backup forget %s"`, away, earlier.ID)
+		}
+		warnf(cmd, "%s; a new one is begun", away)
+	}
+	return err
+}
+
 // reconnect reads cluster.json again, because a rotation or a change of gateways may have outdated the job's client.
 func (b *backupRun) reconnect(cmd *cobra.Command, job *backup.Job) {
 	fresh, err := b.newClient(b.clientOptions())
@@ -141,9 +170,8 @@ func (b *backupRun) round(ctx context.Context, cmd *cobra.Command, job *backup.J
 	for _, name := range summary.Unread {
 		warnf(cmd, "%q: the cluster has lost some of its bytes; the backup keeps its last good version, if it has one", name)
 	}
-	host, _ := os.Hostname() // The place alone will do.
 	if err := job.Client.ReportBackup(ctx, job.Archive.ID, client.BackupReport{
-		Target: job.Archive.String() + " from " + host, LagSeconds: time.Since(began).Seconds(), OverdueAfterSeconds: cmp.Or(b.overdue, overdueOnce).Seconds(),
+		Target: reportedTarget(job.Archive), LagSeconds: time.Since(began).Seconds(), OverdueAfterSeconds: cmp.Or(b.overdue, overdueOnce).Seconds(),
 	}); err != nil && ctx.Err() == nil {
 		warnf(cmd, "the backup is saved, but the cluster's status does not know of it: %v", err)
 	}

@@ -71,3 +71,14 @@ func TestAnErrorInTheBodyOfA200IsAnError(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerBeginsNoBackupWhereOneIsAway(t *testing.T) {
+	t.Parallel()
+	cluster, place := testcluster.Start(t, small), filepath.Join(t.TempDir(), "disk")
+	backUp(t, cluster, place)
+	must(t, os.Rename(place, place+".away"))
+	wantExit(t, cluster, 1, "backup", place, "--follow")
+	if _, err := os.Stat(place); err == nil {
+		t.Error("it has made the folder")
+	}
+}

@@ -90,7 +90,7 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) (_ []by
 		options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
 	}
 	for range readAttempts {
-		body, info, _, getErr := s.client.GetObject(ctx, s.Bucket, s.Prefix+name, options)
+		body, info, header, getErr := s.client.GetObject(ctx, s.Bucket, s.Prefix+name, options)
 		if minio.ToErrorResponse(getErr).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 			return nil, nil
 		} else if getErr != nil {
@@ -99,6 +99,10 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) (_ []by
 		content := bytes.NewBuffer(make([]byte, 0, max(info.Size, 0)+bytes.MinRead))
 		_, err = io.Copy(content, body)
 		if _ = body.Close(); err == nil {
+			if length != Whole && header.Get("Content-Range") == "" { // A server may ignore a range.
+				content.Next(int(offset))
+				return bytes.Clone(content.Next(int(length))), nil
+			}
 			return content.Bytes(), nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -25,14 +26,15 @@ type checkedAnswers struct {
 }
 
 func (c checkedAnswers) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.Context().Value(wantsContent{}) != nil && !request.URL.Query().Has("location") {
-		return c.RoundTripper.RoundTrip(request)
-	}
+	isContent := request.Context().Value(wantsContent{}) != nil && !request.URL.Query().Has("location")
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
-	answer, err := c.RoundTripper.RoundTrip(request.WithContext(ctx))
-	if err != nil {
-		return nil, err
+	if !isContent {
+		request = request.WithContext(ctx)
+	}
+	answer, err := c.RoundTripper.RoundTrip(request)
+	if err != nil || isContent && answer.StatusCode < http.StatusBadRequest {
+		return answer, err
 	}
 	defer time.AfterFunc(c.bodyTimeout, func() { cancel(errStalled) }).Stop()
 	body, err := io.ReadAll(answer.Body)
@@ -41,9 +43,15 @@ func (c checkedAnswers) RoundTrip(request *http.Request) (*http.Response, error)
 	}
 	var failure struct {
 		XMLName xml.Name `xml:"Error"`
+		Code    string
 	}
-	if answer.StatusCode == http.StatusOK && xml.Unmarshal(body, &failure) == nil {
+	switch isError := xml.Unmarshal(body, &failure) == nil; {
+	case answer.StatusCode == http.StatusOK && isError:
 		answer.StatusCode = http.StatusInternalServerError
+	case (answer.StatusCode == http.StatusNotFound || answer.StatusCode == http.StatusGone) && failure.Code == "":
+		// The library would take it for NoSuchKey.
+		body = fmt.Appendf(nil, "<Error><Code>NotS3</Code><Message>the answer %d is not that of an S3 service: check the endpoint, and any proxy</Message></Error>", answer.StatusCode)
+		answer.StatusCode = http.StatusMisdirectedRequest
 	}
 	answer.Body = io.NopCloser(bytes.NewReader(body))
 	return answer, nil
