@@ -9,7 +9,7 @@ Over twenty bugs came of that. The package `copying` now has one answer to each.
 | How is a copy told from a client's write? | A note in the entry, which any other change clears | Times, which a rename keeps. A state file, which another machine lacks |
 | How does a full bucket get its files? | No quota refuses an import | Lifting the quota meanwhile, which a killed run never undoes |
 
-`sync --from` reads each file back. `sync` and `restore` take an acknowledged conditional write as proof, and read back only the settings of buckets.
+`sync --from` reads each file back. `sync` and `restore` at first took an acknowledged conditional write as proof, and [now read back too](bugs/copies-are-not-read-back.md).
 A local file system has no conditions, so another program's write can still fall between the last `lstat` and the rename.
 
 ## What comparing bytes costs

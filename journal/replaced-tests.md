@@ -1404,3 +1404,12 @@ Now the seed fails if, between the earlier loss and the stop, the cluster was se
 for a name that got no answer afterwards, and never from before the later loss. `TestOnlyLossesThatOverlapExcuseAStop` covers the first rule. A second reader accepts this amendment.
 
 The simulation's list of a store's files that are not copies has gained [`WITNESS.doubts`](bugs/replaced-store-disk-blocks-restart.md) and its draft. A second reader accepts that: neither holds a slab's bytes.
+
+## An upload reads its file back
+
+`TestAnUploadReplacesALogThatKeepsGrowing` appends before each of the run's requests, and expected nothing behind the uploaded bytes. The put is no longer the last request, as [the file is read back](bugs/copies-are-not-read-back.md).
+The workload is the same, and the test now demands exactly the one later append.
+
+## The open test of s3cmd's MD5
+
+`TestAnOverwrittenFileShowsAnMD5` demanded an MD5 for Amazon's SDK after an overwrite, where `TestAPutThroughTheHTTPAPIShowsItsMD5WhereToolsLook` demands none. It now asks as s3cmd does, and also after an append and for a long file.

@@ -66,7 +66,7 @@ func TestAVerificationTellsTheFilesOfTwoClustersApart(t *testing.T) {
 }
 
 func TestAKeyMayHaveSpacesAroundIt(t *testing.T) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	must(t, err)
 	_, err = ParseKey(fmt.Appendf(nil, " # a comment\n \n\t%s  \r\n", identity))
 	must(t, err)

@@ -3,6 +3,7 @@
 //   - Two files are equal only if their bytes were compared ([Equal]), now or for a note about these very versions.
 //   - A replacement or a deletion is conditional on the version that was judged ([Pin], and localtree.Only in a folder).
 //   - No name is freed in order to replace it. The new file is written as a draft, and then renamed ([ThroughDraft]).
+//   - What has been written is read back ([Sum.ReadBack]).
 //   - Drafts have one reserved form of name ([IsDraft]).
 //   - An error ends a run only if every other file would meet it too ([EndsRun]). Any other is named with its file.
 package copying

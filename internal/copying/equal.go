@@ -42,9 +42,9 @@ func Equal(size int64, a, b Bytes) (bool, error) {
 func (b *Bytes) stretchAt(offset, size int64) (end int64, isHole bool) {
 	for ; len(b.Holes) > 0; b.Holes = b.Holes[1:] {
 		if hole := b.Holes[0]; offset < hole.Offset {
-			return hole.Offset, false
+			return min(hole.Offset, size), false
 		} else if offset < hole.Offset+hole.Length {
-			return hole.Offset + hole.Length, true
+			return min(hole.Offset+hole.Length, size), true
 		}
 	}
 	return size, false

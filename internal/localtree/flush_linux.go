@@ -19,3 +19,6 @@ func syncsWith(file, folder *os.File) bool {
 func syncFileSystem(folder *os.File) error {
 	return os.NewSyscallError("syncfs", unix.Syncfs(int(folder.Fd())))
 }
+
+// dropCache has the next read go to the disk.
+func dropCache(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }

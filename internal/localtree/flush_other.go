@@ -10,3 +10,5 @@ import (
 func syncsWith(_, _ *os.File) bool { return false }
 
 func syncFileSystem(*os.File) error { return errors.ErrUnsupported }
+
+func dropCache(*os.File) {}

@@ -10,12 +10,14 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/copying"
 )
 
@@ -32,6 +34,8 @@ type Tree struct {
 	lock      *os.File
 	flusher   flusher
 	spellings *Spellings
+	// readers bounds the files that are being read back, as one sync may release thousands.
+	readers chan struct{}
 
 	// mu keeps the check of a name and its use together, and guards changed.
 	mu sync.Mutex
@@ -55,7 +59,9 @@ func Open(folder string) (*Tree, error) {
 	if errors.Is(unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
 		return nil, errors.Join(fmt.Errorf("another command is writing to %s", folder), lock.Close(), root.Close())
 	}
-	return &Tree{root: root, lock: lock, flusher: flusher{folder: lock}, spellings: NewSpellings(root), changed: map[string]bool{".": true}}, nil
+	return &Tree{
+		root: root, lock: lock, flusher: flusher{folder: lock}, spellings: NewSpellings(root), readers: make(chan struct{}, 32), changed: map[string]bool{".": true},
+	}, nil
 }
 
 // Close makes the names that were written durable.
@@ -118,16 +124,49 @@ func (t *Tree) makeFolder(name string) error {
 
 // Write puts content at a key's path, whole or not at all, also after a power cut. It keeps the permissions of a file that it replaces.
 func (t *Tree) Write(key string, content io.Reader, modified time.Time, existing Existing) error {
-	return t.Fill(key, modified, existing, func(file *os.File) error {
+	return t.fill(key, modified, existing, func(file *os.File, written *copying.Sum) ([]client.ByteRange, error) {
 		buffer := copyBuffers.Get().(*[copyBytes]byte)
 		defer copyBuffers.Put(buffer)
-		_, err := io.CopyBuffer(struct{ io.Writer }{file}, content, buffer[:]) // The file would bring a buffer of its own.
-		return err
+		size, err := io.CopyBuffer(io.MultiWriter(file, written), content, buffer[:])
+		return []client.ByteRange{{Length: size}}, err
 	})
 }
 
-// Fill is Write for a caller that fills a new, empty file itself.
-func (t *Tree) Fill(key string, modified time.Time, existing Existing, fill func(*os.File) error) error {
+// WriteAround is Write for content that leaves out some holes.
+func (t *Tree) WriteAround(key string, content copying.Bytes, size int64, modified time.Time, existing Existing) error {
+	return t.fill(key, modified, existing, func(file *os.File, written *copying.Sum) ([]client.ByteRange, error) {
+		parts := slices.Collect(client.Between(content.Holes, 0, size))
+		for _, part := range parts {
+			if _, err := io.CopyN(io.MultiWriter(io.NewOffsetWriter(file, part.Offset), written), content.Reader, part.Length); err != nil {
+				return nil, err
+			}
+		}
+		return parts, file.Truncate(size)
+	})
+}
+
+// ReadBack checks that some ranges of a file, which has been synced, lead from one sum to the other.
+func (t *Tree) ReadBack(key string, parts []client.ByteRange, before, written copying.Sum) error {
+	t.readers <- struct{}{}
+	defer func() { <-t.readers }()
+	file, err := t.OpenToRead(key)
+	if errors.Is(err, fs.ErrPermission) { // It has the mode of the file that it replaces.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	dropCache(file)
+	var readers []io.Reader
+	var size int64
+	for _, part := range parts {
+		readers, size = append(readers, io.NewSectionReader(file, part.Offset, part.Length)), size+part.Length
+	}
+	return before.ReadBack(copying.Bytes{Reader: io.MultiReader(readers...)}, size, written)
+}
+
+// fill has write fill a new, empty file, and say where it has put the bytes of its sum.
+func (t *Tree) fill(key string, modified time.Time, existing Existing, write func(*os.File, *copying.Sum) ([]client.ByteRange, error)) error {
 	return t.place(key, existing, func(partial string) error {
 		mode := os.FileMode(0o666)
 		old, err := t.root.Lstat(key)
@@ -139,8 +178,10 @@ func (t *Tree) Fill(key string, modified time.Time, existing Existing, fill func
 		if err != nil {
 			return err
 		}
+		var parts []client.ByteRange
+		var written copying.Sum
 		if err = HoldDraft(file); err == nil {
-			err = fill(file)
+			parts, err = write(file, &written)
 		}
 		if err == nil && replaces {
 			err = CopyPermissions(file, t.root.Name()+"/"+key, old)
@@ -150,8 +191,10 @@ func (t *Tree) Fill(key string, modified time.Time, existing Existing, fill func
 		}
 		if err != nil {
 			return errors.Join(err, file.Close())
+		} else if err := t.flusher.close(file); err != nil {
+			return err
 		}
-		return t.flusher.close(file)
+		return t.ReadBack(partial, parts, copying.Sum{}, written)
 	})
 }
 

@@ -120,6 +120,10 @@ func (o *original) date(info client.Info, rule *entry.Expiry) {
 		}
 		o.ownExpiry = true // A sliding TTL of its own gives the same answers.
 	}
+	// It may slide, so the copy's does: then that never expires first. Only a moment that a request has named is a whole second.
+	if left := info.Expires.Sub(o.Modified); o.ownExpiry && info.Expires.Nanosecond() != 0 && left > 0 && left <= entry.MaxTTL {
+		o.Lifetime = client.Lifetime{TTL: left, Slides: true, LeastLife: o.Lifetime.TTL, Ruled: o.Lifetime.Ruled}
+	}
 }
 
 func headersOf(answer http.Header) map[string]string {

@@ -150,7 +150,7 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 		Spare: func(file *restore.File, found *client.Exported) restore.Result {
 			return c.spare(byName[file.AllNames()[0]], found)
 		},
-		Refuse: c.buckets.Refuse, Exposes: c.buckets.Exposes, TrustNotes: c.Quick && try == 1,
+		Refuse: c.buckets.Refuse, Exposes: c.buckets.Exposes, CallerReadsBack: true, TrustNotes: c.Quick && try == 1,
 	})
 	return restore.Run(ctx, target, func(yield func(restore.File, error) bool) {
 		for _, a := range attempts {

@@ -57,7 +57,7 @@ const (
 	AccessKeys  Omission = `access keys: make them again with "quarry key create"`
 	Trash       Omission = "the deleted files in the trash of these buckets: restore those in the source that you want, and run this again"
 	Details     Omission = "times of creation, fractions of seconds, whether a request or a rule has set an expiry, and S3's checksums and part boundaries, as the source's release does not show them"
-	Anchors     Omission = `whether a request has set an expiry, and whether that moves with each write: these expire at the moment that they would now, until a rule or "quarry expire" says otherwise`
+	Anchors     Omission = `whether a request has set an expiry, and whether that moves with each write: these expire at the moment that they would now, and each write puts that off, until "quarry expire" says otherwise`
 	OwnerBucket Omission = "which bucket owns a file that has, or may have had, names in several: it is now that of its first name, whose keys can read it"
 )
 

@@ -142,7 +142,10 @@ func (r *run) appendHere(ctx context.Context, s *step, f *localFile, common *beg
 	}
 	tail := &summedReader{source: reader, observer: r.observer, sum: common.sum}
 	added, err := io.Copy(file, tail)
-	common.sum, err = tail.sum, cmp.Or(err, file.Sync())
+	if err = cmp.Or(err, file.Sync()); err == nil {
+		err = r.tree.ReadBack(s.path, []client.ByteRange{{Offset: f.Size, Length: added}}, common.sum, tail.sum)
+	}
+	common.sum = tail.sum
 	if now, statErr := statFile(file); statErr == nil && now.Size == f.Size+added { // Its own write does not make the file another's.
 		s.here = &now
 	}

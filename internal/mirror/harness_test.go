@@ -44,12 +44,13 @@ type pair struct {
 	bytes  atomic.Int64
 	// before, if set, sees each request, and may fail it.
 	before func(*http.Request) error
+	wire   func(*http.Request) (*http.Response, error)
 }
 
 func begin(t *testing.T) *pair {
 	t.Parallel()
 	cluster, err := client.LoadCluster(filepath.Join(shared.Get(t).Dir, "cluster.json"))
-	p := &pair{T: t}
+	p := &pair{T: t, wire: http.DefaultTransport.RoundTrip}
 	p.must(err)
 	p.direct, err = client.New(cluster, client.Options{})
 	p.must(err)
@@ -68,7 +69,7 @@ func (p *pair) RoundTrip(r *http.Request) (*http.Response, error) {
 			return &http.Response{StatusCode: http.StatusBadRequest, Status: err.Error(), Body: http.NoBody}, nil
 		}
 	}
-	response, err := http.DefaultTransport.RoundTrip(r)
+	response, err := p.wire(r)
 	if p.bytes.Add(r.ContentLength); err == nil && r.Method == http.MethodGet && r.URL.RawQuery == "" {
 		p.bytes.Add(response.ContentLength)
 	}

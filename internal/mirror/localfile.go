@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/crc32"
 	"io"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/localtree"
 )
 
@@ -19,15 +19,7 @@ const fineTick, coarseTick = 20 * time.Millisecond, 2 * time.Second
 
 var errRewritten = errors.New("the file was rewritten while it was being read")
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// sum is a checksum of 64 bits that can be continued when its file has grown.
-type sum struct{ IEEE, Castagnoli uint32 }
-
-func (s *sum) Write(data []byte) (int, error) {
-	s.IEEE, s.Castagnoli = crc32.Update(s.IEEE, crc32.IEEETable, data), crc32.Update(s.Castagnoli, castagnoli, data)
-	return len(data), nil
-}
+type sum = copying.Sum
 
 // busyFor is how long after a change a file is expected to be written again during its upload.
 const busyFor = time.Hour

@@ -175,7 +175,7 @@ func TestAnUploadReplacesALogThatKeepsGrowing(t *testing.T) {
 	p.here().write("log", []byte("good"))
 	p.before = func(*http.Request) error { p.there().extend("log", tail); return nil }
 	p.sync(mirror.PlanUpload, results{"log": mirror.Replaced})
-	p.want(p.there(), "log", []byte("good"))
+	p.want(p.there(), "log", []byte("good"), tail) // That was appended before the file was read back.
 }
 
 func TestAnUploadWorksThroughAGatewayThatLacksItsConditions(t *testing.T) {

@@ -99,12 +99,6 @@ func (r *run) optionsFor(name string, f *localFile) []client.WriteOption {
 	return options
 }
 
-// noteUpload notes the version that a write with the file's time has made.
-func (r *run) noteUpload(name string, f *localFile, info client.Info, s sum) {
-	info.Mtime = f.mtime()
-	r.ledger.note(name, f.matching(versionOf(entryOf(info)), s))
-}
-
 var errNotSmall = errors.New("the file no longer fits a batch")
 
 func (r *run) createInBatch(ctx context.Context, name string) (Outcome, error) {
@@ -114,10 +108,14 @@ func (r *run) createInBatch(ctx context.Context, name string) (Outcome, error) {
 	}
 	appended, err := r.batcher.Append(ctx, r.job.file(name), data, append(r.optionsFor(name, f), client.IfAbsent())...)
 	if err == nil {
-		r.noteUpload(name, f, appended.Info, s)
 		r.observer.Moved(f.Size)
+		err = r.openFiles.Acquire(ctx, 1)
 	}
-	return Outcome{Result: Created, Bytes: f.Size}, err
+	if err != nil {
+		return Outcome{}, err
+	}
+	defer r.openFiles.Release(1)
+	return Outcome{Result: Created, Bytes: f.Size}, r.confirmUpload(ctx, name, f, beginning{}, appended.Info, s)
 }
 
 // readSmall keeps few files open, although thousands wait for their batches.
@@ -146,7 +144,7 @@ func (r *run) readSmall(ctx context.Context, name string) (f *localFile, data []
 func (r *run) put(ctx context.Context, name string, f *localFile, conditions ...client.WriteOption) error {
 	info, s, err := r.send(ctx, r.job.file(name), f, append(r.optionsFor(name, f), conditions...))
 	if err == nil {
-		r.noteUpload(name, f, info, s)
+		err = r.confirmUpload(ctx, name, f, beginning{}, info, s)
 	}
 	return err
 }
@@ -161,21 +159,17 @@ func (r *run) putApart(ctx context.Context, name string, f *localFile, old clien
 		if info, err = copying.RenameOver(ctx, draft, info, r.job.file(name), old); errors.Is(err, client.ErrNotFound) {
 			return client.ErrChanged
 		} else if err == nil {
-			r.noteUpload(name, f, info, s)
+			err = r.confirmUpload(ctx, name, f, beginning{}, info, s)
 		}
 		return err
 	})
 }
 
 func (r *run) send(ctx context.Context, file client.File, f *localFile, options []client.WriteOption) (client.Info, sum, error) {
-	var last atomic.Pointer[confirmedReader]
-	last.Store(new(confirmedReader))
-	info, err := file.PutFrom(ctx, f.Size, func() io.Reader {
-		reader := &confirmedReader{f: f, observer: r.observer}
-		last.Store(reader)
-		return reader
-	}, options...)
-	reader := last.Load()
+	var ended atomic.Pointer[confirmedReader] // A repeat may be answered before its body has been read.
+	ended.Store(new(confirmedReader))
+	info, err := file.PutFrom(ctx, f.Size, func() io.Reader { return &confirmedReader{f: f, observer: r.observer, atEnd: ended.Store} }, options...)
+	reader := ended.Load()
 	return info, reader.sum, cmp.Or(reader.err, err)
 }
 
@@ -186,23 +180,28 @@ type confirmedReader struct {
 	offset   int64
 	sum      sum
 	err      error
+	// atEnd is called once it has read all, or has failed.
+	atEnd func(*confirmedReader)
 }
 
 func (c *confirmedReader) Read(into []byte) (int, error) {
 	if c.offset == c.f.Size {
 		return 0, io.EOF
+	} else if c.err != nil {
+		return 0, c.err
 	}
 	into = into[:min(int64(len(into)), c.f.Size-c.offset)]
-	if c.err == nil {
-		c.err = c.f.readAt(into, c.offset)
-	}
+	c.err = c.f.readAt(into, c.offset)
 	if _, _ = c.sum.Write(into); c.err == nil && c.offset+int64(len(into)) == c.f.Size {
 		c.err = c.f.confirm(c.sum)
 	}
 	if c.err != nil {
+		c.atEnd(c)
 		return 0, c.err
 	}
-	c.offset += int64(len(into))
+	if c.offset += int64(len(into)); c.offset == c.f.Size {
+		c.atEnd(c)
+	}
 	c.observer.Moved(int64(len(into)))
 	return len(into), nil
 }
@@ -231,6 +230,10 @@ func (r *run) extendThere(ctx context.Context, name string, f *localFile, common
 	if err := f.confirm(sums[len(sums)-1]); err != nil {
 		return outcome, err
 	}
+	if outcome.Result == Unchanged {
+		r.ledger.note(name, f.matching(versionOf(entryOf(info)), common.sum))
+		return outcome, nil
+	}
 	if outcome.Result == Retimed {
 		err = copying.InPlace(ctx, file, info, func(conditions ...client.WriteOption) (err error) {
 			info, err = file.SetMtime(ctx, f.mtime(), conditions...)
@@ -243,7 +246,7 @@ func (r *run) extendThere(ctx context.Context, name string, f *localFile, common
 	if errors.Is(err, client.ErrNotFound) {
 		return outcome, client.ErrChanged
 	} else if err == nil {
-		r.noteUpload(name, f, info, sums[0])
+		err = r.confirmUpload(ctx, name, f, *common, info, sums[0])
 	}
 	return outcome, err
 }

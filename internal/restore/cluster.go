@@ -45,6 +45,8 @@ type Policy struct {
 	Exposes func(name string) error
 	// TrustNotes compares no bytes of a file that has the same [File.CopyOf].
 	TrustNotes bool
+	// CallerReadsBack says that the caller reads back the files that are Restored.
+	CallerReadsBack bool
 	// ReplaceGrowing says that no append can make Spare keep a file.
 	ReplaceGrowing bool
 }
@@ -95,9 +97,10 @@ func (c *cluster) put(ctx context.Context, files []File, report func(Outcome)) (
 	if err := c.createInBatch(ctx, files, found, first); err != nil {
 		return err
 	}
-	return eachFile(ctx, len(files), func(ctx context.Context, i int) error {
+	all := make([]placedFile, len(files))
+	err = eachFile(ctx, len(files), func(ctx context.Context, i int) error {
 		file, last := &files[i], first[i]
-		return file.placeNames(report, func(index int, _ string) (_ Outcome, err error) {
+		return file.placeNames(func(o Outcome) { all[i] = placedFile{file, last, append(all[i].outcomes, o)} }, func(index int, _ string) (_ Outcome, err error) {
 			if index > 0 {
 				last, err = c.putAlone(ctx, file, index, nil)
 			} else if last.Result == "" {
@@ -106,6 +109,15 @@ func (c *cluster) put(ctx context.Context, files []File, report func(Outcome)) (
 			return last.Outcome, err
 		}, func(placed, name string) (Outcome, error) { return c.link(ctx, file, placed, last.fileID, name) })
 	})
+	if err == nil && !c.CallerReadsBack {
+		err = c.readBack(ctx, all)
+	}
+	for _, file := range all {
+		for _, outcome := range file.outcomes {
+			report(outcome)
+		}
+	}
+	return err
 }
 
 // withoutRefused reports the names that must not be written, and leaves out the files that have no other.

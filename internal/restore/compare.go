@@ -75,15 +75,14 @@ func (f *File) sameRules(found *client.Description) bool {
 		}
 	}
 	ours, theirs := f.Lifetime, found.Lifetime
+	isPresent := func(name string) bool { return name == "" || slices.Contains(found.AllNames(), name) }
 	switch {
 	case !ours.Ruled || ours.TTL == 0, !sameSpans(ours, theirs): // A longer rule takes the place of the one that gave the expiry.
 		return true
-	case ours.SlidesAs != theirs.SlidesAs:
-		return false
-	case ours.RuledAs == theirs.RuledAs:
-		return true
-	case theirs.RuledAs == "": // A file that has never been linked or renamed follows its one name.
-		return slices.Equal(found.Names, []string{ours.RuledAs})
+	case ours.RuledAs == "": // A file that has never been linked or renamed follows the name that it has.
+		return f.OwnerIsGuessed || isPresent(theirs.RuledAs) && isPresent(theirs.SlidesAs)
+	case theirs.RuledAs == "":
+		return isPresent(ours.RuledAs) && isPresent(ours.SlidesAs)
 	}
-	return ours.RuledAs == "" && (f.OwnerIsGuessed || slices.Contains(found.AllNames(), theirs.RuledAs))
+	return ours.RuledAs == theirs.RuledAs && ours.SlidesAs == theirs.SlidesAs
 }

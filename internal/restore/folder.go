@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
-	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/localtree"
@@ -61,18 +58,7 @@ func (f folder) write(ctx context.Context, file *File, name string) (Outcome, er
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	content := file.content(ctx)
-	if file.Holes == nil {
-		return outcomeOf(f.tree.Write(name, content, modified, f.over(found)))
-	}
-	return outcomeOf(f.tree.Fill(name, modified, f.over(found), func(sparse *os.File) error {
-		for part := range client.Between(file.Holes, 0, file.Size) {
-			if _, err := io.CopyN(io.NewOffsetWriter(sparse, part.Offset), content, part.Length); err != nil {
-				return err
-			}
-		}
-		return sparse.Truncate(file.Size)
-	}))
+	return outcomeOf(f.tree.WriteAround(name, copying.Bytes{Reader: file.content(ctx), Holes: file.Holes}, file.Size, modified, f.over(found)))
 }
 
 func (f folder) compare(ctx context.Context, file *File, name string) (bool, error) {

@@ -8,10 +8,12 @@ import (
 	"io"
 	"iter"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/copying"
 )
 
 const (
@@ -37,6 +39,9 @@ type File struct {
 	// Open returns the bytes. It may be called again, and its context ends when they are no longer needed.
 	// An error in reading them costs only this file.
 	Open func(context.Context) io.Reader
+
+	// sum is that of the bytes, once they have been read to their end.
+	sum *atomic.Pointer[copying.Sum]
 }
 
 // Result is what became of a name.
@@ -97,7 +102,7 @@ func Run(ctx context.Context, target Target, files iter.Seq2[File, error], repor
 		} else if ctx.Err() != nil {
 			break
 		}
-		switch {
+		switch file.sum = new(atomic.Pointer[copying.Sum]); {
 		case file.Size >= largeBytes:
 			large <- struct{}{}
 			group.Go(func() error {
@@ -129,9 +134,13 @@ func (u unreadable) Unwrap() error { return u.error }
 type content struct {
 	source io.Reader
 	left   int64
+	sum    copying.Sum
+	file   *File
 }
 
-func (f *File) content(ctx context.Context) io.Reader { return &content{f.Open(ctx), f.bytes()} }
+func (f *File) content(ctx context.Context) io.Reader {
+	return &content{source: f.Open(ctx), left: f.bytes(), file: f}
+}
 
 // bytes is the size less the holes.
 func (f *File) bytes() int64 {
@@ -152,6 +161,9 @@ func (c *content) Read(into []byte) (int, error) {
 		return n, unreadable{io.ErrUnexpectedEOF}
 	case err != nil && err != io.EOF:
 		return 0, unreadable{err} // Without the last bytes, no target can take the file for whole.
+	}
+	if _, _ = c.sum.Write(into[:n]); c.left == 0 {
+		c.file.sum.Store(new(c.sum))
 	}
 	return n, nil
 }

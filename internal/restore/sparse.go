@@ -1,12 +1,14 @@
 package restore
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"strings"
 	"time"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/copying"
 )
 
@@ -39,13 +41,19 @@ func (c *cluster) sendSparse(ctx context.Context, file *File, put client.Import)
 
 func (c *cluster) writeAround(ctx context.Context, name string, file *File, ours client.WriteOption) error {
 	content, buffer := file.content(ctx), make([]byte, min(file.bytes(), sparseWriteBytes))
+	finalGap := file.Size - timeindex.Index(file.Times).FinalHole()
 	for part := range client.Between(file.Holes, 0, file.Size) {
 		for offset, end := part.Offset, part.Offset+part.Length; offset < end; offset += sparseWriteBytes {
-			bytes := buffer[:min(end-offset, sparseWriteBytes)]
-			if _, err := io.ReadFull(content, bytes); err != nil {
+			data := buffer[:min(end-offset, sparseWriteBytes)]
+			if _, err := io.ReadFull(content, data); err != nil {
 				return err
 			}
-			if err := c.client.ImportRange(ctx, name, offset, bytes, ours); err != nil {
+			if written := max(finalGap-offset, 0); written < int64(len(data)) { // Stored zeros would lend their time to a later write.
+				if data = data[:max(int(written), len(bytes.TrimRight(data, "\x00")))]; len(data) == 0 {
+					continue
+				}
+			}
+			if err := c.client.ImportRange(ctx, name, offset, data, ours); err != nil {
 				return err
 			}
 		}

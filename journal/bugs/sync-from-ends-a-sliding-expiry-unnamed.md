@@ -6,8 +6,8 @@
 
 **Cause.** Any expiry that a rule from creation could have given was taken for that rule's, without a word.
 
-**Fix.** Each such file is named. That release shows nothing that tells the two apart.
+**Fix.** Each such file is named. That release shows nothing that tells the two apart. Naming alone still lost the log of an operator who overlooked it, so the copy of each now slides, by what is left of its life. Only an expiry on a whole second is taken for a fixed moment.
 
-**Cost.** The list has all files under such a rule.
+**Cost.** The list has all files under such a rule. One that is written after the copy lives longer than it would have.
 
-**Test.** `TestACopyNamesTheOwnersAndAnchorsThatItGuesses`.
+**Test.** `TestACopyNamesTheOwnersAndAnchorsThatItGuesses`, `TestACopyOfWhatMaySlideDoesNotExpireFirst`.

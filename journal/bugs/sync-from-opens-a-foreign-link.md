@@ -8,6 +8,8 @@
 
 **Fix.** Where the source shows owners, they are compared like any attribute. That release shows them only to a limited key, and a copy must not write to its source to make one. So each file that has had a second version is named. To make all those guests would shut limited keys out of every log.
 
+**Still open.** The gateway of 01c5657 was searched for any answer to an admin that depends on the owner, and has none. So a file that was linked and lost its own name cannot be told from one that was renamed. The shard in its id shows only that its first name may have been another.
+
 **Cost.** The list is long, and the operator must still remove such links.
 
-**Test.** `TestACopyNamesTheOwnersAndAnchorsThatItGuesses`, `TestRandomChangesAroundKilledRunsAreCopied`.
+**Test.** `TestACopyNamesTheOwnersAndAnchorsThatItGuesses`, `TestRandomChangesAroundKilledRunsAreCopied`. `TestACopyOfAnEarlierReleaseKeepsAForeignLinkClosed` is expected to fail.

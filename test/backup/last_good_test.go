@@ -6,7 +6,6 @@ import (
 	"maps"
 	"strings"
 	"testing"
-	"time"
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/test/testcluster"

@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-
-	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestAPutThroughTheHTTPAPIShowsItsMD5WhereToolsLook(t *testing.T) {
@@ -30,12 +28,30 @@ func TestAPutThroughTheHTTPAPIShowsItsMD5WhereToolsLook(t *testing.T) {
 	}
 }
 
+// likeS3cmd sends no User-Agent.
+type likeS3cmd struct{ s3.HTTPClient }
+
+func (l likeS3cmd) Do(r *http.Request) (*http.Response, error) {
+	r.Header.Set("User-Agent", "")
+	return l.HTTPClient.Do(r)
+}
+
 func TestAnOverwrittenFileShowsAnMD5(t *testing.T) {
-	knownbug.Open(t, "s3cmd-sync-skips-an-overwrite-of-equal-size")
 	b := newBucket(t)
+	shown := func() string {
+		return must(b.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: b.name, Key: new("a")}, func(o *s3.Options) {
+			o.HTTPClient = likeS3cmd{o.HTTPClient}
+		}))(t).Metadata["s3cmd-attrs"]
+	}
 	b.native("PUT", "a", []byte("old")).Want(t, http.StatusOK)
 	b.native("PATCH", "a?offset=0", []byte("new")).Want(t, http.StatusOK)
-	equal(t, "what s3cmd reads", must(b.head("a"))(t).Metadata["s3cmd-attrs"], fmt.Sprintf("md5:%x", md5.Sum([]byte("new"))))
+	equal(t, "what s3cmd reads", shown(), fmt.Sprintf("md5:%x", md5.Sum([]byte("new"))))
+	b.native("POST", "a?append", []byte("er")).Want(t, http.StatusOK)
+	equal(t, "what s3cmd reads", shown(), fmt.Sprintf("md5:%x", md5.Sum([]byte("newer"))))
+	b.native("POST", "a?truncate=2000000000", nil).Want(t, http.StatusOK)
+	if first := shown(); first == shown() {
+		t.Errorf("a file that is too long to be read for it shows %q, which another file may have", first)
+	}
 }
 
 func TestTheShownMD5DoesNotStickToOtherBytes(t *testing.T) {

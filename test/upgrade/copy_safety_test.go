@@ -3,6 +3,7 @@ package upgrade
 import (
 	"testing"
 
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -36,4 +37,38 @@ func TestACopyDeletesNothingOfAnotherSourceWithoutAnID(t *testing.T) {
 	m.write("PUT", "default/file", "", []byte("second"))
 	m.sync(0, "and 0 were deleted", "--overwrite", "--delete")
 	m.do(m.to, "GET", pathOf("alpha/file"), nil).WantBody(t, []byte("first"))
+}
+
+func TestACopyOfWhatMaySlideDoesNotExpireFirst(t *testing.T) {
+	t.Parallel()
+	m := beginMove(t, testcluster.Release(t, movedByCopying[1]))
+	m.do(m.from, "PUT", "/v1/buckets/audit", []byte(`{"rules": [{"prefix": "app", "ttl_seconds": 864000}]}`))
+	for _, name := range []string{"audit/app.log", "audit/other.log"} {
+		m.write("POST", name, "?append", []byte("line\n"), "Quarry-TTL: 3600", "Quarry-TTL-Anchor: modified")
+	}
+	m.sync(0, "Copied and verified 2 names")
+	for name := range m.names {
+		there := m.do(m.from, "HEAD", pathOf(name), nil).Expiry(t)
+		if here := m.do(m.to, "HEAD", pathOf(name), nil).Expiry(t); !here.Equal(there) {
+			t.Errorf("%s expires at %v, and its original at %v", name, here, there)
+		}
+		if here := m.do(m.to, "POST", pathOf(name)+"?append", []byte("next\n")).Expiry(t); !here.After(there) {
+			t.Errorf("an append has not put off the expiry of %s", name)
+		}
+	}
+	m.sync(1, "audit/app.log: was written later here", "--overwrite") // That may be within the second of its original.
+}
+
+func TestACopyOfAnEarlierReleaseKeepsAForeignLinkClosed(t *testing.T) {
+	knownbug.Open(t, "sync-from-opens-a-foreign-link")
+	t.Parallel()
+	m := beginMove(t, testcluster.Release(t, movedByCopying[1]))
+	m.do(m.from, "PUT", "/v1/buckets/audit", nil)
+	m.write("PUT", "audit/salaries", "", []byte("secret"))
+	m.link("audit/salaries", "default/link")
+	m.write("DELETE", "audit/salaries", "", nil)
+	m.sync(0, "default/link")
+	var key struct{ Token string }
+	m.do(m.to, "POST", "/v1/keys", []byte(`{"name": "a reader", "right": "read", "buckets": ["default"]}`)).Decode(t, &key)
+	testcluster.Endpoint{URL: m.to.Gateways[0], Token: key.Token}.Do(t, "GET", pathOf("default/link"), nil).Want(t, 403)
 }

@@ -141,6 +141,7 @@ func (s *Service) groupByName(ctx context.Context, all []Append, batched []batch
 			}
 			requests[i], b.attributes = *a.Restore, a.Restore.Attributes
 			requests[i].sender = sender
+			_, _ = b.finalZeros.Write(a.Data)
 		}
 		b.router, b.request = s.router, &requests[i]
 		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)

@@ -173,6 +173,9 @@ func (s *Service) receiveInTime(ctx context.Context, w *write) (receipt *catalog
 		r.Body = io.TeeReader(r.Body, sum)
 		defer func() { w.md5 = sum.Sum(nil) }()
 	}
+	if r := w.request; r.Body != nil && r.Past != nil && r.Times.FinalHole() > 0 {
+		r.Body = io.TeeReader(r.Body, &w.finalZeros)
+	}
 	return nil, s.receiver.receive(ctx, w.request, &w.body)
 }
 

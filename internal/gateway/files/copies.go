@@ -12,7 +12,10 @@ import (
 
 // markImport gives the change of an import only the fields that every replica knows.
 func (w *write) markImport(c *catalog.Change) {
-	if c.Imports = w.meta.Roster().Allows(protocol.Safeguards); c.Imports || c.Past == nil {
+	if c.Imports = w.meta.Roster().Allows(protocol.Safeguards); c.Imports {
+		c.FinalGap = min(w.request.Times.FinalHole(), int64(w.finalZeros))
+		return
+	} else if c.Past == nil {
 		return
 	}
 	c.Past = c.Past.CloneVT()

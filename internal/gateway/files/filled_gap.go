@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -54,5 +55,17 @@ func (onlyZeros) Write(data []byte) (int, error) {
 	if slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
 		return 0, errNoZero
 	}
+	return len(data), nil
+}
+
+// finalZeros counts those at the end of an import's bytes. Only they can be the gap that its times claim.
+type finalZeros int64
+
+func (z *finalZeros) Write(data []byte) (int, error) {
+	rest := len(bytes.TrimRight(data, "\x00"))
+	if rest > 0 {
+		*z = 0
+	}
+	*z += finalZeros(len(data) - rest)
 	return len(data), nil
 }

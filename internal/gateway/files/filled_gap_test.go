@@ -9,7 +9,6 @@ import (
 	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -52,7 +51,6 @@ func TestACopyOntoItselfKeepsTheTimesBeforeAGapAtTheEnd(t *testing.T) {
 }
 
 func TestAWriteIntoARestoredGapAtTheEndGetsItsOwnTime(t *testing.T) {
-	knownbug.Open(t, "write-into-a-restored-gap-gets-an-old-time")
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		f := &datedFile{Cluster: c}
 		f.write(catalog.Verb_VERB_APPEND, 0, []byte("line\n"))

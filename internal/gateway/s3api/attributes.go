@@ -84,7 +84,7 @@ const rcloneMD5Field = userPrefix + "md5chksum"
 func md5Fields(sum []byte) []*entry.Field {
 	return []*entry.Field{
 		{Name: rcloneMD5Field, Value: base64.StdEncoding.EncodeToString(sum)},
-		{Name: userPrefix + "s3cmd-attrs", Value: fmt.Sprintf("md5:%x", sum)},
+		{Name: s3cmdField, Value: fmt.Sprintf("md5:%x", sum)},
 	}
 }
 
@@ -118,7 +118,7 @@ func (x *exchange) showAttributes(info *catalog.Info) {
 		}
 	}
 	for _, field := range info.Attributes.GetFields() {
-		if strings.HasPrefix(field.Name, userPrefix) {
+		if strings.HasPrefix(field.Name, userPrefix) && (field.Name != s3cmdField || !strings.HasPrefix(field.Value, unknownMD5)) { // s3cmd modify sends that back.
 			header[field.Name] = []string{field.Value} // Some clients keep the case that they are sent.
 		}
 	}

@@ -38,6 +38,7 @@ func (x *exchange) get() error {
 		if err != nil {
 			return err
 		}
+		x.showMD5ToS3cmd(info)
 		_, err = x.beginRead(info)
 		return err
 	}

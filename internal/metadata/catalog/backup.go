@@ -95,6 +95,9 @@ func (s *Shard) restore(e *entry.Entry, c *Change) {
 	if c.Verb == Verb_VERB_TRUNCATE {
 		e.SetExpiry(s.rules.expiryOf(c, c.Target.Name), c.expirySource())
 		s.setAttributes(e, c)
+	} else if size := e.Size; c.FinalGap > 0 {
+		s.layouts.truncate(e, max(size-c.FinalGap, 0))
+		s.layouts.resize(e, size)
 	}
 	s.givePast(e, c)
 	s.coverExpiry(e)

@@ -1574,6 +1574,8 @@ type Change struct {
 	Times *Times `protobuf:"bytes,230,opt,name=times,proto3" json:"times,omitempty"`
 	// It is a part of an import, which no quota refuses, and whose file comes under the rule of its name. It needs protocol.Safeguards.
 	Imports bool `protobuf:"varint,1020,opt,name=imports,proto3" json:"imports,omitempty"`
+	// So many of an imported put's last bytes are zeros that nobody has written. It needs protocol.Safeguards.
+	FinalGap int64 `protobuf:"varint,1021,opt,name=final_gap,json=finalGap,proto3" json:"final_gap,omitempty"`
 	// That of a put's body, for the file's attributes. It needs protocol.Safeguards.
 	Md5           []byte `protobuf:"bytes,1010,opt,name=md5,proto3" json:"md5,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1860,6 +1862,13 @@ func (x *Change) GetImports() bool {
 		return x.Imports
 	}
 	return false
+}
+
+func (x *Change) GetFinalGap() int64 {
+	if x != nil {
+		return x.FinalGap
+	}
+	return 0
 }
 
 func (x *Change) GetMd5() []byte {
@@ -5178,7 +5187,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xb5\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xd3\n" +
 	"\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
@@ -5227,7 +5236,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"rulesBelow\x12'\n" +
 	"\x04past\x18\xc8\x01 \x01(\v2\x12.quarry.entry.PastR\x04past\x12,\n" +
 	"\x05times\x18\xe6\x01 \x01(\v2\x15.quarry.catalog.TimesR\x05times\x12\x19\n" +
-	"\aimports\x18\xfc\a \x01(\bR\aimports\x12\x11\n" +
+	"\aimports\x18\xfc\a \x01(\bR\aimports\x12\x1c\n" +
+	"\tfinal_gap\x18\xfd\a \x01(\x03R\bfinalGap\x12\x11\n" +
 	"\x03md5\x18\xf2\a \x01(\fR\x03md5\"\x8c\x01\n" +
 	"\aAppends\x12,\n" +
 	"\x05first\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeR\x05first\x12\x12\n" +

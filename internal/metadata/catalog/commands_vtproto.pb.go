@@ -650,6 +650,7 @@ func (m *Change) CloneVT() *Change {
 	r.RulesBelow = m.RulesBelow
 	r.Times = m.Times.CloneVT()
 	r.Imports = m.Imports
+	r.FinalGap = m.FinalGap
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3186,6 +3187,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		return false
 	}
 	if this.Imports != that.Imports {
+		return false
+	}
+	if this.FinalGap != that.FinalGap {
 		return false
 	}
 	if this.RulesCheck != that.RulesCheck {
@@ -6053,6 +6057,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x41
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.FinalGap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalGap))
+		i--
+		dAtA[i] = 0x3f
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Imports {
 		i--
@@ -10383,6 +10394,9 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.Imports {
 		n += 3
+	}
+	if m.FinalGap != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinalGap))
 	}
 	if m.RulesCheck != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesCheck))
@@ -14940,6 +14954,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Imports = bool(v != 0)
+		case 1021:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalGap", wireType)
+			}
+			m.FinalGap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinalGap |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1050:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RulesCheck", wireType)
@@ -25468,6 +25501,25 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Imports = bool(v != 0)
+		case 1021:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalGap", wireType)
+			}
+			m.FinalGap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinalGap |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1050:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RulesCheck", wireType)

@@ -7,7 +7,7 @@ import (
 )
 
 // A repack or a copy may fill a gap with zeros, which have the time of the next byte. At the end of a file there is none, and
-// a write must get its own time. So no such zeros stay there: a truncation and a copy onto itself make them a gap again.
+// a write must get its own time. So no such zeros stay there: a truncation, an import and a copy onto itself make them a gap again.
 
 // timesWantedForCut returns up to where the sender of a truncation must look for such zeros, or zero.
 func (s *Shard) timesWantedForCut(c *Change, e *entry.Entry) (wantedTo int64) {

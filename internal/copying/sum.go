@@ -1,0 +1,41 @@
+package copying
+
+import (
+	"errors"
+	"hash/crc32"
+)
+
+var (
+	// ErrMiswritten says that a target does not have the bytes that it has just taken.
+	ErrMiswritten = errors.New("it had other bytes when it was read back")
+	// ErrNotReadBack says that somebody else has been quicker.
+	ErrNotReadBack = errors.New("it was written, but changed or removed before it could be read back")
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Sum is a checksum of 64 bits that can be continued when its file has grown.
+type Sum struct{ IEEE, Castagnoli uint32 }
+
+func (s *Sum) Write(data []byte) (int, error) {
+	s.IEEE, s.Castagnoli = crc32.Update(s.IEEE, crc32.IEEETable, data), crc32.Update(s.Castagnoli, castagnoli, data)
+	return len(data), nil
+}
+
+// ReadBack fails with [ErrMiswritten] unless so many stored bytes lead from this sum to the one that was written.
+func (s *Sum) ReadBack(stored Bytes, size int64, written Sum) error {
+	buffer := make([]byte, min(size, compareBytes))
+	for offset := int64(0); offset < size; {
+		end, _ := stored.stretchAt(offset, size)
+		piece := buffer[:min(end-offset, compareBytes)]
+		if err := stored.readAt(piece, offset); err != nil {
+			return err
+		}
+		_, _ = s.Write(piece)
+		offset += int64(len(piece))
+	}
+	if *s != written {
+		return ErrMiswritten
+	}
+	return nil
+}
