@@ -65,11 +65,15 @@ back a new node that has not joined.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			spec.Replaces = args[0]
+			var added config.Member
+			if err := a.withClient(func(c *client.Client) (err error) {
+				added, err = a.admit(cmd, c, spec)
+				return err
+			}); err != nil {
+				return err
+			}
+			// This client knows of a new gateway too, as the old one ends with its removal.
 			return a.withClient(func(c *client.Client) error {
-				added, err := a.admit(cmd, c, spec)
-				if err != nil {
-					return err
-				}
 				if _, err := watch(cmd, c, joined(added.Name)); err != nil {
 					return err
 				}

@@ -52,6 +52,7 @@ func adviseOnCA(cmd *cobra.Command, removed string, earlier []string) {
 		cmd.PrintErrf("Give clients the new %s, and curl and S3 tools its ca: with the old ones they trust %s.\n", launch.ClientsFile, removed)
 		return
 	}
-	cmd.PrintErrf("curl and S3 tools trust %s until you have replaced the gateways that an earlier release added (%s), and given out the ca of %s anew.\n",
+	cmd.PrintErrf("curl and S3 tools trust %s until you have finished the upgrade, then replaced the gateways from before that (%s), "+
+		"and given out the ca of %s anew.\n",
 		removed, strings.Join(earlier, ", "), launch.ClientsFile)
 }

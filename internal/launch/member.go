@@ -13,6 +13,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // Folder is a cluster's directory, open for a change of members.
@@ -28,6 +29,8 @@ type Folder struct {
 	dir         string
 	description client.Cluster
 	revived     string
+	// version is the least that the cluster has.
+	version uint32
 }
 
 // ChangeFolder lets change alter the members of the cluster in dir, while no other
@@ -62,6 +65,9 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 		return nil, err
 	}
 	for i, member := range f.Members {
+		if i >= known && member.Role == config.Gateway && f.version >= protocol.Safeguards {
+			f.Members[i].HTTPSCertificate = true
+		}
 		if f.Local() && (i >= known || member.Name == f.revived) {
 			err = errors.Join(err, f.process(member).checkPorts(ctx))
 		}
@@ -81,6 +87,7 @@ func (f *Folder) catchUp(ctx context.Context) {
 	var answers []config.Records
 	answers, f.Unchecked = askRecords(ctx, f.Authority, asked)
 	for _, records := range answers {
+		f.version = max(f.version, records.Version)
 		f.Learned = append(f.Learned, f.Learn(records.Nodes)...)
 	}
 	if anyCurrent(answers) {

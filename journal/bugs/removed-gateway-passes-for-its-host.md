@@ -21,7 +21,7 @@ No running gateway needs a new certificate, and a client that still has the old 
 **Tests.** `TestClientsRefuseARemovedGatewaysCertificate`, `TestAClientWithOnlyTheCARefusesARemovedGatewaysCertificate`, `launch/public_ca_test.go`, and on real processes `TestOpenSSLRefusesARemovedGatewayWithTheNewCA`.
 By hand, curl, wget, aws, s3cmd, rclone, Node 20 and ffmpeg each took the member, and refused both of the thief's certificates, though he sent the first CA along.
 
-**Cost.** Two more files in a gateway's identity, and a field in `authority.json`, which earlier programs refuse. The CA excludes nobody while a gateway with an identity from an earlier release is a member. A removal then names those to replace.
+**Cost.** Two more files in a gateway's identity, and a field in `authority.json`, which is set [only from version 10 on](added-gateway-bars-the-way-back.md). The CA excludes nobody while a gateway that was added before that is a member. A removal then names those to replace.
 
 **What remains** is the known issue `older-files-trust-a-removed-gateway`, with `TestAClientWithOlderFilesRefusesARemovedGatewaysCertificate`. A client whose files predate the removal, and that reaches only the thief,
 holds and receives just what it did before the removal. Only its clock could tell the two apart, through certificates that expire, and the CA's key would have to be online to renew those.

@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -53,4 +54,19 @@ func TestInitNamesTheGatewaysThatLackNewAliases(t *testing.T) {
 			t.Errorf("with the aliases %s it says: %s", step.aliases, command.Output())
 		}
 	}
+}
+
+func TestTheOnlyGatewayIsReplacedThoughItEndsMeanwhile(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Deploy(t, "{host: 127.0.0.1, roles: [meta, store, store, store, gateway]}")
+	replace := cluster.Invoke(t, "node", "replace", "gateway-1")
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
+		if replace.Output() == "" {
+			return errors.New("the command has not said where to move the identity")
+		}
+		return nil
+	})
+	cluster.Node("gateway-1").Stop(t)
+	cluster.StartNew(t)
+	replace.Must(t)
 }

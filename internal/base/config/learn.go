@@ -14,6 +14,8 @@ import (
 type Records struct {
 	// Current says that the root group has confirmed them. Otherwise they are the last that the gateway heard.
 	Current bool `json:"current"`
+	// Version is the cluster's. A gateway of a release before version 10 leaves it out.
+	Version uint32 `json:"version,omitempty"`
 	// Nodes are sorted by id.
 	Nodes []NodeRecord `json:"nodes"`
 	// Keys has the valid versions of each key of cluster.json as bearer tokens, the oldest first.

@@ -46,7 +46,7 @@ func excluding(ca *tls.Certificate, names []string) (string, error) {
 	return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})), nil
 }
 
-// GatewaysWithoutHTTPSCertificate names the gateways, but for the removed ones, that show clients their certificates as nodes.
+// GatewaysWithoutHTTPSCertificate names the gateways, but for the removed ones, that may show clients their certificates as nodes.
 func (a *Authority) GatewaysWithoutHTTPSCertificate(removed []string) (names []string) {
 	for _, m := range a.Present() {
 		if m.Role == Gateway && !m.HTTPSCertificate && !slices.Contains(removed, m.Name) {

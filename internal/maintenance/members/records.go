@@ -18,7 +18,7 @@ func (o Operator) Records(ctx context.Context) (config.Records, *roster.Roster) 
 	ctx, cancel := o.Runtime.WithTimeout(ctx, recordsTimeout)
 	defer cancel()
 	known, err := o.Meta.RefreshNodes(ctx)
-	records := config.Records{Current: err == nil}
+	records := config.Records{Current: err == nil, Version: known.ClusterVersion}
 	for i, n := range slices.Concat(known.Nodes, known.Removed) {
 		records.Nodes = append(records.Nodes, config.NodeRecord{
 			ID: n.Id, Name: n.Name, Role: config.Role(n.Role), Rack: n.Rack, Class: n.Class(), Address: n.Address, HTTPListen: n.HttpListen,
