@@ -787,9 +787,11 @@ type Update struct {
 	// The commands that follow latest in its term.
 	Entries []*TailEntry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The store's own tail, if the leader has found that it may be replaced.
-	CheckedTail   *Tail `protobuf:"bytes,6,opt,name=checked_tail,json=checkedTail,proto3" json:"checked_tail,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CheckedTail *Tail `protobuf:"bytes,6,opt,name=checked_tail,json=checkedTail,proto3" json:"checked_tail,omitempty"`
+	// The leader has found that point's very entry, with its stamp. It needs protocol.Safeguards.
+	HasCheckedEntry bool `protobuf:"varint,1000,opt,name=has_checked_entry,json=hasCheckedEntry,proto3" json:"has_checked_entry,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -864,6 +866,13 @@ func (x *Update) GetCheckedTail() *Tail {
 	return nil
 }
 
+func (x *Update) GetHasCheckedEntry() bool {
+	if x != nil {
+		return x.HasCheckedEntry
+	}
+	return false
+}
+
 var File_internal_base_timeline_timeline_proto protoreflect.FileDescriptor
 
 const file_internal_base_timeline_timeline_proto_rawDesc = "" +
@@ -926,14 +935,15 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\aUpdates\x121\n" +
 	"\aupdates\x18\x01 \x03(\v2\x17.quarry.timeline.UpdateR\aupdates\x12+\n" +
 	"\x05seals\x18\x02 \x03(\v2\x15.quarry.timeline.SealR\x05seals\x12\x16\n" +
-	"\x06urgent\x18< \x01(\bR\x06urgent\"\x9d\x02\n" +
+	"\x06urgent\x18< \x01(\bR\x06urgent\"\xca\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x06latest\x18\x01 \x01(\v2\x16.quarry.timeline.PointR\x06latest\x120\n" +
 	"\achecked\x18\x02 \x01(\v2\x16.quarry.timeline.PointR\achecked\x12#\n" +
 	"\rlacks_checked\x18\x03 \x01(\bR\flacksChecked\x12\x16\n" +
 	"\x06refill\x18\x04 \x01(\bR\x06refill\x124\n" +
 	"\aentries\x18\x05 \x03(\v2\x1a.quarry.timeline.TailEntryR\aentries\x128\n" +
-	"\fchecked_tail\x18\x06 \x01(\v2\x15.quarry.timeline.TailR\vcheckedTailJ\x04\b<\x10=*\x8e\x01\n" +
+	"\fchecked_tail\x18\x06 \x01(\v2\x15.quarry.timeline.TailR\vcheckedTail\x12+\n" +
+	"\x11has_checked_entry\x18\xe8\a \x01(\bR\x0fhasCheckedEntryJ\x04\b<\x10=*\x8e\x01\n" +
 	"\tObjection\x12\x12\n" +
 	"\x0eOBJECTION_NONE\x10\x00\x12\x1c\n" +
 	"\x18OBJECTION_TOO_FEW_STORES\x10\x01\x12\x19\n" +

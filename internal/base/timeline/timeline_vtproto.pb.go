@@ -283,6 +283,7 @@ func (m *Update) CloneVT() *Update {
 	r.LacksChecked = m.LacksChecked
 	r.Refill = m.Refill
 	r.CheckedTail = m.CheckedTail.CloneVT()
+	r.HasCheckedEntry = m.HasCheckedEntry
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*TailEntry, len(rhs))
 		for k, v := range rhs {
@@ -723,6 +724,9 @@ func (this *Update) EqualVT(that *Update) bool {
 		}
 	}
 	if !this.CheckedTail.EqualVT(that.CheckedTail) {
+		return false
+	}
+	if this.HasCheckedEntry != that.HasCheckedEntry {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1398,6 +1402,18 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasCheckedEntry {
+		i--
+		if m.HasCheckedEntry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CheckedTail != nil {
 		size, err := m.CheckedTail.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1744,6 +1760,9 @@ func (m *Update) SizeVT() (n int) {
 	if m.CheckedTail != nil {
 		l = m.CheckedTail.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasCheckedEntry {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3416,6 +3435,26 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCheckedEntry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCheckedEntry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5104,6 +5143,26 @@ func (m *Update) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCheckedEntry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCheckedEntry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,7 +48,7 @@ func (o observation) problems() []Problem {
 		switch {
 		case report == nil && mismatches[node.Name] != "": // It is not down, and must not be replaced.
 		case report == nil:
-			problems = append(problems, down(node))
+			problems = append(problems, o.down(node))
 		case node.Disk == roster.Disk_DISK_FAILED:
 			problems = append(problems, Problem{node.Name + "'s disk failed a write and is out of service.",
 				"Its slabs are being copied to other stores.",
@@ -114,7 +114,7 @@ func badDisk(what string) Problem {
 		"Read the store's log and the kernel's. Mend the disk, or replace it and start the store on an empty directory."}
 }
 
-func down(node *roster.Node) Problem {
+func (o observation) down(node *roster.Node) Problem {
 	doing := map[config.Role]string{
 		config.Meta:     "The other replicas carry on without it, if there are enough.",
 		config.Store:    "Writes go to the other stores. After a minute its slabs are copied to them.",
@@ -124,6 +124,9 @@ func down(node *roster.Node) Problem {
 	advice := `Start it again; an empty directory will do if its disk is lost. If it is gone for good, run "quarry node replace ` + node.Name + `".`
 	if node.Role == string(config.Meta) {
 		advice += " Restart no other meta node meanwhile."
+	}
+	if !node.Down && o.withFollowers(Leaders(o.reports))[roster.RootGroup] != nil {
+		advice = "The meta nodes have heard it lately, so if it runs, check the network between it and this gateway. If it has stopped: " + advice
 	}
 	return Problem{node.Name + " does not answer.", doing[config.Role(node.Role)], advice}
 }

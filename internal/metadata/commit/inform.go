@@ -16,6 +16,8 @@ const informTries = 3
 type Contact struct {
 	Name string
 	Seen *timeline.Points
+	// Disputed is set if it serves nobody, because some leader has lacked one of its points. It is then sent proof, where there is any.
+	Disputed bool
 	// urgent is set if clients wait for what it is told.
 	urgent      bool
 	savesSlowly bool
@@ -40,7 +42,7 @@ func (s *Panels) Inform(ctx context.Context, w *Contact, latest []*timeline.Upda
 	updates := slices.Clone(latest)
 	for i, u := range latest {
 		if seen := w.Seen.Of(u.Latest.Group); Precedes(seen, u.Latest) && s.host.Holds(seen) {
-			updates[i] = s.checked(u, w.Seen)
+			updates[i] = s.checked(u, w)
 		}
 	}
 	var unchecked error
@@ -64,9 +66,10 @@ func (s *Panels) Inform(ctx context.Context, w *Contact, latest []*timeline.Upda
 }
 
 // checked returns an update that may replace a store's point, and also its tail if that has nothing which this node lacks.
-func (s *Panels) checked(u *timeline.Update, seen *timeline.Points) *timeline.Update {
-	group := u.Latest.Group
+func (s *Panels) checked(u *timeline.Update, w *Contact) *timeline.Update {
+	group, seen := u.Latest.Group, w.Seen
 	u = &timeline.Update{Latest: u.Latest, Entries: u.Entries, Checked: seen.Of(group)}
+	u.HasCheckedEntry = w.Disputed && s.host.HasEntry(u.Checked)
 	if tail := seen.TailOf(group); s.host.Covers(u.Checked, tail) {
 		u.CheckedTail = tail
 	}
@@ -90,7 +93,7 @@ func (s *Panels) checkPoints(ctx context.Context, w *Contact, sent []*timeline.U
 			defer s.host.HearSeal(seal) // Only a leader can find out below that it is outdated.
 		}
 		if w.Seen.Of(group) != nil && !s.hasReached(w.Seen, u.Latest, u.Stretch().LastIndex()) {
-			updates = append(updates, s.checked(u, w.Seen))
+			updates = append(updates, s.checked(u, w))
 		}
 	}
 	errs := make([]error, len(updates))

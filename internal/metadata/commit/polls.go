@@ -243,6 +243,8 @@ func (b *bench) takeDecided() (ended []*heldRequest) {
 			if delete(b.lacking, group); !reaches(b.passed.Of(group), w.point.Term, w.point.Index) {
 				b.passed.Set(w.point)
 			}
+		case w.Outcome() == witness.Objects && w.point.Term == 0:
+			// No leader has asked. That one store objects to a follower which lags does not show that the others are back.
 		case w.Outcome() == witness.Objects, stopping:
 			delete(b.lacking, group)
 		case w.isEarly() && w.retries+w.slowRetries > 0: // Its entry may never be committed.

@@ -49,6 +49,7 @@ func (w sealingWitnesses) Witness(ctx context.Context, address string, request *
 		latest.Seal = sealOf(mac, latest)
 		signed.Updates = append(signed.Updates, &timeline.Update{
 			Latest: latest, Checked: u.Checked, LacksChecked: u.LacksChecked, Refill: u.Refill, Entries: u.Entries, CheckedTail: u.CheckedTail,
+			HasCheckedEntry: u.HasCheckedEntry,
 		})
 	}
 	for _, seal := range request.Seals {

@@ -84,12 +84,6 @@ func TestACellThatResumesAfterItsShardsHaveLeftAnswersNothingOld(t *testing.T) {
 			c.Check(string(c.Read(name)) == "old, new", "the file is %q", c.Read(name))
 			c.Sleep(time.Second)
 		}
-		for _, node := range status(c).Nodes {
-			if node.Disk == "foreign" { // It has heard an old leader, and cannot tell which metadata is right. The status advises a restart.
-				c.CutPower(node.Name)
-				c.Start(node.Name)
-			}
-		}
 		c.Until("health", 5*time.Minute, c.Healthy)
 	})
 }

@@ -166,7 +166,7 @@ func (g *group) countVotes() {
 	if !own || g.voteless() || bare && !g.isVouchedFor() {
 		return
 	}
-	if e.witnessed = g.disputed || !isConfirmedMajority(voters, e.granted); e.witnessed && !g.witnessesAllow() {
+	if e.witnessed = g.disputed || g.doubted || !isConfirmedMajority(voters, e.granted); e.witnessed && !g.witnessesAllow() {
 		return
 	}
 	if !e.witnessed && !g.panelConsents() {

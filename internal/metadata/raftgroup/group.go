@@ -37,6 +37,7 @@ type group struct {
 	history       *timeline.History // as of applied; replaced, never changed
 	accepted      acceptance
 	disputed      bool   // a witness has seen what this node lacks, since the last timeline began
+	doubted       bool   // as disputed, but of this replica as a candidate, which may only have lagged
 	flushed       uint64 // the store would survive a crash with this index applied
 	recoveryState RecoveryState
 	forgotten     *Position // where the log ended before its folder went back, until it has come that far again

@@ -127,6 +127,13 @@ func (h *Host) Holds(p *timeline.Point) (held bool) {
 	return held
 }
 
+// HasEntry is Holds with a proof: the replica still knows that entry's stamp, and has applied it.
+func (h *Host) HasEntry(p *timeline.Point) (has bool) {
+	g := h.group(p.GetGroup())
+	g.look(func() { has = p.GetStamp() != 0 && p.Index <= g.applied.Index && g.stampAt(p.Index) == p.Stamp && g.holds(p) })
+	return has
+}
+
 // point describes an entry that has been applied.
 func (g *group) point(index, term uint64) *timeline.Point {
 	p := g.history.Point(g.id, index, term)

@@ -120,7 +120,7 @@ func (g *group) hearPanel(v witness.Verdict) {
 	case g.known.leader != 0: // Another has won, and the stores may be ahead of this one for that reason.
 	case v == witness.Objects:
 		g.host.witnessReport.Store(nil)
-		g.disputed = true
+		g.doubted = true
 	default:
 		e.objection = Objection{Kind: timeline.Objection_OBJECTION_TOO_FEW_STORES}
 	}

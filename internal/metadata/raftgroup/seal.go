@@ -120,7 +120,7 @@ func (g *group) hearSeal(s *sealing, w Witness) bool {
 		g.outranked(max(seal.Term, s.seal.Term+1))
 	case p != nil && !g.holds(p):
 		g.host.witnessReport.Store(nil)
-		g.disputed = true
+		g.doubted = true
 	case w.Seen.Unsaved || seal.GetTerm() != s.seal.Term:
 		return false
 	default:
