@@ -1,4 +1,4 @@
-# A lossy network takes a meta node over its budget of work (open)
+# A lossy network takes a meta node over its budget of work
 
 **Found by** new seeds of the simulation on b107d62d.
 
@@ -20,6 +20,20 @@ Commands of one kind in one millisecond count once.
 With the steps of renames, that makes two or three entries for each request, and each goes to a majority of the panel at least. That is five calls in a panel of nine, while the budget grows by four a request.
 The second seed resembles [an earlier one](simulation-storms.md#a-storm-with-few-requests), but its steps were not traced to their tasks. With the limit lifted, both pass every other check.
 
-**No fix was tried.** Keeping a slab after a failed call changes the write path, and telling fewer stores gives up safety. The budgets are unchanged.
+**Fix.** A writer repeats a call whose connection broke, twice at most, before it leaves the slab. A store accepts the repeat of a growing copy's last addition if it has those very bytes, and syncs again.
+After a failed fsync or a restart it refuses, as before. The budgets are unchanged.
 
-**Test.** `TestALossyNetworkKeepsTheCallsToAPanelWithinTheirBudget` is marked, and runs the first seed. The second passes on ea9d32dd, though nothing was done for it.
+The first seed was replayed on 690b8e7a with the limit lifted, and the fix switched on at different times:
+
+| from | share of the budget in the first four windows |
+|---|---|
+| never | 74, **126**, 90, 40 % |
+| 30 s, where the second window begins | 74, 64, 33, 58 % |
+| 20 s | 77, 76, 81, 70 % |
+| the start | 77, 52, 31, 58 % |
+
+**What remains.** A call that meets silence is still hedged with a new slab, as no write should wait for it. That is half of the simulation's losses.
+
+**Cost.** A store that dies during a write is called once more. Before version 10, a store refuses the repeat of what it has taken, which costs a slab as before.
+
+**Tests.** `TestABrokenConnectionCostsAWriterNoSlab` and `TestARepeatedAppendHidesNoFailedSync`. `TestALossyNetworkKeepsTheCallsToAPanelWithinTheirBudget` runs the first seed, which has another history by now.

@@ -1,10 +1,6 @@
 package simulation
 
-import (
-	"testing"
-
-	"fernhill.example/quarry/test/knownbug"
-)
+import "testing"
 
 // A change to the product may give this seed another history.
 func TestNoSoundNodeIsTakenForDownWhileTheRootGroupMoves(t *testing.T) {
@@ -15,7 +11,6 @@ func TestNoSoundNodeIsTakenForDownWhileTheRootGroupMoves(t *testing.T) {
 
 // A change to the product may give this seed another history.
 func TestALossyNetworkKeepsTheCallsToAPanelWithinTheirBudget(t *testing.T) {
-	knownbug.Open(t, "lossy-network-multiplies-metadata-work")
 	if err := RunUpgrading(730038, nil).Err; err != nil {
 		t.Error(err)
 	}

@@ -18,6 +18,9 @@ const MaxMessageBytes = 64 << 20
 // other error the peer may or may not have acted on it.
 var ErrNotSent = errors.New("peer is unreachable")
 
+// ErrBroken means that the connection broke after the request was sent, and before the answer came.
+var ErrBroken = errors.New("connection broke")
+
 // RemoteError is an error that the peer's handler returned.
 type RemoteError struct{ Message string }
 

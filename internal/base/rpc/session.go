@@ -60,7 +60,7 @@ func (s *session) call(ctx context.Context, record outgoing, response Message) e
 		if packet > s.outbox.close() {
 			return notSent(s.cause)
 		}
-		return fmt.Errorf("connection broke during the call: %w", s.cause)
+		return fmt.Errorf("%w during the call: %w", ErrBroken, s.cause)
 	case <-ctx.Done():
 		if s.withdraw(record.id) != nil && s.class == Bulk {
 			_, _ = s.outbox.add(outgoing{kind: kindCancel, id: record.id}, math.MaxInt) // There is one for each call at most.

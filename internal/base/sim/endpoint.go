@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,8 +12,6 @@ import (
 
 // keepaliveTimeout is how long a connection takes to notice silence.
 const keepaliveTimeout = 15 * time.Second
-
-var errConnectionBroke = errors.New("connection broke")
 
 // endpoint is one process's rpc.Network.
 type endpoint struct {
@@ -143,7 +140,7 @@ func (c *call) breakLater() {
 	if w.Chance(0.5) {
 		delay = w.Between(time.Millisecond, 100*time.Millisecond)
 	}
-	w.After(delay, func() { c.finish(nil, errConnectionBroke) })
+	w.After(delay, func() { c.finish(nil, rpc.ErrBroken) })
 }
 
 func (c *call) finish(response []byte, err error) {

@@ -2,8 +2,11 @@ package chunks
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
@@ -48,12 +51,24 @@ func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset
 		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
 			request.Durability = synced
 		}
-		if err := c.up.carry(len(request.Frames), func() error { return c.stores.Append(ctx, c.address(held.Store), request) }); err != nil {
+		if err := c.sendSlice(ctx, held.Store, request); err != nil {
 			return err
 		}
 		offset += int64(len(request.Frames))
 	}
 	return nil
+}
+
+// sendSlice repeats a call whose connection broke. A failure would cost a new slab, and each shard a fence for the old one.
+func (c *Client) sendSlice(ctx context.Context, to string, request *store.AppendRequest) error {
+	const mostCalls = 3
+	for calls := 1; ; calls++ {
+		err := c.up.carry(len(request.Frames), func() error { return c.stores.Append(ctx, c.address(to), request) })
+		if !errors.Is(err, rpc.ErrBroken) || calls == mostCalls {
+			return err
+		}
+		request.Repeat = c.meta.Roster().Allows(protocol.Safeguards)
+	}
 }
 
 func spaceClassFor(record *catalog.Slab, pace Pace) store.SpaceClass {

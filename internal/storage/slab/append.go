@@ -1,6 +1,7 @@
 package slab
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -32,6 +33,8 @@ type Addition struct {
 	// MayGetGaps keeps the file a byte longer than its frames until it is sealed. If an old disk
 	// undoes the seal, the length then betrays that the gaps have to be punched out again.
 	MayGetGaps bool
+	// Repeat is set if the copy may end with these frames already.
+	Repeat bool
 }
 
 // Append adds frames at the exact end of a copy; offset zero creates it.
@@ -41,6 +44,9 @@ func (e *Engine) Append(ctx context.Context, id ID, add Addition) error {
 		return damagedAt(id.Slab, add.Offset+int64(sound))
 	}
 	return e.handles.inTurn(ctx, id, func(h *handle) error {
+		if add.Repeat && e.endsWith(h, add) {
+			return e.persist(h, add.Offset, add.Frames, add.Durability)
+		}
 		if err := e.openForAppend(h, add); err != nil {
 			return err
 		}
@@ -56,6 +62,16 @@ func (e *Engine) Append(ctx context.Context, id ID, add Addition) error {
 		}
 		return e.persist(h, add.Offset, add.Frames, add.Durability)
 	})
+}
+
+// endsWith reports whether an addition is the repeat of the last one that a growing copy has taken.
+func (e *Engine) endsWith(h *handle, add Addition) bool {
+	if endsThere, fresh := e.index.appendable(h.id, add.Offset+int64(len(add.Frames))); !endsThere || fresh || h.open(e.dir.Open) != nil {
+		return false
+	}
+	stored := make([]byte, len(add.Frames))
+	_, err := h.file.ReadAt(stored, add.Offset)
+	return err == nil && bytes.Equal(stored, add.Frames)
 }
 
 // persist does what a durability promises for frames that were just written.

@@ -421,7 +421,9 @@ type AppendRequest struct {
 	// The writer counts on this store's not being emptied, and its roster may be behind.
 	UnlessEmptied bool `protobuf:"varint,61,opt,name=unless_emptied,json=unlessEmptied,proto3" json:"unless_emptied,omitempty"`
 	// The slab's seal may punch out some of its chunks.
-	MayGetGaps    bool `protobuf:"varint,70,opt,name=may_get_gaps,json=mayGetGaps,proto3" json:"may_get_gaps,omitempty"`
+	MayGetGaps bool `protobuf:"varint,70,opt,name=may_get_gaps,json=mayGetGaps,proto3" json:"may_get_gaps,omitempty"`
+	// The same request got no answer, so the copy may end with these frames already. It needs protocol.Safeguards.
+	Repeat        bool `protobuf:"varint,1000,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +510,13 @@ func (x *AppendRequest) GetUnlessEmptied() bool {
 func (x *AppendRequest) GetMayGetGaps() bool {
 	if x != nil {
 		return x.MayGetGaps
+	}
+	return false
+}
+
+func (x *AppendRequest) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
 	}
 	return false
 }
@@ -1583,7 +1592,7 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x12.quarry.store.SpanR\x04gaps\"T\n" +
 	"\x03Ack\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12\x1c\n" +
-	"\tconfirmed\x18d \x01(\bR\tconfirmed\"\xca\x02\n" +
+	"\tconfirmed\x18d \x01(\bR\tconfirmed\"\xe3\x02\n" +
 	"\rAppendRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x128\n" +
@@ -1596,7 +1605,8 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x0eexpected_bytes\x18\x06 \x01(\x03R\rexpectedBytes\x12%\n" +
 	"\x0eunless_emptied\x18= \x01(\bR\runlessEmptied\x12 \n" +
 	"\fmay_get_gaps\x18F \x01(\bR\n" +
-	"mayGetGaps\"\x9f\x01\n" +
+	"mayGetGaps\x12\x17\n" +
+	"\x06repeat\x18\xe8\a \x01(\bR\x06repeat\"\x9f\x01\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\x03R\aoffsets\x12\x18\n" +
