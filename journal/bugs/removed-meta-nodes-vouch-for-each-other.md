@@ -39,4 +39,4 @@ Two exposures were kept. The thief of one removed meta node and of two or three 
 And the thief of most of the five, while they are members, stops the nodes that ask them, for as long as those stores answer. That is two of a cluster's three stores, or stores in two racks of three, who hold two copies of many files anyway.
 Before, two removed meta nodes alone got a wrong answer believed, and a node that reached one meta node stopped.
 
-On real processes, a gateway that reached one of three meta nodes stalled once for 3 s, also after a restart, and then wrote as fast as before. With one of four stores paused as well, one of two runs took seconds for each write until the gateway was restarted; the cause was not found.
+On real processes, a gateway that reached one of three meta nodes stalled once for 3 s, also after a restart, and then wrote as fast as before. With one of four stores paused as well, one of two runs took seconds for each write until the gateway was restarted; that was [a detour that it never found](second-detour-is-never-found.md).

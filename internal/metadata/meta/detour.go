@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,8 +40,9 @@ type detour struct {
 func (d *detours) consider(leader, replica uint64, asked time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if way, ok := d.unreached[leader]; ok && replica != leader && asked-way.since >= detourAfter && d.unreached[replica].through == 0 {
-		d.unreached[leader] = detour{way.since, replica}
+	through := cmp.Or(d.unreached[replica].through, replica) // No request is forwarded twice.
+	if way, ok := d.unreached[leader]; ok && replica != leader && through != leader && asked-way.since >= detourAfter {
+		d.unreached[leader] = detour{way.since, through}
 	}
 }
 

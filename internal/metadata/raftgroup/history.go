@@ -130,7 +130,9 @@ func (h *Host) Holds(p *timeline.Point) (held bool) {
 // HasEntry is Holds with a proof: the replica still knows that entry's stamp, and has applied it.
 func (h *Host) HasEntry(p *timeline.Point) (has bool) {
 	g := h.group(p.GetGroup())
-	g.look(func() { has = p.GetStamp() != 0 && p.Index <= g.applied.Index && g.stampAt(p.Index) == p.Stamp && g.holds(p) })
+	g.look(func() {
+		has = p.GetStamp() != 0 && p.Index <= g.applied.Index && g.stampAt(p.Index) == p.Stamp && g.holds(p)
+	})
 	return has
 }
 
