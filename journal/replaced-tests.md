@@ -1413,3 +1413,9 @@ The workload is the same, and the test now demands exactly the one later append.
 ## The open test of s3cmd's MD5
 
 `TestAnOverwrittenFileShowsAnMD5` demanded an MD5 for Amazon's SDK after an overwrite, where `TestAPutThroughTheHTTPAPIShowsItsMD5WhereToolsLook` demands none. It now asks as s3cmd does, and also after an append and for a long file.
+
+## Three allowances made narrower
+
+- `TestACellThatResumesAfterItsShardsHaveLeftAnswersNothingOld` restarts no store any more. That form failed, and [the system was fixed](bugs/resumed-leader-leaves-a-store-foreign.md).
+- `TestCells` still runs its recovery, for the reason of [an open bug](bugs/resumed-meta-nodes-mislead-stores.md). But it first fails if a group is stopped for a store that had agreed to that metadata.
+- A lost panel excuses no slow request that was settled before the recovery, as that has needed no stopped group. It still excuses a request that fails, in whatever shard.

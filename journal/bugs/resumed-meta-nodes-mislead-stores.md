@@ -18,3 +18,6 @@ round of each second tells the stores too, and it would have to ask first as wel
 **Tests.** `TestTheNewestFoldersStartAfterMetaNodesHaveResumedFromMemory`, which is expected to fail, and `TestARecoveryLosesNothingAfterResumedMetaNodesHaveMisledStores`.
 
 **With [panels](../panels.md)** it is unchanged. A change on a minority was never acknowledged, so outvoting it is safe unless the majority has gone back. But that is just when the minority's objection is the last warning, and the two cases look alike.
+
+**Considered again, and not built.** A leader could tell a store only tails and witnessed points, and ask a quorum before it tells any other point. A wrong tail on a minority stops nothing.
+That would pass the test, but adds a round to each new slab and each change of the root group, and an entry that was in flight at the snapshot would still mislead.

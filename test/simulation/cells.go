@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -102,16 +103,33 @@ func (o *operator) goBackAcrossASplit() {
 		o.record.exercised[wentOnAfterASplit]++
 		heal()
 		o.sleep(15 * time.Second)
+		o.forbidObjectionsOf(former)
 		o.retry(members.Operator.AcceptLoss)
 	}
 	o.over = true
 }
 
-// allPanelsNeed reports whether no replica has left a panel for good.
-func (c *cluster) allPanelsNeed(stores []string) bool {
-	reports, err := ask(c.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) ([]*inspect.Report, error) {
+// forbidObjectionsOf keeps a recovery from hiding a stop for some stores that have just agreed to the same metadata.
+func (c *cluster) forbidObjectionsOf(stores []string) {
+	reports, _ := c.metaReports() // The checks at the end notice a cluster that does not answer.
+	for _, report := range reports {
+		for _, g := range report.GetGroups() {
+			if g.Objection >= timeline.Objection_OBJECTION_OUTDATED && slices.Contains(stores, g.ObjectingStore) {
+				c.world.Fail(fmt.Errorf("%s stops group %d, to which it had agreed", g.ObjectingStore, g.Group))
+			}
+		}
+	}
+}
+
+func (c *cluster) metaReports() ([]*inspect.Report, error) {
+	return ask(c.anyGateway(), time.Minute, func(ctx context.Context, g *node.Gateway) ([]*inspect.Report, error) {
 		return g.Inspector.Reports(ctx, g.Meta.Roster().WithRole(config.Meta)), nil
 	})
+}
+
+// allPanelsNeed reports whether no replica has left a panel for good.
+func (c *cluster) allPanelsNeed(stores []string) bool {
+	reports, err := c.metaReports()
 	return err == nil && !slices.ContainsFunc(reports, func(r *inspect.Report) bool {
 		return slices.ContainsFunc(r.GetGroups(), func(g *inspect.GroupReport) bool {
 			return g.Panel != nil && !slices.Equal(g.Panel.Members, stores) && !slices.Equal(g.Panel.Former, stores)

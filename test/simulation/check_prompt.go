@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/maintenance/repack"
@@ -16,7 +17,7 @@ const promptness = time.Second
 // or dead.
 func (r *record) checkPrompt() error {
 	for _, o := range r.operations {
-		if o.answered == 0 || r.disturbed(o.during) {
+		if o.answered == 0 || r.mayBeSlow(o) {
 			continue
 		}
 		answered := o.conclusive() || errors.Is(o.err, repack.ErrInputsChanged)
@@ -26,4 +27,12 @@ func (r *record) checkPrompt() error {
 		r.exercised["check: prompt answer"]++
 	}
 	return nil
+}
+
+// mayBeSlow reports whether a fault excuses a request. One that was settled while some groups stood still has not needed those.
+func (r *record) mayBeSlow(o *operation) bool {
+	return slices.ContainsFunc(r.disturbances, func(d *disturbance) bool {
+		spared := d.stopsGroups && o.conclusive() && o.during.to < d.during.to
+		return !spared && d.during.overlaps(interval{o.during.from - aftermath, o.during.to})
+	})
 }

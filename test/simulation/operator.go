@@ -182,7 +182,7 @@ func (o *operator) recoverIfMostOfAPanelIsLost() {
 		}
 		o.record.exercised["check: most of a panel lost"]++
 		if o.lastStoreLoss > 0 { // That fault has lasted until now.
-			o.record.disturbances = append(o.record.disturbances, &disturbance{during: interval{o.lastStoreLoss, o.world.Elapsed()}})
+			o.record.disturbances = append(o.record.disturbances, &disturbance{during: interval{o.lastStoreLoss, o.world.Elapsed()}, stopsGroups: true})
 		}
 		return g.Operator().AcceptLoss(ctx)
 	})

@@ -100,6 +100,8 @@ type disturbance struct {
 	during interval
 	// cutOff names the nodes that it may have kept from renewing their leases.
 	cutOff []string
+	// stopsGroups is set if it only keeps some groups from answering at all, and is no reason for the others to be slow.
+	stopsGroups bool
 }
 
 // record is all that the checkers know. None of it comes from inside a node.

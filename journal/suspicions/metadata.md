@@ -1,0 +1,27 @@
+# Suspicions about the commit path and recoveries
+
+Unless a row says otherwise, the try was a story in the simulated rig.
+
+| suspicion | result |
+|---|---|
+| A recovery from folders of different ages leaves a shard stopped | [fixed](../bugs/dropped-voter-stops-a-recovered-shard.md) |
+| `quarry recover` gets 503 beside a frozen node | [fixed](../bugs/silent-node-fails-every-recovery.md) |
+| It calls old folders empty while drained nodes are away | [fixed](../bugs/old-folders-are-called-empty.md) |
+| After a recovery to before the stores were replaced, files stay unreadable, and the old stores cannot be removed | [fixed](../bugs/recovery-loses-slabs-that-have-moved.md) |
+| With revived meta nodes, that recovery needs a second run | fixed, in the same entry |
+| The marks of a node on an empty folder are not heard | fixed earlier; `TestAMachineWithoutItsDiskOutvotesNoWrite` has three meta nodes too |
+| A restart just after an empty store's removal stops shards | did not show, with all three witnesses removed at the first moment: `TestAPowerCutJustAfterAWitnessIsRemovedStopsNoGroup` |
+| The marks stop a copy although the stores have all that it lacks | not tried apart from [the open bug](../bugs/copy-that-lacks-two-writes-stops.md), whose rejected fix would have covered it |
+| A node that lacks its panel is handed the lead after it has lagged | [fixed](../bugs/lagging-replica-is-taken-for-an-old-one.md) |
+| A candidate that once lagged cannot lead beside a stopped group | fixed, in the same entry |
+| The status blames a meta node that only its gateway cannot reach | [fixed](../bugs/status-blames-a-node-for-its-own-link.md) |
+| A machine resumes from memory with its store, while the only other one with a write is down | did not show in one story: nothing was answered until the other was back with the write. The fault model promises nothing here (row 4) |
+| The root group waits for good after two stores are lost | did not show as a bug in 16 stories. It waited only if two of a panel's three died within 20 s, as documented, and `quarry recover` then started it |
+| A gateway that reaches one meta node stays slow | [fixed](../bugs/second-detour-is-never-found.md) |
+| A cluster stays unhealthy for 40 s after its right folders are back | did not show when the outside check's seed 910901 was run again on real processes and busy cores: it was healthy in 5 s. Neither sighting kept its status, so the cause is unknown |
+| After a cell has resumed from memory, a store needs a restart | [fixed](../bugs/resumed-leader-leaves-a-store-foreign.md) |
+| After a rollback, stores outside the panel force a recovery | open: they know of commits that nobody heard of, as in [this bug](../bugs/resumed-meta-nodes-mislead-stores.md), which has the test |
+| Cells miscount their outdated groups, and cannot vouch for each other | not tried |
+| A lost panel excuses delays in all shards, and `TestCells` recovers from any objection | [narrowed](../replaced-tests.md#three-allowances-made-narrower) |
+| The bound on a founding's calls was loosened | not restored, as no earlier form was ever committed. Each of 40 stores now gets 57 calls, and each of 160 gets 74 |
+| The budgets for storms replaced a stricter limit on all steps | not restored: [tracing every step](../bugs/simulation-storms.md#closed-the-check-measured-load) had shown that it failed large clusters for their load |
