@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -98,10 +99,7 @@ func TestSendfileFollowsALocalAppender(t *testing.T) {
 	log := h.appender("log")
 	repeatDuring(t, func() {
 		for range lines {
-			began := time.Now()
-			if write(t, log, line); time.Since(began) >= mountsPatience {
-				t.Fatal("an append has waited until the mount gave up on its call")
-			}
+			write(t, log, line)
 		}
 	}, func() error {
 		file, err := os.Open(h.path("log"))
@@ -113,6 +111,25 @@ func TestSendfileFollowsALocalAppender(t *testing.T) {
 		if !strings.HasPrefix(strings.Repeat(line, lines), got) {
 			return fmt.Errorf("sendfile finds %d bytes, of which %d are zeros", len(got), strings.Count(got, "\x00"))
 		}
+		return err
+	})
+
+	// An opening waits for the appends, so those readers seldom meet one. These stay open, and ask for the last byte between a call's pieces.
+	var size atomic.Int64
+	size.Store(int64(lines * len(line)))
+	reader, sink := h.open("log", os.O_RDONLY), host{t: t}.open(os.DevNull, os.O_WRONLY)
+	repeatDuring(t, func() {
+		for range 100 {
+			began := time.Now()
+			count, err := unix.Writev(int(log.Fd()), slices.Repeat([][]byte{{'x'}}, 1024))
+			if took := time.Since(began); err != nil || took >= mountsPatience {
+				t.Fatalf("an append took %v: %v", took, err)
+			}
+			size.Add(int64(count))
+		}
+	}, func() error {
+		time.Sleep(100 * time.Microsecond) // A cached page would let it spin.
+		_, err := unix.Sendfile(int(sink.Fd()), int(reader.Fd()), new(size.Load()-1), 1)
 		return err
 	})
 }
