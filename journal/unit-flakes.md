@@ -59,3 +59,8 @@ Each had an attempt of unknown outcome, and said so, which is the right answer. 
 
 On 69670c03, `TestIdempotencyInABatchRefusesAnotherBodyAfterARotation` got 503 with an unknown outcome in place of 409, under the race detector with 32 packages side by side.
 That is the right answer after an attempt of over 1.5 s, which starvation is inferred to have caused. `make race` now runs eight packages at a time. No test has changed.
+
+## A rotation beside a mount's appends
+
+`TestNoAppendFailsHoweverOftenItsLogIsRotated` failed once on a busy machine: its own rename got 503, as overtaken by a later write. That is promised for a request that has stalled, but its time was not recorded.
+The test now repeats just that refusal, and only after an attempt of 250 ms or more. A quicker one still fails it, and would be a bug.

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/testcluster"
 )
 
 // appendAroundAStall has a writev stall within a line, at a buffer that is mapped from a paused mount. Meanwhile programs
@@ -157,6 +158,19 @@ func TestASmallFileCanBeReadHoweverOftenItIsReplaced(t *testing.T) {
 	})
 }
 
+// postUntilUnstalled repeats a request that a later write has overtaken, but only if it took long enough to have stalled.
+func postUntilUnstalled(t *testing.T, file testcluster.File, query string) {
+	const shortestStall = 250 * time.Millisecond
+	for {
+		began := time.Now()
+		answer := file.Do("POST", query, nil)
+		if answer.Status != 503 || time.Since(began) < shortestStall || !bytes.Contains(answer.Body, []byte("a later one has made its change")) {
+			answer.Want(t, 200)
+			return
+		}
+	}
+}
+
 func TestNoAppendFailsHoweverOftenItsLogIsRotated(t *testing.T) {
 	t.Parallel()
 	cluster := shared.Get(t)
@@ -165,7 +179,7 @@ func TestNoAppendFailsHoweverOftenItsLogIsRotated(t *testing.T) {
 	repeatDuring(t, func() {
 		for turn := range 80 {
 			log.Append(fmt.Appendln(nil, lines.Add(1)))
-			log.Post(fmt.Sprintf("?rename=default/%s/log.%d", t.Name(), turn))
+			postUntilUnstalled(t, log, fmt.Sprintf("?rename=default/%s/log.%d", t.Name(), turn))
 		}
 	}, func() error {
 		file, err := os.OpenFile(h.path("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
