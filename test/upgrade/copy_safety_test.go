@@ -72,3 +72,20 @@ func TestACopyOfAnEarlierReleaseKeepsAForeignLinkClosed(t *testing.T) {
 	m.do(m.to, "POST", "/v1/keys", []byte(`{"name": "a reader", "right": "read", "buckets": ["default"]}`)).Decode(t, &key)
 	testcluster.Endpoint{URL: m.to.Gateways[0], Token: key.Token}.Do(t, "GET", pathOf("default/link"), nil).Want(t, 403)
 }
+
+func TestACopyIntoAnUnfinishedUpgradeFollowsARenameOverAYoungerFile(t *testing.T) {
+	knownbug.Open(t, "sync-from-before-the-finish-spares-its-own-copy")
+	t.Parallel()
+	m := &move{t: t, from: testcluster.Start(t, testcluster.Options{Shards: 2}), names: map[string]bool{}}
+	m.to = m.from.Beside(t, testcluster.Options{Shards: 2, Program: testcluster.LastRelease(t)})
+	for _, node := range m.to.Nodes {
+		node.Install(t, testcluster.Binary(t))
+		m.to.WaitHealthy(t)
+	}
+	m.to.UseProgram(testcluster.Binary(t))
+	m.write("PUT", "default/staged", "", []byte("staged"))
+	m.write("PUT", "default/index", "", []byte("index"))
+	m.sync(0, "Copied and verified 2 names")
+	m.write("POST", "default/staged", "?rename=default%2Findex", nil)
+	m.sync(0, "Copied and verified 1 name", "--overwrite", "--delete")
+}

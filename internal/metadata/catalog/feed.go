@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // The change feed tells a backup which files have changed between two cursors, so that it need not look at all of them.
@@ -84,6 +85,9 @@ func (f changeFeed) has(place uint64) bool {
 func FeedCursorCommand() *Command { return &Command{Kind: &Command_NewCursor{true}} }
 
 func (s *Shard) newCursor() *Result {
+	if s.summary.RuleWalk != nil && s.summary.Allows(protocol.Safeguards) { // The queue of expiries does not yet show what a shorter rule has ended.
+		s.feed.end()
+	}
 	for _, key := range s.entries.dueExpiries(s.summary.Now, min(MaxListPage, s.allowance())) { // No sweep has removed these yet.
 		s.feed.addFile(number(key, 1))
 		s.charge(1)

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 func (h *harness) cursor() uint64 { return h.apply(FeedCursorCommand())[0].FeedCursor }
@@ -182,5 +183,23 @@ func TestNoCursorOutlivesItsTimeline(t *testing.T) {
 	h.makeEmptyFiles(10)
 	if reader.catchUp(h) >= 0 || lost.catchUp(h) >= 0 {
 		t.Error("a cursor of the old timeline is still good")
+	}
+}
+
+func TestAReaderOfTheFeedLosesAFileThatAShortenedRuleHasEnded(t *testing.T) {
+	h := newHarness(time.Minute)
+	h.do(&Command_AdoptVersion{protocol.Safeguards})
+	h.commit(&Change{Verb: Verb_VERB_PUT, FollowsRules: true, Target: &Target{Name: "b/1"}})
+	rules := []*entry.Rule{{Bucket: "b", Expiry: &entry.Expiry{Ttl: int64(time.Hour)}}}
+	h.do(&Command_AdoptRules{&entry.RuleSet{
+		Revision: 1, Rules: rules, Followed: true, Unannounced: []*entry.RuleChange{{Revision: 1, Bucket: "b", Rules: rules, Existing: []string{""}}},
+	}})
+	var reader feedReader
+	for _, want := range []int{1, 0} {
+		if reader.catchUp(h); len(reader.files) != want {
+			t.Errorf("it has %d files, not %d", len(reader.files), want)
+		}
+		h.now = h.now.Add(2 * time.Hour)
+		h.do(&Command_ConfirmRules{&ConfirmRules{Revision: 1, AsOf: h.now.UnixNano()}})
 	}
 }
