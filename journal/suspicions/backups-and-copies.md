@@ -19,4 +19,4 @@
 | An interrupted restore never sets a quota | fixed earlier: `TestABucketHasItsQuotaBeforeItsFilesAndGetsThemAll` |
 | The documented script takes a replaced file | fixed earlier: `TestTheDocumentedScriptTakesANamesPresentFile` |
 | `?since` once gave more bytes in a copy than in its source | not tried |
-| A following backup falls behind for good | not tried |
+| A following backup falls behind for good | did not show in one run of `SECONDS_OF_LOAD=170 scripts/backup-bench.sh follow` on 32 cores. Beside 50 MB/s of appends, a round read about 1 GB in 6 to 15 s of its 20, and the longest lag was 33 s |
