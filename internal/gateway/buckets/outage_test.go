@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -133,7 +132,6 @@ func TestAQuotaCountsAStoppedShard(t *testing.T) {
 }
 
 func TestAQuotaCountsAStoppedShardAfterTheRootGroupRestarts(t *testing.T) {
-	knownbug.Open(t, "restarted-root-forgets-a-stopped-shards-usage")
 	rig.Play(t, apart, func(c *rig.Cluster) {
 		c.Must(c.Buckets.ChangeSettings(t.Context(), buckets.Call{Bucket: "default", Settings: &entry.BucketSettings{QuotaBytes: new(int64(1000))}}))
 		c.Must(c.Append(c.NameIn(2), make([]byte, 900)))

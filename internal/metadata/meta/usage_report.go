@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/protocol"
@@ -25,18 +24,16 @@ const (
 func (s *Server) keepReportingUsage(ctx context.Context) {
 	commits := task.NewJobs[uint32](s.rt) // A stopped shard must not hold up the reports of the others.
 	defer commits.Wait()
+	var noted notedCharges
 	task.Every(ctx, s.rt, usagePause, func() {
-		if _, leading := s.host.Leading(roster.RootGroup); !leading && !slices.Contains(reportKeepers(s.client.Roster()), s.id) {
-			s.lastUsage.forget() // They would grow old.
-		}
 		if s.client.Roster().Allows(protocol.Quotas) {
-			records := s.reportUsage(ctx, commits)
+			records := s.reportUsage(ctx, commits, &noted)
 			task.Sleep(ctx, s.rt, min(time.Duration(records)*pausePerUsage, longestUsagePause-usagePause))
 		}
 	})
 }
 
-func (s *Server) reportUsage(ctx context.Context, commits *task.Jobs[uint32]) (records int) {
+func (s *Server) reportUsage(ctx context.Context, commits *task.Jobs[uint32], noted *notedCharges) (records int) {
 	reports, told := make([]*ShardUsage, s.cluster.Shards+1), make([]*catalog.FullBuckets, s.cluster.Shards+1)
 	const peeksAtOnce = 8
 	task.Each(s.rt, s.cluster.Shards, peeksAtOnce, func(i int) { reports[i+1], told[i+1] = s.peekUsage(uint32(i + 1)) })
@@ -51,9 +48,9 @@ func (s *Server) reportUsage(ctx context.Context, commits *task.Jobs[uint32]) (r
 		}
 	}
 	if len(request.Shards) == 0 {
+		*noted = nil
 		return 0
 	}
-	s.copyToKeepers(ctx, request.CloneVT())
 	asking, cancel := s.rt.WithTimeout(ctx, 2*attemptTimeout) // Retries must not make an old report pass for a new one.
 	defer cancel()
 	response, _, _ := s.client.call(asking, roster.RootGroup, reportUsageRoute, request, attemptTimeout) // The next round is the retry.
@@ -64,6 +61,7 @@ func (s *Server) reportUsage(ctx context.Context, commits *task.Jobs[uint32]) (r
 			commits.Start(report.Shard, func() { _, _ = s.client.Do(ctx, report.Shard, command) }) // Likewise.
 		}
 	}
+	*noted = s.noteCharges(ctx, request.Shards, *noted)
 	return records
 }
 

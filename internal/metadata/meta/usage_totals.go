@@ -3,13 +3,16 @@ package meta
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -77,12 +80,26 @@ func addUsage(totals map[string]*catalog.Usage, more ...*catalog.Usage) {
 	}
 }
 
-// charged is the last sum, with the silent shards' last reports.
-func (r *usageReports) charged(last *lastReports) map[string]*catalog.Usage {
+// charged is the last sum, with the silent shards' last reports, or else what the root group has stored of them.
+func (r *usageReports) charged(stored kv.Reader) map[string]*catalog.Usage {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.withSilent == nil {
-		r.withSilent = last.addTo(r.totals, r.silent)
+	if len(r.silent) == 0 {
+		return r.totals
+	}
+	if r.withSilent != nil {
+		return r.withSilent
+	}
+	r.withSilent = map[string]*catalog.Usage{}
+	addUsage(r.withSilent, slices.Collect(maps.Values(r.totals))...)
+	for _, shard := range r.silent {
+		if report, heard := r.shards[shard]; heard {
+			addUsage(r.withSilent, report.Buckets...)
+			continue
+		}
+		for _, b := range loadCharges(stored, shard).Buckets {
+			addUsage(r.withSilent, &catalog.Usage{Bucket: b.Name, Bytes: &catalog.Sum{Low: uint64(b.Bytes)}})
+		}
 	}
 	return r.withSilent
 }
@@ -107,25 +124,25 @@ func (r *usageReports) sum(shards int, now time.Duration) (totals map[string]*ca
 	return r.totals, r.whole
 }
 
-// leadsRootFor returns how long this node has led the root group. If another node leads it, the error names that one.
-func (s *Server) leadsRootFor() (time.Duration, error) {
+// peekRoot also returns how long this node has led the root group. If another node leads it, the error names that one.
+func (s *Server) peekRoot() (*raftgroup.View, time.Duration, error) {
 	view, err := s.host.Peek(roster.RootGroup)
 	if err != nil {
-		return 0, err
+		return nil, 0, err
 	}
-	defer view.Close()
 	term, _ := s.host.Leading(roster.RootGroup)
-	return s.usage.enter(term, s.rt.Elapsed()), nil
+	return view, s.usage.enter(term, s.rt.Elapsed()), nil
 }
 
 func (s *Server) hearUsage(_ context.Context, request *UsageRequest) (*Response, error) {
-	s.lastUsage.hear(request.Shards, s.rt.Elapsed())
-	if _, err := s.leadsRootFor(); err != nil {
+	view, _, err := s.peekRoot()
+	if err != nil {
 		return nil, err
 	}
+	defer view.Close()
 	s.usage.hear(request.Shards, s.rt.Elapsed())
 	_, whole := s.usage.sum(s.cluster.Shards, s.rt.Elapsed())
-	totals, full := s.usage.charged(&s.lastUsage), &catalog.FullBuckets{}
+	totals, full := s.usage.charged(view), &catalog.FullBuckets{}
 	for _, settings := range s.client.Roster().RuleSet.GetSettings() {
 		if quota := settings.GetQuotaBytes(); quota > 0 && totals[settings.Bucket].Charged() >= quota {
 			full.Buckets = append(full.Buckets, &catalog.FullBucket{Bucket: settings.Bucket, QuotaBytes: quota})
@@ -147,10 +164,11 @@ func (t *UsageTotals) fullAfter(before *catalog.FullBuckets) *catalog.FullBucket
 }
 
 func (s *Server) tellUsage(_ context.Context, request *UsageRequest) (*Response, error) {
-	led, err := s.leadsRootFor()
+	view, led, err := s.peekRoot()
 	if err != nil {
 		return nil, err
 	}
+	defer view.Close()
 	totals, whole := s.usage.sum(s.cluster.Shards, s.rt.Elapsed())
 	return &Response{Usage: &UsageTotals{Whole: whole, Gathering: !whole && led < usageGathering, Bucket: totals[request.Bucket]}}, nil
 }

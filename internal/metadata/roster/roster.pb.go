@@ -1234,6 +1234,7 @@ type Command struct {
 	//	*Command_DeleteBucket
 	//	*Command_ForgetLeftovers
 	//	*Command_RulesAnnounced
+	//	*Command_NoteCharges
 	//	*Command_Drain
 	//	*Command_Undrain
 	//	*Command_Remove
@@ -1383,6 +1384,15 @@ func (x *Command) GetRulesAnnounced() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *Command) GetNoteCharges() *Charges {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NoteCharges); ok {
+			return x.NoteCharges
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetDrain() string {
@@ -1691,6 +1701,11 @@ type Command_RulesAnnounced struct {
 	RulesAnnounced uint64 `protobuf:"varint,51,opt,name=rules_announced,json=rulesAnnounced,proto3,oneof"`
 }
 
+type Command_NoteCharges struct {
+	// It is kept beside the roster, which stays as it is. It needs protocol.Safeguards.
+	NoteCharges *Charges `protobuf:"bytes,1051,opt,name=note_charges,json=noteCharges,proto3,oneof"`
+}
+
 type Command_Drain struct {
 	// The operator's. The first two name a node.
 	Drain string `protobuf:"bytes,6,opt,name=drain,proto3,oneof"`
@@ -1775,6 +1790,8 @@ func (*Command_DeleteBucket) isCommand_Kind() {}
 func (*Command_ForgetLeftovers) isCommand_Kind() {}
 
 func (*Command_RulesAnnounced) isCommand_Kind() {}
+
+func (*Command_NoteCharges) isCommand_Kind() {}
 
 func (*Command_Drain) isCommand_Kind() {}
 
@@ -2476,6 +2493,156 @@ func (x *Progress) GetReinstated() uint64 {
 	return 0
 }
 
+// Charges are the bytes that count against the buckets' quotas, in some shards.
+type Charges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*Charges_Shard       `protobuf:"bytes,1000,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charges) Reset() {
+	*x = Charges{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charges) ProtoMessage() {}
+
+func (x *Charges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charges.ProtoReflect.Descriptor instead.
+func (*Charges) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Charges) GetShards() []*Charges_Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type Charges_Bucket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1000,opt,name=name,proto3" json:"name,omitempty"`
+	Bytes         int64                  `protobuf:"varint,1001,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charges_Bucket) Reset() {
+	*x = Charges_Bucket{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charges_Bucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charges_Bucket) ProtoMessage() {}
+
+func (x *Charges_Bucket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charges_Bucket.ProtoReflect.Descriptor instead.
+func (*Charges_Bucket) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22, 0}
+}
+
+func (x *Charges_Bucket) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Charges_Bucket) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+type Charges_Shard struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1000,opt,name=number,proto3" json:"number,omitempty"`
+	// Sorted by name. It leaves out the empty ones.
+	Buckets       []*Charges_Bucket `protobuf:"bytes,1001,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charges_Shard) Reset() {
+	*x = Charges_Shard{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charges_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charges_Shard) ProtoMessage() {}
+
+func (x *Charges_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charges_Shard.ProtoReflect.Descriptor instead.
+func (*Charges_Shard) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22, 1}
+}
+
+func (x *Charges_Shard) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Charges_Shard) GetBuckets() []*Charges_Bucket {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
 var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
@@ -2583,7 +2750,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xeb\r\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xa9\x0e\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -2592,7 +2759,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x14cancel_delete_bucket\x18\x04 \x01(\tH\x00R\x12cancelDeleteBucket\x12B\n" +
 	"\rdelete_bucket\x18\x05 \x01(\v2\x1b.quarry.roster.DeleteIntentH\x00R\fdeleteBucket\x12H\n" +
 	"\x10forget_leftovers\x182 \x01(\v2\x1b.quarry.roster.DeleteIntentH\x00R\x0fforgetLeftovers\x12)\n" +
-	"\x0frules_announced\x183 \x01(\x04H\x00R\x0erulesAnnounced\x12\x16\n" +
+	"\x0frules_announced\x183 \x01(\x04H\x00R\x0erulesAnnounced\x12<\n" +
+	"\fnote_charges\x18\x9b\b \x01(\v2\x16.quarry.roster.ChargesH\x00R\vnoteCharges\x12\x16\n" +
 	"\x05drain\x18\x06 \x01(\tH\x00R\x05drain\x12\x1a\n" +
 	"\aundrain\x18\a \x01(\tH\x00R\aundrain\x12/\n" +
 	"\x06remove\x18\b \x01(\v2\x15.quarry.roster.RemoveH\x00R\x06remove\x12\x1c\n" +
@@ -2687,7 +2855,15 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\tcaught_up\x18\x03 \x01(\x04R\bcaughtUp\x12\x1f\n" +
 	"\n" +
 	"reinstated\x18\xe8\a \x01(\x04R\n" +
-	"reinstated*l\n" +
+	"reinstated\"\xd2\x01\n" +
+	"\aCharges\x125\n" +
+	"\x06shards\x18\xe8\a \x03(\v2\x1c.quarry.roster.Charges.ShardR\x06shards\x1a4\n" +
+	"\x06Bucket\x12\x13\n" +
+	"\x04name\x18\xe8\a \x01(\tR\x04name\x12\x15\n" +
+	"\x05bytes\x18\xe9\a \x01(\x03R\x05bytes\x1aZ\n" +
+	"\x05Shard\x12\x17\n" +
+	"\x06number\x18\xe8\a \x01(\rR\x06number\x128\n" +
+	"\abuckets\x18\xe9\a \x03(\v2\x1d.quarry.roster.Charges.BucketR\abuckets*l\n" +
 	"\x04Disk\x12\r\n" +
 	"\tDISK_FINE\x10\x00\x12\r\n" +
 	"\tDISK_FULL\x10\x01\x12\x0f\n" +
@@ -2722,7 +2898,7 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(Disk)(0),                    // 0: quarry.roster.Disk
 	(Right)(0),                   // 1: quarry.roster.Right
@@ -2749,8 +2925,11 @@ var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(*Moves)(nil),                // 22: quarry.roster.Moves
 	(*Move)(nil),                 // 23: quarry.roster.Move
 	(*Progress)(nil),             // 24: quarry.roster.Progress
-	(*entry.RuleSet)(nil),        // 25: quarry.entry.RuleSet
-	(*entry.BucketSettings)(nil), // 26: quarry.entry.BucketSettings
+	(*Charges)(nil),              // 25: quarry.roster.Charges
+	(*Charges_Bucket)(nil),       // 26: quarry.roster.Charges.Bucket
+	(*Charges_Shard)(nil),        // 27: quarry.roster.Charges.Shard
+	(*entry.RuleSet)(nil),        // 28: quarry.entry.RuleSet
+	(*entry.BucketSettings)(nil), // 29: quarry.entry.BucketSettings
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	8,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
@@ -2759,7 +2938,7 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	6,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
 	9,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
 	4,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
-	25, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
+	28, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
 	11, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
 	14, // 8: quarry.roster.Roster.cell_plan:type_name -> quarry.roster.CellPlan
 	16, // 9: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
@@ -2773,30 +2952,33 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	20, // 17: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
 	4,  // 18: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
 	4,  // 19: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
-	21, // 20: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	22, // 21: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
-	6,  // 22: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	24, // 23: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
-	10, // 24: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	12, // 25: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
-	18, // 26: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
-	17, // 27: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
-	16, // 28: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
-	14, // 29: quarry.roster.Command.plan_cells:type_name -> quarry.roster.CellPlan
-	8,  // 30: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
-	19, // 31: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	15, // 32: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
-	3,  // 33: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
-	3,  // 34: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
-	2,  // 35: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	25, // 36: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	26, // 37: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
-	23, // 38: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 20: quarry.roster.Command.note_charges:type_name -> quarry.roster.Charges
+	21, // 21: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	22, // 22: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	6,  // 23: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
+	24, // 24: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	10, // 25: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	12, // 26: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
+	18, // 27: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
+	17, // 28: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
+	16, // 29: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
+	14, // 30: quarry.roster.Command.plan_cells:type_name -> quarry.roster.CellPlan
+	8,  // 31: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
+	19, // 32: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	15, // 33: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
+	3,  // 34: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 35: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 36: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	28, // 37: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	29, // 38: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
+	23, // 39: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	27, // 40: quarry.roster.Charges.shards:type_name -> quarry.roster.Charges.Shard
+	26, // 41: quarry.roster.Charges.Shard.buckets:type_name -> quarry.roster.Charges.Bucket
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -2812,6 +2994,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_DeleteBucket)(nil),
 		(*Command_ForgetLeftovers)(nil),
 		(*Command_RulesAnnounced)(nil),
+		(*Command_NoteCharges)(nil),
 		(*Command_Drain)(nil),
 		(*Command_Undrain)(nil),
 		(*Command_Remove)(nil),
@@ -2835,7 +3018,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_roster_roster_proto_rawDesc), len(file_internal_metadata_roster_roster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
