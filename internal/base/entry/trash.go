@@ -3,6 +3,7 @@ package entry
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -43,25 +44,32 @@ func (s *RuleSet) TrashFor(name string) time.Duration {
 }
 
 // TrashLink returns the link under whose name a file's content goes into the trash, if it is lost through the given one.
-// That is nil if no trash takes it. A guest link does not get round the trash of the file's own bucket, nor lose its own.
+// That is nil if no trash takes it. One of its own names leads to its own bucket's trash. Otherwise the longest gets
+// it, of that link's bucket, the file's own, and those that it has left or was renamed into.
 // The version is the one that the file's shard has adopted.
 func (s *RuleSet) TrashLink(e *Entry, through *Link, version uint32) *Link {
-	kept, least := s.TrashFor(through.Name), time.Second
-	if version >= protocol.Safeguards {
-		least = max(least, kept)
-	}
-	for _, link := range e.Links {
-		if through.Guest && !link.Guest && s.TrashFor(link.Name) >= least {
-			return link
-		}
-	}
-	if former := s.FormerTrashFor(e); former > kept || former > 0 && BucketOf(e.TrashAs) == BucketOf(through.Name) {
-		return &Link{Name: e.TrashAs}
-	}
-	if kept > 0 {
+	if !through.Guest && s.TrashFor(through.Name) > 0 {
 		return through
 	}
-	return nil
+	chosen, safe := through, version >= protocol.Safeguards
+	if own := slices.IndexFunc(e.Links, func(l *Link) bool { return !l.Guest }); own >= 0 && through.Guest {
+		if kept := s.TrashFor(e.Links[own].Name); kept > 0 && (!safe || kept >= s.TrashFor(through.Name)) {
+			chosen = e.Links[own]
+		}
+	}
+	for _, link := range e.Links {
+		if link.Ruling && s.TrashFor(link.Name) > s.TrashFor(chosen.Name) {
+			chosen = link
+		}
+	}
+	kept := s.TrashFor(chosen.Name)
+	if former := s.FormerTrashFor(e); former > kept || former > 0 && chosen.Guest && BucketOf(e.TrashAs) == BucketOf(chosen.Name) {
+		return &Link{Name: e.TrashAs}
+	}
+	if kept == 0 {
+		return nil
+	}
+	return chosen
 }
 
 // FormerTrashFor is TrashFor for the bucket in which a file has lost its last name. It is zero once that has been deleted.

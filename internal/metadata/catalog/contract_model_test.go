@@ -141,15 +141,19 @@ func (f *contractFile) follow(rules contractRules, changed func(name string) boo
 	f.grants = append(f.grants, given...)
 }
 
-func (f *contractFile) hasNameAtHome() bool {
-	return slices.ContainsFunc(f.rulingNames(), func(name string) bool { return name[:1] == f.home })
+func (f *contractFile) hasNameAtHome() bool { return f.hasSayIn(f.home) }
+
+func (f *contractFile) hasSayIn(bucket string) bool {
+	return slices.ContainsFunc(f.rulingNames(), func(name string) bool { return name[:1] == bucket })
 }
 
 // lose ends a name. A file that has only guests left has no bucket.
 func (f *contractFile) lose(name string) {
-	if delete(f.names, name); f.home != "" && !f.hasNameAtHome() {
-		f.home, f.protected = "", f.home == bucketWithTrash
+	had := f.hasSayIn(bucketWithTrash)
+	if delete(f.names, name); !f.hasNameAtHome() {
+		f.home = ""
 	}
+	f.protected = f.protected || had && !f.hasSayIn(bucketWithTrash)
 }
 
 // gain gives the file a name beside another, or in its place. Buckets have names of one letter.
@@ -158,7 +162,9 @@ func (f *contractFile) gain(verb Verb, from, to string) {
 	moves := verb == Verb_VERB_RENAME && !sameBucket
 	f.names[to] = moves || bucket == f.home || sameBucket && f.names[from]
 	if verb == Verb_VERB_RENAME && from != to {
+		protected := f.protected
 		f.lose(from)
+		f.protected = protected
 	}
 	if moves && f.home == "" {
 		f.home, f.protected = bucket, false

@@ -225,7 +225,7 @@ func (r *contractRun) freeName(t *dice) string {
 
 // expectInTrash follows the loss of a file's content. The copy is the shard's newest file.
 func (r *contractRun) expectInTrash(t *dice, f *contractFile, through string) {
-	if f.home != bucketWithTrash && !f.protected && through[:1] != bucketWithTrash {
+	if !f.hasSayIn(bucketWithTrash) && !f.protected && through[:1] != bucketWithTrash {
 		return
 	}
 	var newest *entry.Entry
@@ -234,10 +234,10 @@ func (r *contractRun) expectInTrash(t *dice, f *contractFile, through string) {
 		t.Fatalf("%+v is not in the trash", f)
 	}
 	kept := f.clone()
-	if kept.trashedUntil = r.now.Add(timeInTrash).UnixNano(); f.protected {
-		kept.home, kept.protected, kept.names[newest.Links[0].Name] = bucketWithTrash, false, true
+	if kept.trashedUntil = r.now.Add(timeInTrash).UnixNano(); f.protected && f.home != bucketWithTrash {
+		kept.home, kept.names[newest.Links[0].Name] = bucketWithTrash, true
 	}
-	r.files[newest.Id], f.protected = kept, false
+	r.files[newest.Id], f.protected, kept.protected = kept, false, false
 }
 
 func (r *contractRun) put(t *dice) {

@@ -43,12 +43,20 @@ func (s *Shard) changeExceedsQuota(c *Change, e *entry.Entry, link *entry.Link) 
 	if len(s.usage.fullBuckets().Buckets) == 0 {
 		return false
 	}
-	if c.Verb == Verb_VERB_PUT && len(c.Chunks) > 0 { // What it replaces still counts in a trash, which may be that of a guest link's bucket.
-		if kept := s.trashLink(e, link); kept != nil && s.isFull(entry.BucketOf(kept.Name)) {
-			return true
-		}
+	// What it replaces still counts in a trash, which may be that of another bucket.
+	if kept := s.replacedInto(c, e, link); s.isFull(kept) &&
+		(len(c.Chunks) > 0 || kept != shareOf(e).bucket && s.summary.Allows(protocol.Safeguards)) {
+		return true
 	}
 	return s.isFull(cmp.Or(shareOf(e).bucket, entry.BucketOf(c.Target.Name))) && c.lengthens(e)
+}
+
+// replacedInto returns the bucket whose trash gets the content that a change replaces, if there is one.
+func (s *Shard) replacedInto(c *Change, e *entry.Entry, link *entry.Link) string {
+	if !c.replacesContent(e) {
+		return ""
+	}
+	return entry.BucketOf(s.trashLink(e, link).GetName())
 }
 
 func (c *Change) lengthens(e *entry.Entry) bool {

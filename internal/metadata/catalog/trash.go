@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -93,9 +94,12 @@ func (s *Shard) trash(e *entry.Entry, through *entry.Link) {
 	s.entries.put(kept.Id, kept)
 }
 
-// keepTrashFor follows the loss of a link. If that was the file's last in a bucket with a trash, its guests do not get round that.
+// keepTrashFor follows the loss of a link. If that was the file's last in a bucket that it has belonged to or
+// was renamed into, its other names do not get round that bucket's trash.
 func (s *Shard) keepTrashFor(e *entry.Entry, lost *entry.Link) {
-	if !lost.Guest && e.Bucket() == "" && s.rules.current().TrashFor(lost.Name) > 0 && s.summary.Allows(protocol.Safeguards) {
+	rules := s.rules.current()
+	standsIn := func(l *entry.Link) bool { return l.HasSay() && entry.BucketOf(l.Name) == entry.BucketOf(lost.Name) }
+	if lost.HasSay() && rules.TrashFor(lost.Name) >= max(rules.FormerTrashFor(e), 1) && !slices.ContainsFunc(e.Links, standsIn) && s.summary.Allows(protocol.Safeguards) {
 		e.TrashAs, e.TrashAsOf = lost.Name, s.rules.current().Revision
 	}
 }
