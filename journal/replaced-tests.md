@@ -1419,3 +1419,7 @@ The workload is the same, and the test now demands exactly the one later append.
 - `TestACellThatResumesAfterItsShardsHaveLeftAnswersNothingOld` restarts no store any more. That form failed, and [the system was fixed](bugs/resumed-leader-leaves-a-store-foreign.md).
 - `TestCells` still runs its recovery, for the reason of [an open bug](bugs/resumed-meta-nodes-mislead-stores.md). But it first fails if a group is stopped for a store that had agreed to that metadata.
 - A lost panel excuses no slow request that was settled before the recovery, as that has needed no stopped group. It still excuses a request that fails, in whatever shard.
+
+## The rule of ten seconds is back
+
+`TestFilesOutliveTheRuleThatWasRemoved` no longer doubles its rule. Its twelve puts go at once, as in a row they took 18 s under the race detector, and a file that outlasts its rule must expire. The checks are the first ones.

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 )
@@ -52,17 +53,14 @@ func TestFilesFollowTheirRulesAsSoonAsTheChangeIsAnswered(t *testing.T) {
 
 func TestFilesOutliveTheRuleThatWasRemoved(t *testing.T) {
 	b := newRuledBucket(t)
-	ttl := 10 * time.Second
-	for ; ; ttl *= 2 { // On a slow machine the first files rightly expire before their rule is removed.
-		b.set(fmt.Sprintf(`{"rules": [{"prefix": "", "ttl_seconds": %.0f}]}`, ttl.Seconds())).Want(t, 200)
-		began := time.Now()
-		for i := range spread {
-			b.do("PUT", fmt.Sprint(i))
-		}
-		if b.set(`{"rules": []}`).Want(t, 200); time.Since(began) < ttl-time.Second {
-			break
-		}
+	const ttl = 10 * time.Second
+	b.set(fmt.Sprintf(`{"rules": [{"prefix": "", "ttl_seconds": %.0f}]}`, ttl.Seconds())).Want(t, 200)
+	var puts sync.WaitGroup // In a row they could outlast the rule.
+	for i := range spread {
+		puts.Go(func() { b.do("PUT", fmt.Sprint(i)) })
 	}
+	puts.Wait()
+	b.set(`{"rules": []}`).Want(t, 200)
 	time.Sleep(ttl + time.Second)
 	for i := range spread {
 		b.do("GET", fmt.Sprint(i)).WantBody(t, tenBytes)
