@@ -1423,3 +1423,9 @@ The workload is the same, and the test now demands exactly the one later append.
 ## The rule of ten seconds is back
 
 `TestFilesOutliveTheRuleThatWasRemoved` no longer doubles its rule. Its twelve puts go at once, as in a row they took 18 s under the race detector, and a file that outlasts its rule must expire. The checks are the first ones.
+
+## A quota after the root group's restart
+
+The marked `TestAQuotaCountsAStoppedShardAfterTheRootGroupRestarts` had one replica for each group. A restarted root group then waits for the stopped shard, as availability.md says:
+it answered nothing for 200 s, and the status gave that reason. No bucket becomes full without it, so the test could never pass. It now has three replicas on five nodes, with the same
+sizes, times and check, and fails if the root group stores no charges.

@@ -106,7 +106,7 @@ func TestAShardThatGivesUpItsRulesAppliesNoExistingAgain(t *testing.T) {
 }
 
 // One replica of the root group stops with the shard. In one of the rounds that is the leader.
-func TestAQuotaCountsAStoppedShard(t *testing.T) {
+func fillBesideAStoppedShard(t *testing.T, meanwhile func(c *rig.Cluster, restOfRoot []uint64)) {
 	for replica := range 3 {
 		rig.Play(t, rig.Shape{Metas: 5, Replicas: 3, Shards: 5}, func(c *rig.Cluster) {
 			groups := c.Meta.Roster().Groups
@@ -123,6 +123,7 @@ func TestAQuotaCountsAStoppedShard(t *testing.T) {
 			c.Sleep(5 * time.Second)
 			c.CutPower(fmt.Sprint("meta-", inside))
 			c.CutPower(fmt.Sprint("meta-", other))
+			meanwhile(c, slices.Delete(slices.Clone(groups[roster.RootGroup].Replicas), replica, replica+1))
 			c.Sleep(20 * time.Second)
 			c.Must(c.Append(c.NameIn(uint32(running)), make([]byte, 200)))
 			c.Sleep(5 * time.Second)
@@ -131,18 +132,17 @@ func TestAQuotaCountsAStoppedShard(t *testing.T) {
 	}
 }
 
+func TestAQuotaCountsAStoppedShard(t *testing.T) {
+	fillBesideAStoppedShard(t, func(*rig.Cluster, []uint64) {})
+}
+
 func TestAQuotaCountsAStoppedShardAfterTheRootGroupRestarts(t *testing.T) {
-	rig.Play(t, apart, func(c *rig.Cluster) {
-		c.Must(c.Buckets.ChangeSettings(t.Context(), buckets.Call{Bucket: "default", Settings: &entry.BucketSettings{QuotaBytes: new(int64(1000))}}))
-		c.Must(c.Append(c.NameIn(2), make([]byte, 900)))
-		c.Sleep(5 * time.Second)
-		c.CutPower("meta-3")
-		c.CutPower("meta-1")
-		c.Start("meta-1")
-		c.Sleep(20 * time.Second)
-		c.Must(c.Append(c.NameIn(1), make([]byte, 200)))
-		c.Sleep(5 * time.Second)
-		c.Must(expect(c.Append(c.NameIn(1), []byte("x")), files.ErrQuotaExceeded))
+	fillBesideAStoppedShard(t, func(c *rig.Cluster, restOfRoot []uint64) {
+		for _, step := range []func(string){c.CutPower, c.Start} {
+			for _, id := range restOfRoot {
+				step(fmt.Sprint("meta-", id))
+			}
+		}
 	})
 }
 
