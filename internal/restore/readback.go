@@ -95,7 +95,9 @@ func (f *File) checkWritten(ctx context.Context, found *client.Exported, stored 
 	case found.Size != f.Size:
 		return copying.ErrMiswritten
 	}
-	return f.CheckCopy(&found.Description)
+	described := found.Description
+	described.TrashAs = cmp.Or(described.TrashAs, f.TrashAs) // A cluster shows none while that bucket has no trash, which is the bucket's own choice.
+	return f.CheckCopy(&described)
 }
 
 // conclude gives a flaw, if there is one, to all names that the file has got.

@@ -91,3 +91,19 @@ func TestARestoreMakesNoPrivateFilePublic(t *testing.T) {
 	wantExit(t, cluster, 0, "restore", open, "--overwrite")
 	anyone.Do(t, "GET", "/v1/files/default/www/secret", nil).Want(t, 404)
 }
+
+func TestARestoreDemandsNoTrashThatHasBeenEnded(t *testing.T) {
+	t.Parallel()
+	cluster, place, ctx := testcluster.Start(t, small), t.TempDir(), t.Context()
+	c, done := connectAsAdmin(t, cluster), wrote(t)
+	must(t, c.PutBucketDocument(ctx, "live", []byte(`{"trash_seconds": 3600}`)))
+	first, link := c.File("live", "a"), c.File("default", "a")
+	done(first.Put(ctx, strings.NewReader("content")))
+	done(first.Link(ctx, link))
+	must(t, first.Delete(ctx))
+	backUp(t, cluster, place)
+	must(t, c.PutBucketDocument(ctx, "live", []byte(`{"trash_seconds": 0}`)))
+	must(t, link.Delete(ctx))
+	wantExit(t, cluster, 0, "restore", place)
+	cluster.Admin(0).Do(t, "GET", "/v1/files/default/a", nil).Want(t, 200).WantBody(t, []byte("content"))
+}
