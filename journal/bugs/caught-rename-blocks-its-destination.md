@@ -16,4 +16,7 @@ The running shards hold the same in both. In the second, the old file under the 
 Under the replaced file's other names the bytes are the same in both, but the version and the number of names are not, and every answer has the version.
 To decide in the destination's shard would only move the doubt to the source's name.
 
+That argument holds while one of the shards concerned decides. If a majority of shards kept the decision, the running ones could abort without the stopped one.
+That is another commit protocol, in which each rename commits in more shards and stops when most of those do. It was not built.
+
 **Tests.** `TestARenameThatItsShardsOutageCaughtHoldsUpNoOtherShard`, which is expected to fail.

@@ -1,4 +1,4 @@
-# A name that is often replaced could not be linked or renamed from afar (partly open)
+# A name that is often replaced could not be linked or renamed from afar
 
 **Found by** a tester of [the mended barriers](barrier-outlives-a-refused-rename.md), on real processes.
 
@@ -31,8 +31,33 @@ In simulation, beside 15 replacements a second with files of other shards, the l
 **Cost.** A new command and a field of the summary, so protocol 6 and format 10. A starving write makes two more commits for each of its names. The publisher waits for that write,
 about a second at most at 20 ms, and four if its gateway is very far or fails. A repeat of a request waits for all previous shards that are not known to be down, also if one has its receipt.
 
-**What remains.** From about 400 ms a write's round trips no longer fit into the four seconds (`TestANameThatIsOftenReplacedCanBeLinkedFromVeryFar`). A longer barrier would hold others up for longer when a gateway fails.
-A read loses the same race from about 100 ms, which is not new (`TestANameThatIsOftenReplacedCanBeReadFromFar`). It steadies nothing, or a key that may only read could hold up a bucket's writers. Both tests are expected to fail.
-
 **Review.** A tester ran it on real processes. At 20 ms, links, renames and appends took 1.2 to 1.6 s, where ccc43f8 gave 503. A killed or frozen holder delayed the publisher by at most 4.6 s, and no key stalled another bucket's file.
 It costs speed: with 40 publishers on one name, 640 to 960 renames were made in 25 s, against 1,320 to 1,460 before.
+
+## Reads, slow commits and crowds
+
+Three ways to starve remained. A read lost the race from about 100 ms. From about 400 ms, or on slow disks, a write's commits did not fit into the fixed times.
+And among 100 publishers a barrier held off only requests that were newer than itself, so the rest drew lots until some had used up their 20 s.
+
+**Fix.**
+
+- A read that has lost twice has the leader of the name's shard ask the file's shard (`meta/follow.go`), also for a layout of several pages. It steadies nothing, or a key that may only read could hold up writers.
+- A gateway keeps a mean of its commits' times. A steadying barrier and a transaction get nine of those, up to ten seconds. A request keeps trying for 100, from 20 to 90 s.
+- A barrier is dated back to a second after its request began, and a name keeps the four oldest. So writers take turns by age.
+- The barriers end with the decision. While they stood until the tidying was over, a link from 400 ms held the publisher up for 8.3 s.
+
+In simulation, with one run each, and a put before each rename:
+
+| clients | a commit | renames with 503, before | after | the longest, before | after |
+|---|---|---|---|---|---|
+| 3, among three names | 300 ms | 0 of 450 | 0 | 18 s | 15 s |
+| the same | 600 ms | 4 | 0 | 29 s | 33 s |
+| the same | 1 s | 37 | 0 | 46 s | 53 s |
+| 3, onto one name | 600 ms | 6 of 90 | 0 | 28 s | 23 s |
+| 100, onto one name | 5 ms | 8 of 800 | 0 | 20 s | 13 s |
+
+**Tests.** `TestANameThatIsOftenReplacedCanBeReadFromFar`, `TestANameThatIsOftenReplacedCanBeLinkedFromVeryFar`, `TestALongLayoutIsReadUnderANameThatNeverRests`,
+`TestNoRenameStarvesWhileCommitsAreSlow`, `TestNoneOfAHundredPublishersStarves`.
+
+**Cost.** The new reads and barriers need version 10. The 800 renames of the last row take 81 s where they took 60, and their median rises from 5.4 to 9.8 s.
+A rename now waits for all older ones that starve, and no longer for four seconds in all. So more publishers than one name can serve in 20 s still get 503.

@@ -6,6 +6,7 @@
 
 **Cause.** Each piece that is left lies in a frame of its own, and only a whole frame can be verified.
 
-**Fix.** None was tried. It takes smaller frames for overwrites, and so more MACs in the metadata, or serving bytes unverified.
+**Fix.** None was tried. Smaller frames would pass the test but not keep the promise: with frames of 4 KiB, 129 pieces exceed it again, and a piece may have one byte.
+No reader can verify a piece without its frame. So an overwrite would have to repack its surroundings before it is acknowledged, whenever they have become too costly, also while repacking is paused.
 
 **Tests.** `TestASmallReadOfOverlappingWritesFetchesLittle` is expected to fail.

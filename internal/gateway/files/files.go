@@ -36,6 +36,8 @@ const (
 
 	// retryTimeout bounds how long one request follows redirects between shards.
 	retryTimeout = 20 * time.Second
+	// Where commits are slow it has the time of retryCommits, since each rename ahead of it takes ten.
+	retryCommits, longestRetryTimeout = 100, 90 * time.Second
 )
 
 // Service serves files.

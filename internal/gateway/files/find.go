@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/lease"
@@ -27,13 +28,33 @@ type version struct {
 	first *catalog.Answer
 	rest  *spool
 	cover *lease.Read
+	// otherCovers has one for each shard, while it is not known which will answer.
+	otherCovers []*lease.Read
 	// memory is for the layout, and for whatever its reader adds.
 	memory flow.Claim
 	// indexes, if set, has all the time indexes of the layout.
 	indexes entry.TimeIndexes
 }
 
+// needs narrows the covers to some slabs, in the shard that has answered.
+func (v *version) needs(slabs []uint64) {
+	if followed := v.first.GetResult().GetPointer(); followed != nil && v.otherCovers != nil {
+		i := entry.ShardOf(followed.File) - 1
+		v.cover, v.otherCovers[i] = v.otherCovers[i], v.cover
+	}
+	v.cover.Needs(slabs)
+	v.endOtherCovers()
+}
+
+func (v *version) endOtherCovers() {
+	for _, cover := range v.otherCovers {
+		cover.End()
+	}
+	v.otherCovers = nil
+}
+
 func (v *version) close() {
+	v.endOtherCovers()
 	v.cover.End()
 	v.rest.close()
 	v.memory.Release()
@@ -81,16 +102,21 @@ func confinement(ctx context.Context, name string) string { return keyring.From(
 // find follows a query to its file, and fetches all of the layout that it asks for.
 func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask asker) (*version, error) {
 	r, confinedTo, limit := f.newRoute(fileQuery.Target), confinement(ctx, fileQuery.Target.Name), min(fileQuery.Limit, shortLayout)
-	for {
+	for losses := 0; ; {
 		fileQuery = &catalog.FileQuery{Target: r.target, Reader: f.session.Holder(), Limit: limit, From: fileQuery.From, To: fileQuery.To, Detail: fileQuery.Detail, Period: fileQuery.Period}
 		fileQuery.ConfinedTo, fileQuery.Public = confinedTo, keyring.From(ctx).IsPublic()
 		shard := f.shardOf(r.target)
 		v := &version{cover: f.session.BeginRead(shard), memory: f.memory.Claim(flowKeyOf(ctx))}
+		if fileQuery.Follows = losses >= starvingLosses && r.target.Pointer == nil && f.meta.Roster().Allows(protocol.Safeguards); fileQuery.Follows {
+			for other := range uint32(f.meta.Shards()) {
+				v.otherCovers = append(v.otherCovers, f.session.BeginRead(other+1))
+			}
+		}
 		var err error
 		if v.first, err = ask(ctx, shard, fileQuery); err == nil && v.first.More {
 			err = f.fetchPages(ctx, shard, fileQuery, v)
 		} else if err == nil {
-			v.cover.Needs(entry.Slabs(v.first.Extents))
+			v.needs(entry.Slabs(v.first.Extents))
 			err = v.memory.Grow(ctx, layoutBytes(v.first.Extents))
 		}
 		if err == nil && v.first.Outcome() == catalog.Outcome_OUTCOME_DONE {
@@ -99,6 +125,12 @@ func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask ask
 		v.close()
 		switch {
 		case err == nil:
+			if followed := v.first.Result.GetPointer(); fileQuery.Follows && followed != nil {
+				r.target = f.stampVersions(&catalog.Target{Name: r.target.Name, Pointer: followed})
+			}
+			if lostAtName(r.target, v.first.Result) {
+				losses++
+			}
 			err = f.redirect(ctx, &r, v.first.Result)
 		case errors.Is(err, meta.ErrScanLost) && f.rt.Elapsed() < r.deadline:
 			err = nil
@@ -153,7 +185,7 @@ func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalo
 		}
 		return v.memory.Grow(ctx, 2*layoutBytes(v.first.Extents)) // The first page stays while a later one is read.
 	})
-	v.cover.Needs(slabs)
+	v.needs(slabs)
 	// A later page may take five times the memory of the first, if its chunks are long.
 	if err == nil && v.rest != nil && v.rest.largest > layoutBytes(v.first.Extents) {
 		err = v.memory.Grow(ctx, v.rest.largest-layoutBytes(v.first.Extents))

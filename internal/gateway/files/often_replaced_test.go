@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -83,7 +82,6 @@ func TestANameThatIsOftenReplacedCanStillBeWritten(t *testing.T) {
 }
 
 func TestANameThatIsOftenReplacedCanBeLinkedFromVeryFar(t *testing.T) {
-	knownbug.Open(t, "often-replaced-name-starves-its-links")
 	playPublisher(t, 400*time.Millisecond, 2*catalog.LongestBarrier, func(c *rig.Cluster) {
 		for i := range 8 {
 			c.Must(linkPublished(c, fmt.Sprint("default/snapshot-", i), "key"))
@@ -92,10 +90,10 @@ func TestANameThatIsOftenReplacedCanBeLinkedFromVeryFar(t *testing.T) {
 }
 
 func TestANameThatIsOftenReplacedCanBeReadFromFar(t *testing.T) {
-	knownbug.Open(t, "often-replaced-name-starves-its-links")
 	playPublisher(t, 100*time.Millisecond, 2*catalog.LongestBarrier, func(c *rig.Cluster) {
 		for range 8 {
 			c.Stat(published)
+			c.Check(textOf(c, published) == "next", "the read got other bytes")
 		}
 	})
 }

@@ -37,7 +37,8 @@ type route struct {
 }
 
 func (ro *router) newRoute(target *catalog.Target) route {
-	return route{ro.stampVersions(target), ro.rt.Elapsed() + retryTimeout, task.Backoff{First: firstPause, Longest: longestPause}, nil}
+	timeout := min(max(retryTimeout, retryCommits*ro.meta.UsualCommit()), longestRetryTimeout)
+	return route{ro.stampVersions(target), ro.rt.Elapsed() + timeout, task.Backoff{First: firstPause, Longest: longestPause}, nil}
 }
 
 // stampVersions puts the versions of the gateway's roster and rules on a target, so that

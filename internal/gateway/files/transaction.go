@@ -10,7 +10,7 @@ import (
 // transact coordinates the two-phase commit of a link or a rename, as catalog/transaction.go
 // lays out. It never waits while it holds a lock, so two cannot deadlock: one that
 // is blocked gives up, and its request starts over.
-func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Result) (*catalog.Result, error) {
+func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Result, race *race) (*catalog.Result, error) {
 	t := begun.Transaction
 	held, began := &catalog.Blocker{Transaction: t.Id, Name: t.Destination}, c.rt.Elapsed()
 	defer func() {
@@ -78,6 +78,9 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 	}
 	decide.Unmet = decide.Unmet || !w.request.DestinationConditions.Met(replaced)
 	result, err := c.decide(ctx, w, decide)
+	if err == nil && result.Outcome == catalog.Outcome_OUTCOME_DONE {
+		race.end() // Nobody need wait while it tidies up.
+	}
 	switch {
 	case result.GetOutcome() != catalog.Outcome_OUTCOME_CONDITION_FAILED:
 		return result, err

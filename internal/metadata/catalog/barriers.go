@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // A request passes only those writes that began before its gateway last found its sender there. On a busy file
@@ -20,6 +21,7 @@ import (
 // A request also takes several round trips from a name to its file, and starts over if the name changes hands meanwhile. One that
 // keeps losing that race steadies the name, with a barrier in the name's shard. That holds off only what would give the name to
 // another file or to none, so the file's content and its other names stay free. It stands until the request is over, or runs out.
+// It is dated back to when the request began to starve, so that the writers of a crowded name take turns by age.
 
 const (
 	// mostBarriers bounds a shard's summary. A request that finds no room tries again without one.
@@ -28,6 +30,8 @@ const (
 	mostSteadying = 4
 	// LongestBarrier is well within the time for which a write that is turned away keeps trying.
 	LongestBarrier = 4 * time.Second
+	// LongestSteadying is for a gateway whose commits are so slow that an attempt does not fit into LongestBarrier.
+	LongestSteadying = 10 * time.Second
 	// repackSwitch stands for a name in the barriers of pauses and resumptions. No bucket is called so.
 	repackSwitch = "repack switch"
 )
@@ -70,25 +74,38 @@ func (s *Summary) dropSpentBarriers() {
 
 // setBarrier makes the barrier that a superseded command asks for.
 func (c *core) setBarrier(t *Timing, name string, file uint64) {
-	c.summary.addBarrier(t, &Barrier{Name: name, File: file})
+	c.summary.addBarrier(t, &Barrier{Name: name, File: file, From: c.summary.Now})
 }
 
 func (c *core) steadyName(command *SteadyName) {
 	s, standing := c.summary, 0
 	s.dropSpentBarriers()
-	for _, barrier := range s.Barriers {
-		if barrier.steadies(command.GetName()) {
-			standing++
+	barrier := &Barrier{Name: command.GetName(), SteadiesName: true, From: s.Now}
+	if s.Allows(protocol.Safeguards) && !s.crawls() {
+		barrier.From -= min(max(command.GetBackdating(), 0), int64(KeyedTerm))
+		barrier.Length = s.Now - barrier.From + min(max(command.GetExtension(), 0), int64(LongestSteadying-LongestBarrier))
+	}
+	newest := barrier
+	for _, other := range s.Barriers {
+		if other.steadies(barrier.Name) {
+			if standing++; other.From > newest.From {
+				newest = other
+			}
 		}
 	}
-	if standing < mostSteadying {
-		s.addBarrier(command.GetTiming(), &Barrier{Name: command.GetName(), SteadiesName: true})
+	if standing >= mostSteadying {
+		if newest == barrier || !s.Allows(protocol.Safeguards) {
+			return
+		}
+		s.Barriers = slices.DeleteFunc(s.Barriers, func(other *Barrier) bool { return other == newest })
 	}
+	s.addBarrier(command.GetTiming(), barrier)
 }
 
 func (s *Summary) addBarrier(t *Timing, barrier *Barrier) {
 	if t.GetBarrier() > 0 && s.makeRoomForBarrier(entry.BucketOf(barrier.Name)) {
-		barrier.Process, barrier.Began, barrier.From, barrier.Length = t.Process, t.Began, s.Now, min(t.Barrier, int64(LongestBarrier))
+		barrier.Process, barrier.Began = t.Process, t.Began
+		barrier.Length += min(t.Barrier, int64(LongestBarrier))
 		s.Barriers = append(s.Barriers, barrier)
 	}
 }

@@ -2060,7 +2060,11 @@ type SteadyName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// It has the barrier's length, and as its process a number by which end_barrier finds it.
-	Timing        *Timing `protobuf:"bytes,2,opt,name=timing,proto3" json:"timing,omitempty"`
+	Timing *Timing `protobuf:"bytes,2,opt,name=timing,proto3" json:"timing,omitempty"`
+	// How much longer it must stand, as its gateway's commits are slow.
+	Extension int64 `protobuf:"varint,1000,opt,name=extension,proto3" json:"extension,omitempty"`
+	// It also holds off the requests that began up to so long before it was made.
+	Backdating    int64 `protobuf:"varint,1001,opt,name=backdating,proto3" json:"backdating,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2107,6 +2111,20 @@ func (x *SteadyName) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
+}
+
+func (x *SteadyName) GetExtension() int64 {
+	if x != nil {
+		return x.Extension
+	}
+	return 0
+}
+
+func (x *SteadyName) GetBackdating() int64 {
+	if x != nil {
+		return x.Backdating
+	}
+	return 0
 }
 
 // Replay returns the answer that a change got in this shard, or NOT_FOUND. It changes nothing.
@@ -5253,11 +5271,15 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06yields\x18\x06 \x01(\bR\x06yields\x12\x17\n" +
 	"\acame_by\x18\a \x01(\x03R\x06cameBy\x12\x1c\n" +
 	"\n" +
-	"came_by_at\x18\b \x01(\x03R\bcameByAt\"P\n" +
+	"came_by_at\x18\b \x01(\x03R\bcameByAt\"\x90\x01\n" +
 	"\n" +
 	"SteadyName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x06timing\x18\x02 \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"<\n" +
+	"\x06timing\x18\x02 \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x1d\n" +
+	"\textension\x18\xe8\a \x01(\x03R\textension\x12\x1f\n" +
+	"\n" +
+	"backdating\x18\xe9\a \x01(\x03R\n" +
+	"backdating\"<\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"\x89\x01\n" +

@@ -775,6 +775,8 @@ func (m *SteadyName) CloneVT() *SteadyName {
 	r := new(SteadyName)
 	r.Name = m.Name
 	r.Timing = m.Timing.CloneVT()
+	r.Extension = m.Extension
+	r.Backdating = m.Backdating
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3283,6 +3285,12 @@ func (this *SteadyName) EqualVT(that *SteadyName) bool {
 		return false
 	}
 	if !this.Timing.EqualVT(that.Timing) {
+		return false
+	}
+	if this.Extension != that.Extension {
+		return false
+	}
+	if this.Backdating != that.Backdating {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6626,6 +6634,20 @@ func (m *SteadyName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Backdating != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Backdating))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Extension != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Extension))
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Timing != nil {
 		size, err := m.Timing.MarshalToSizedBufferVT(dAtA[:i])
@@ -10477,6 +10499,12 @@ func (m *SteadyName) SizeVT() (n int) {
 	if m.Timing != nil {
 		l = m.Timing.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Extension != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Extension))
+	}
+	if m.Backdating != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Backdating))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15472,6 +15500,44 @@ func (m *SteadyName) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Extension", wireType)
+			}
+			m.Extension = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Extension |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backdating", wireType)
+			}
+			m.Backdating = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Backdating |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26017,6 +26083,44 @@ func (m *SteadyName) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Extension", wireType)
+			}
+			m.Extension = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Extension |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backdating", wireType)
+			}
+			m.Backdating = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Backdating |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

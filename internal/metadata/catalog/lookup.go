@@ -15,7 +15,9 @@ const (
 // IsLookup reports whether a query is usually short. Lookup defers it if it turns out to be long.
 func (q *Query) IsLookup() bool {
 	switch kind := q.GetKind().(type) {
-	case *Query_FileQuery, *Query_Check, *Query_Summary, *Query_InventoryDigest:
+	case *Query_FileQuery:
+		return !kind.FileQuery.GetFollows() // No other lookup may wait for a second shard with it.
+	case *Query_Check, *Query_Summary, *Query_InventoryDigest:
 		return true
 	case *Query_Slabs:
 		return len(kind.Slabs.GetIds()) <= lookupSlabs

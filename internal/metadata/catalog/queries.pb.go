@@ -539,7 +539,9 @@ type FileQuery struct {
 	// Add the file's description.
 	Describe bool `protobuf:"varint,200,opt,name=describe,proto3" json:"describe,omitempty"`
 	// If set, the range is cut down to about the bytes that were first written then.
-	Period        *Period `protobuf:"bytes,230,opt,name=period,proto3" json:"period,omitempty"`
+	Period *Period `protobuf:"bytes,230,opt,name=period,proto3" json:"period,omitempty"`
+	// If the name's file is elsewhere, the meta node asks there itself. That answer's result has the pointer too.
+	Follows       bool `protobuf:"varint,1000,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +651,13 @@ func (x *FileQuery) GetPeriod() *Period {
 		return x.Period
 	}
 	return nil
+}
+
+func (x *FileQuery) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
 }
 
 // Period is some seconds since 1970, the first and the last included.
@@ -1910,7 +1919,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\aChanges\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1c\n" +
-	"\ttakeovers\x18\x03 \x01(\bR\ttakeovers\"\xc4\x02\n" +
+	"\ttakeovers\x18\x03 \x01(\bR\ttakeovers\"\xdf\x02\n" +
 	"\tFileQuery\x12.\n" +
 	"\x06target\x18\x01 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\x04R\x06reader\x12\x14\n" +
@@ -1923,7 +1932,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"confinedTo\x12\x16\n" +
 	"\x06public\x18( \x01(\bR\x06public\x12\x1b\n" +
 	"\bdescribe\x18\xc8\x01 \x01(\bR\bdescribe\x12/\n" +
-	"\x06period\x18\xe6\x01 \x01(\v2\x16.quarry.catalog.PeriodR\x06period\"L\n" +
+	"\x06period\x18\xe6\x01 \x01(\v2\x16.quarry.catalog.PeriodR\x06period\x12\x19\n" +
+	"\afollows\x18\xe8\a \x01(\bR\afollows\"L\n" +
 	"\x06Period\x12!\n" +
 	"\ffirst_second\x18\x01 \x01(\x03R\vfirstSecond\x12\x1f\n" +
 	"\vlast_second\x18\x02 \x01(\x03R\n" +

@@ -283,6 +283,7 @@ func (m *FileQuery) CloneVT() *FileQuery {
 	r.Public = m.Public
 	r.Describe = m.Describe
 	r.Period = m.Period.CloneVT()
+	r.Follows = m.Follows
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1411,6 +1412,9 @@ func (this *FileQuery) EqualVT(that *FileQuery) bool {
 		return false
 	}
 	if !this.Period.EqualVT(that.Period) {
+		return false
+	}
+	if this.Follows != that.Follows {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2849,6 +2853,18 @@ func (m *FileQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Follows {
+		i--
+		if m.Follows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Period != nil {
 		size, err := m.Period.MarshalToSizedBufferVT(dAtA[:i])
@@ -4634,6 +4650,9 @@ func (m *FileQuery) SizeVT() (n int) {
 	if m.Period != nil {
 		l = m.Period.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Follows {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6531,6 +6550,26 @@ func (m *FileQuery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Follows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11213,6 +11252,26 @@ func (m *FileQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Follows = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

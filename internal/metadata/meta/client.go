@@ -56,6 +56,9 @@ type Client struct {
 	// process tells this process's Elapsed from that of all others. It is zero until Identify.
 	process atomic.Uint64
 
+	// usualCommit is a moving mean of the times that commits take.
+	usualCommit atomic.Int64
+
 	// notices is the number of the last one.
 	notices atomic.Uint64
 
@@ -128,6 +131,16 @@ func (c *Client) Shards() int { return len(c.groups) - 1 }
 
 // LateCommit is a time that few of this process's commits have lately exceeded.
 func (c *Client) LateCommit() time.Duration { return c.outliers.Threshold() }
+
+// UsualCommit is about how long this process's last few commits took.
+func (c *Client) UsualCommit() time.Duration { return time.Duration(c.usualCommit.Load()) }
+
+// noteCommit lets one commit no more than double the mean. Of two at the same moment, one may be overlooked.
+func (c *Client) noteCommit(took time.Duration) {
+	const weight = 8
+	usual := max(c.UsualCommit(), 10*time.Millisecond)
+	c.usualCommit.Store(int64(usual + min((took-usual)/weight, usual)))
+}
 
 // EachShard calls work for all shards at once, and joins their errors.
 func (c *Client) EachShard(work func(shard uint32) error) error {

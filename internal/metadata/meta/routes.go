@@ -24,6 +24,9 @@ var (
 	usageRoute       = rpc.Route{Name: "meta.usage"}
 	reportUsageRoute = rpc.Route{Name: "meta.report_usage", Class: rpc.Bulk}
 
+	askOnRoute  = rpc.Route{Name: "meta.ask_on"}
+	scanOnRoute = rpc.Route{Name: "meta.scan_on", Class: rpc.Bulk}
+
 	acceptLossRoute = rpc.Route{Name: "meta.accept_loss"}
 	compareRoute    = rpc.Route{Name: "meta.compare"}
 )

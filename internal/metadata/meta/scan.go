@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
@@ -106,7 +107,7 @@ func (c *Client) Scan(ctx context.Context, shard uint32, fileQuery *catalog.File
 	request := &ScanRequest{Shard: shard, FileQuery: fileQuery.CloneVT()}
 	for {
 		request.Call = c.newCall()
-		response, _, err := c.call(ctx, shard, scanRoute, request, attemptTimeout)
+		response, _, err := c.call(ctx, request.Shard, scanRoute, request, attemptTimeout)
 		if err != nil {
 			return err
 		}
@@ -114,6 +115,9 @@ func (c *Client) Scan(ctx context.Context, shard uint32, fileQuery *catalog.File
 			return ErrScanLost
 		}
 		page := response.Answers[0]
+		if followed := page.Result.GetPointer(); followed != nil {
+			request.Shard, request.FileQuery = entry.ShardOf(followed.File), queryAt(followed, request.FileQuery)
+		}
 		if err := visit(page); err != nil || !page.More {
 			return err
 		}

@@ -2,8 +2,10 @@ package meta
 
 import (
 	"context"
+	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -48,15 +50,19 @@ func (c *Client) finish(ctx context.Context, held *catalog.Blocker, resolve *cat
 	return err
 }
 
-// SteadyName keeps requests that begin from now on from taking a name from its file, until over
+// SteadyName keeps requests that begin after a moment of Elapsed from taking a name from its file, until over
 // is closed or the barrier runs out (catalog/barriers.go). It does not wait, and may fail unnoticed.
-func (c *Client) SteadyName(ctx context.Context, name string, over <-chan struct{}) {
+func (c *Client) SteadyName(ctx context.Context, name string, from, length time.Duration, over <-chan struct{}) {
 	ctx, shard := context.WithoutCancel(ctx), entry.ShardOfName(name, c.Shards())
 	// A random number stands for the process, so that no command of the request itself ends the barrier.
 	timing := &catalog.Timing{Process: c.rt.Random(), Barrier: int64(catalog.LongestBarrier)}
+	steady := &catalog.SteadyName{Name: name, Timing: timing}
+	if c.Roster().Allows(protocol.Safeguards) {
+		steady.Extension, steady.Backdating = int64(length-catalog.LongestBarrier), int64(c.rt.Elapsed()-from)
+	}
 	c.rt.Go(func() {
-		_, _ = c.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_SteadyName{SteadyName: &catalog.SteadyName{Name: name, Timing: timing}}})
-		if c.rt.Wait(ctx, over, catalog.LongestBarrier) {
+		_, _ = c.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_SteadyName{SteadyName: steady}})
+		if c.rt.Wait(ctx, over, length) {
 			_, _ = c.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_EndBarrier{EndBarrier: timing}})
 		}
 	})
