@@ -19,4 +19,8 @@ To decide in the destination's shard would only move the doubt to the source's n
 That argument holds while one of the shards concerned decides. If a majority of shards kept the decision, the running ones could abort without the stopped one.
 That is another commit protocol, in which each rename commits in more shards and stops when most of those do. It was not built.
 
+No other protocol keeps the promise either. It would have the source's shard answer while all other groups are silent, and the replaced file's shard likewise. Neither can tell a stopped group from one
+that is cut off. So both would answer when they are parted, and whichever message was the last that one needed from the other, its loss has them disagree: the file is then under both names, or under none.
+A vote among three groups would bear the outage of any one. But two failed meta nodes stop several groups as a rule, and each rename would freeze its source and take two more rounds of commits.
+
 **Tests.** `TestARenameThatItsShardsOutageCaughtHoldsUpNoOtherShard`, which is expected to fail.
