@@ -63,4 +63,4 @@ That is the right answer after an attempt of over 1.5 s, which starvation is inf
 ## A rotation beside a mount's appends
 
 `TestNoAppendFailsHoweverOftenItsLogIsRotated` failed once on a busy machine: its own rename got 503, as overtaken by a later write. That is promised for a request that has stalled, but its time was not recorded.
-The test now repeats just that refusal, and only after an attempt of 250 ms or more. A quicker one still fails it, and would be a bug.
+The test still fails on any refusal, and now says how long the rename took. Under 250 ms it is a bug, and under a second too unless the gateway stood still.

@@ -170,7 +170,7 @@ func TestAStoppedShardHoldsUpOnlyItsOwnLinesOfASplitPipe(t *testing.T) {
 		p.write("stopped\tone\nsound\tone\n")
 		p.await("waiting for the cluster")
 		p.write("stopped\ttwo\nsound\ttwo\n")
-		testcluster.Eventually(t, testcluster.Timeout, func() error {
+		testcluster.Eventually(t, 10*time.Second, func() error {
 			if info, err := direct.File("default", folder+"sound").Stat(t.Context()); info.Size != int64(len("one\ntwo\n")) {
 				return errors.Join(fmt.Errorf("the sound file has %d bytes", info.Size), err)
 			}

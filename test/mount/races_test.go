@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fernhill.example/quarry/test/knownbug"
-	"fernhill.example/quarry/test/testcluster"
 )
 
 // appendAroundAStall has a writev stall within a line, at a buffer that is mapped from a paused mount. Meanwhile programs
@@ -158,19 +157,6 @@ func TestASmallFileCanBeReadHoweverOftenItIsReplaced(t *testing.T) {
 	})
 }
 
-// postUntilUnstalled repeats a request that a later write has overtaken, but only if it took long enough to have stalled.
-func postUntilUnstalled(t *testing.T, file testcluster.File, query string) {
-	const shortestStall = 250 * time.Millisecond
-	for {
-		began := time.Now()
-		answer := file.Do("POST", query, nil)
-		if answer.Status != 503 || time.Since(began) < shortestStall || !bytes.Contains(answer.Body, []byte("a later one has made its change")) {
-			answer.Want(t, 200)
-			return
-		}
-	}
-}
-
 func TestNoAppendFailsHoweverOftenItsLogIsRotated(t *testing.T) {
 	t.Parallel()
 	cluster := shared.Get(t)
@@ -179,7 +165,10 @@ func TestNoAppendFailsHoweverOftenItsLogIsRotated(t *testing.T) {
 	repeatDuring(t, func() {
 		for turn := range 80 {
 			log.Append(fmt.Appendln(nil, lines.Add(1)))
-			postUntilUnstalled(t, log, fmt.Sprintf("?rename=default/%s/log.%d", t.Name(), turn))
+			began := time.Now()
+			if answer := log.Do("POST", fmt.Sprintf("?rename=default/%s/log.%d", t.Name(), turn), nil); answer.Status != 200 {
+				t.Fatalf("after %v, the rename got %d: %s", time.Since(began), answer.Status, answer.Body)
+			}
 		}
 	}, func() error {
 		file, err := os.OpenFile(h.path("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
