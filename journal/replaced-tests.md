@@ -1420,6 +1420,52 @@ The workload is the same, and the test now demands exactly the one later append.
 - `TestCells` still runs its recovery, for the reason of [an open bug](bugs/resumed-meta-nodes-mislead-stores.md). But it first fails if a group is stopped for a store that had agreed to that metadata.
 - A lost panel excuses no slow request that was settled before the recovery, as that has needed no stopped group. It still excuses a request that fails, in whatever shard.
 
+## A second model's review of the changes since 690b8e7a
+
+A model that wrote none of these changes read each one. Its verdicts come from reading.
+The two limits that were put back held in ten runs each on a busy machine. Eight runs of the rotation then failed on lines of the run before, as `-count` reuses its folder.
+
+**Weaker**
+
+| test | verdict |
+|---|---|
+| `TestNoAppendFailsHoweverOftenItsLogIsRotated` | It repeated a refused rename that had taken 250 ms. [The stall was inferred](unit-flakes.md#a-rotation-beside-a-mounts-appends), and a gateway that runs may refuse only after a second. **Put back**, and a failure now gives the time |
+| `TestAStoppedShardHoldsUpOnlyItsOwnLinesOfASplitPipe` | It checks more, but its 10 s had become the general timeout, with no cause given. **Put back** |
+| `TestNoSoundNodeIsTakenForDownWhileTheRootGroupMoves`, `TestALossyNetworkKeepsTheCallsToAPanelWithinTheirBudget` | Only their marks have gone, but their seeds have other histories, so a pass says little. Each bug has a new test of its own |
+
+**Other demands, as exact as before**
+
+| test | verdict |
+|---|---|
+| The simulation's model of rules | It follows the mending of files that version 9 renamed. It accepts their longer lives, which the docs now state, and only in a run that upgrades |
+| `TestKeepOldIsRefusedIfAnOldSecretWouldHaveToEnd` | It demanded the bug. `TestKeepOldEndsNoSecretOfAnotherCopy` covers the rotations without the new flag |
+| `TestAnUploadReplacesALogThatKeepsGrowing` | Accepted: it still compares all bytes |
+| `TestAnOverwrittenFileShowsAnMD5` | Accepted: it contradicted another test. Only a client without a `User-Agent` gets the MD5 |
+| `TestAQuotaCountsAStoppedShardAfterTheRootGroupRestarts` | Accepted for its stated cause. The case of one replica has no test now |
+| `TestFilesOutliveTheRuleThatWasRemoved` | Its fixed ten seconds are back. Its puts go at once, which the first form's did not |
+| The contract's model of the trash | Accepted: it demands the trash in more cases |
+| The stand-in shard of `httpserver` | It now orders queued appends itself. `TestABurstOfAppendsWhoseClientHangsUpKeepsItsOrderAmongOtherWrites` checks the real handlers |
+| The bulk API's answer, `TestALineInDoubtIsNotReportedWithOneThatWasNeverSent`, `WITNESS.doubts`, one planted bug's text | They follow the product |
+
+**Moved.** `TestAPutMovesItsFoldersTime` is the first step of `TestAnotherClientsChangeOfNamesMovesItsFoldersTime`. `TestAFileThatVersion9HasRenamedFollowsItsFirstRule` is unchanged.
+The tests of drains and of stores that ran on backups keep all their cases, and have their strict forms again as an open bug.
+
+**Stricter or the same.** All others, among them the checker of conditions, the three allowances above, the HLS player, the scripts' `exits`, and the skips that now fail.
+
+**Promises in the docs that are weaker**
+
+| page | change |
+|---|---|
+| `api.md` | "Nothing in it is changed or dropped" has become "changes only where users gain" |
+| `availability.md` | A node that starts or was cut off needs three meta nodes, or most of five stores. An S3 batch delete with an id needs most of its shards |
+| `security.md` | The thief of an ended meta node needs one store, and no longer two, to end keys in a recovery |
+| `api/buckets.md` | `existing` spares some files that are written meanwhile. A file that version 9 renamed can become permanent |
+| `command-line.md` | A gateway that hangs delays the end of `quarry append` by 30 s, where it was 15 |
+| `internals/time.md` | A dead gateway's barrier stands for up to ten seconds, where it was four |
+| `mount.md` | `ls -l` makes up to four requests for a file, where it made two. Readers get `ESTALE` in two more cases |
+
+Row 4 of `guarantees.md` now names a hostile repacker. That page assumed honest ones before.
+
 ## The rule of ten seconds is back
 
 `TestFilesOutliveTheRuleThatWasRemoved` no longer doubles its rule. Its twelve puts go at once, as in a row they took 18 s under the race detector, and a file that outlasts its rule must expire. The checks are the first ones.
