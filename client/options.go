@@ -59,6 +59,9 @@ func FirstSentTo(name File) WriteOption {
 // WithContentType gives a file its type, on a Put or on the append that creates it.
 func WithContentType(mediaType string) WriteOption { return withHeader("Content-Type", mediaType) }
 
+// WithTypeHint has SetMtime replace the content type too, unless the file's headers lack the room or the cluster's upgrade is unfinished.
+func WithTypeHint(mediaType string) WriteOption { return withHeader("Quarry-Type-Hint", mediaType) }
+
 // WithCacheControl gives a file its Cache-Control header, as [WithContentType] gives it its type.
 func WithCacheControl(value string) WriteOption { return withHeader("Cache-Control", value) }
 

@@ -26,12 +26,13 @@ func (d *folder) checkPresent() syscall.Errno {
 	if d.remember(state); state.exists {
 		return 0
 	}
-	return d.checkEmptied(prefix)
+	return d.checkEmptied(prefix, false)
 }
 
 // checkEmptied is for a folder that has no key left. It fails unless that went with its last file: it had no marker, no file has
 // taken its place, and no sign of a rename is found. The C library would take ENOENT for a listing's end.
-func (d *folder) checkEmptied(prefix string) syscall.Errno {
+// If wary, a file of it that is found elsewhere is such a sign, though a spool's files leave it that way too. So is a search that was cut short.
+func (d *folder) checkEmptied(prefix string, wary bool) syscall.Errno {
 	m, last := d.m, d.lastSeen.Load()
 	if last == nil || last.marked {
 		return syscall.ESTALE
@@ -46,7 +47,7 @@ func (d *folder) checkEmptied(prefix string) syscall.Errno {
 	// A rename gives the marker a time after that of any file which it takes along.
 	since := last.files[0].Modified.Add(-clockSlack)
 	renamed := search{m: m, matches: func(bucket string, entry client.Entry) (bool, error) {
-		if slices.ContainsFunc(last.files, func(file client.Entry) bool { return file.FileID == entry.FileID }) {
+		if wary && slices.ContainsFunc(last.files, func(file client.Entry) bool { return file.FileID == entry.FileID }) {
 			return true, nil
 		}
 		if bucket != m.options.Bucket || !strings.HasSuffix(entry.Key, "/") || entry.Modified.Before(since) {
@@ -55,7 +56,7 @@ func (d *folder) checkEmptied(prefix string) syscall.Errno {
 		return m.cameFrom(entry.Key, prefix)
 	}}
 	found, err := renamed.from(location{m.options.Bucket, prefix})
-	if found != nil || renamed.partial {
+	if found != nil || wary && renamed.partial {
 		return syscall.ESTALE
 	}
 	return m.errno(err)

@@ -114,7 +114,31 @@ func (f *file) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 		return nil, 0, syscall.ESTALE
 	}
 	opened := f.m.newHandle(found, flags, size)
+	if errno := f.raiseSize(opened, found, size); errno != 0 {
+		f.m.open.release(opened.file)
+		return nil, 0, errno
+	}
 	return opened, opened.kernelFlags(), 0
+}
+
+// raiseSize tells the kernel of a size above the one that it was told, where sendfile would end.
+// An open's answer has no size, so this stores the last byte in the kernel's cache, which the open then empties.
+func (f *file) raiseSize(opened *handle, found opening, told int64) syscall.Errno {
+	if found.info.Size <= told || opened.flags&syscall.O_ACCMODE == syscall.O_WRONLY {
+		return 0
+	}
+	end := cursor{file: opened.file, version: found.info, kept: found.content}
+	defer end.closeStream()
+	last := reading{into: make([]byte, 1), offset: found.info.Size - 1}
+	n, err := end.read(last)
+	if n > 0 {
+		_ = f.NotifyContent(told, 0) // Both fail only if the kernel has dropped the file.
+		_ = f.WriteCache(last.offset, last.into)
+	}
+	if errno := f.m.errno(err); errno != syscall.ESTALE { // A file may go as soon as it is open.
+		return errno
+	}
+	return 0
 }
 
 // reopen finds a file that is open here by its id.

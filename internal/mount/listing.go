@@ -81,7 +81,7 @@ func (d *folder) list() ([]fuse.DirEntry, syscall.Errno) {
 	case len(entries) > dots: // It has gone during the listing, which may therefore lack names.
 		return nil, syscall.ESTALE
 	default:
-		if errno := d.checkEmptied(prefix); errno != 0 {
+		if errno := d.checkEmptied(prefix, true); errno != 0 {
 			return nil, errno
 		}
 	}

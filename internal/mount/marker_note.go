@@ -1,9 +1,9 @@
 package mount
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"mime"
 	"slices"
@@ -46,15 +46,27 @@ func prefixesOf(prefix string) []string {
 	return all
 }
 
-// putNote sets a marker's time too. One that has content counts as a file, and gets no note.
+// putNote sets a marker's time too, and keeps all else. One that has content counts as a file, and gets no note. Nor does one with a malformed type.
 func (m *Mount) putNote(prefix string, marker client.Info, note markerNote, moment time.Time) error {
-	if marker.Size > 0 {
+	text := note.addedTo(cmp.Or(marker.ContentType, markerType))
+	if marker.Size > 0 || text == "" {
 		return nil
 	}
-	text := mime.FormatMediaType(markerType, map[string]string{"names": note.names, "time": note.setTime, "was": strings.Join(note.formerPlaces, " ")})
-	_, err := m.file(prefix).Put(m.ctx, new(bytes.Buffer), client.IfFileID(marker.FileID), client.IfSize(0),
-		client.WithExpiry(client.Never()), client.WithMtime(moment), client.WithContentType(text))
+	_, err := m.file(prefix).SetMtime(m.ctx, moment, client.IfFileID(marker.FileID), client.WithTypeHint(text))
+	if errors.Is(err, client.ErrBadRequest) { // The gateway has yet to be upgraded.
+		return nil
+	}
 	return err
+}
+
+// addedTo returns "" for a type that is malformed.
+func (n markerNote) addedTo(contentType string) string {
+	mediaType, parameters, err := mime.ParseMediaType(contentType)
+	if err != nil {
+		return ""
+	}
+	parameters["names"], parameters["time"], parameters["was"] = n.names, n.setTime, strings.Join(n.formerPlaces, " ")
+	return mime.FormatMediaType(mediaType, parameters)
 }
 
 // noteDeparture has a folder's marker say where it was, and where those above it were.

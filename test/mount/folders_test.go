@@ -147,6 +147,24 @@ func TestNoChangeBringsBackAFolderThatAnotherHostHasTakenAway(t *testing.T) {
 	b.want("rm replaced; find * | xargs", "f moved\n")
 }
 
+func TestASpoolTakesNewFilesAfterItsLastHasLeft(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	h := mount(t, cluster)
+	for _, way := range []string{"rename", "link"} {
+		job := cluster.File(t, t.Name()+"/"+way+"/job")
+		job.Put(nil)
+		spool := h.open(way, os.O_RDONLY)
+		if job.Post("?" + way + "=" + cluster.File(t, t.Name()+"/done/"+way).Argument()); way == "link" {
+			job.Delete()
+		}
+		next, err := unix.Openat(int(spool.Fd()), "job2", unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644)
+		check(t, err)
+		check(t, unix.Close(next))
+		job.Beside(2).WantContent(nil)
+	}
+}
+
 func TestAFolderHasNoOtherFoldersNumberOfAnEarlierMount(t *testing.T) {
 	t.Parallel()
 	first := mount(t, shared.Get(t)).shell("mkdir d e; stat -c %i d")

@@ -63,6 +63,21 @@ func TestSendfileReachesTheEndOfAFileThatWasJustLookedAt(t *testing.T) {
 	}
 }
 
+func TestSendfileReachesTheEndOfAFileThatIsReopenedByItsDescriptor(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	first, content := mount(t, cluster).open("log", os.O_RDONLY|os.O_CREATE), ""
+	for i, size := range []int{1, 4, 4096, 4097, 200_000, 200_001} {
+		more := strings.Repeat(fmt.Sprint(i), size-len(content))
+		cluster.File(t, t.Name()+"/log").Append([]byte(more))
+		content += more
+		again := host{t: t, dir: "/dev/fd"}.open(fmt.Sprint(first.Fd()), os.O_RDONLY)
+		if got, err := sendRest(t, again); err != nil || got != content {
+			t.Fatalf("sendfile gives %d of %d bytes, with %d zeros: %v", len(got), size, strings.Count(got, "\x00"), err)
+		}
+	}
+}
+
 func TestSendfileFindsWhatAnotherHostAppendsToAnOpenFile(t *testing.T) {
 	knownbug.Open(t, "sendfile-goes-by-the-kernels-cache")
 	cluster := shared.Get(t)

@@ -12,6 +12,8 @@ const (
 	MaxFieldBytes = 8 << 10
 	// EncodingField says how the stored bytes are encoded, such as with gzip.
 	EncodingField = "content-encoding"
+	// TypeField is the content's media type.
+	TypeField = "content-type"
 )
 
 // Field returns the value of a field, or "" if there is none of that name.
@@ -98,4 +100,20 @@ func (a *Attributes) FindPart(number int64) (from, to, count int64) {
 		offset, count = offset+run.Count*run.Length, count+run.Count
 	}
 	return from, to, count
+}
+
+// WithType returns the attributes with the type that is among some fields, if there is one and they have room for it.
+func (a *Attributes) WithType(fields []*Field) *Attributes {
+	mediaType := (&Attributes{Fields: fields}).Field(TypeField)
+	if mediaType == "" {
+		return a
+	}
+	typed, bytes := a.With(&Field{Name: TypeField, Value: mediaType}), 0
+	for _, field := range typed.Fields {
+		bytes += len(field.Name) + len(field.Value)
+	}
+	if bytes > MaxFieldBytes {
+		return a
+	}
+	return typed
 }

@@ -15,8 +15,9 @@ const (
 	destinationFileHeader  = "Quarry-If-Destination-File-Id"
 )
 
-// routesHeeding has the conditions that only some routes take. With them, a copy replaces just what it has looked at.
+// routesHeeding has the headers that only some routes take. With its conditions, a copy replaces just what it has looked at.
 var routesHeeding = map[string][]string{
+	typeHintHeader:         {"mtime"},
 	onlyNameHeader:         {"put", "append", "mtime"},
 	destinationMatchHeader: {"rename", "import_rename"},
 	destinationFileHeader:  {"rename", "import_rename"},

@@ -22,7 +22,7 @@ const (
 // describingHeaders are kept with a file. They are sorted, as the fields of attributes are.
 var describingHeaders = []struct{ header, field string }{
 	{"Cache-Control", "cache-control"}, {"Content-Disposition", "content-disposition"},
-	{"Content-Encoding", entry.EncodingField}, {"Content-Type", "content-type"},
+	{"Content-Encoding", entry.EncodingField}, {"Content-Type", entry.TypeField},
 }
 
 // encoding returns the body's Content-Encoding in lower case, or "" if it is plain.
@@ -32,6 +32,10 @@ func (f fields) encoding() string {
 		return ""
 	}
 	return encoding
+}
+
+func isHeaderText(value string) bool {
+	return utf8.ValidString(value) && !strings.ContainsFunc(value, func(c rune) bool { return c != '\t' && unicode.IsControl(c) })
 }
 
 // description returns the headers that a put, or an append that creates a file, leaves with it.
@@ -44,7 +48,7 @@ func (f fields) description(verb catalog.Verb) (kept []*entry.Field, err error) 
 			d.header == "Content-Type" && (value == defaultType || value == curlsType),
 			d.field == entry.EncodingField && (verb != catalog.Verb_VERB_PUT || f.encoding() == ""):
 			continue
-		case !utf8.ValidString(value) || strings.ContainsFunc(value, func(c rune) bool { return c != '\t' && unicode.IsControl(c) }):
+		case !isHeaderText(value):
 			return nil, invalid("%s must be text in UTF-8", d.header)
 		}
 		kept, bytes = append(kept, &entry.Field{Name: d.field, Value: value}), bytes+len(d.field)+len(value)

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	mtimeHeader = "Quarry-Mtime"
+	mtimeHeader    = "Quarry-Mtime"
+	typeHintHeader = "Quarry-Type-Hint"
 	// maxMtimeBytes is what a time may add to fields that are as long as they can be.
 	maxMtimeBytes = len(entry.MtimeField + "-62135596800.000000001")
 )
@@ -38,10 +39,12 @@ func formatMtime(attributes *entry.Attributes) string {
 }
 
 // edit carries out a request that needs an existing file, and may give it a time.
-func (x *exchange) edit(request *files.Request) (err error) {
-	if request.Fields, err = x.mtime(); err != nil {
+func (x *exchange) edit(request *files.Request) error {
+	mtime, err := x.mtime()
+	if err != nil {
 		return err
 	}
+	request.Fields = append(request.Fields, mtime...)
 	return x.change(request)
 }
 
@@ -49,5 +52,12 @@ func (x *exchange) setMtime() error {
 	if _, given := x.header(mtimeHeader); !given {
 		return invalid("?mtime needs %s", mtimeHeader)
 	}
-	return x.edit(&files.Request{Verb: catalog.Verb_VERB_SET_ATTRIBUTES})
+	request := &files.Request{Verb: catalog.Verb_VERB_SET_ATTRIBUTES}
+	if hint, given := x.header(typeHintHeader); given {
+		if !isHeaderText(hint) || len(entry.TypeField+hint) > entry.MaxFieldBytes {
+			return invalid("%s must be what a put takes as its Content-Type", typeHintHeader)
+		}
+		request.Fields = []*entry.Field{{Name: entry.TypeField, Value: hint}}
+	}
+	return x.edit(request)
 }

@@ -198,7 +198,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset 
 		e.TierSetAt = s.summary.Now
 		s.rules.planTransition(e)
 	case Verb_VERB_SET_ATTRIBUTES:
-		if len(c.Fields) > 0 { // It sets only the client's time.
+		if len(c.Fields) > 0 { // It sets only the client's time, and perhaps the type.
 			break
 		}
 		if e.Attributes = e.Attributes.Amended(c.Attributes); c.Tier != e.Tier {
@@ -215,6 +215,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset 
 		s.setAttributes(e, c)
 	} else if mtime := entry.FindMtime(c.Fields); mtime != nil {
 		e.Attributes = e.Attributes.With(mtime)
+		s.setType(e, c)
 	}
 	if c.Past != nil {
 		s.restore(e, c)
@@ -332,6 +333,12 @@ func (s *Shard) setAttributes(e *entry.Entry, c *Change) {
 	if e.Attributes = c.newAttributes(); c.Attributes != nil && c.Tier != e.Tier {
 		s.repacks.setTier(e, c.Tier)
 		s.rules.planTransition(e)
+	}
+}
+
+func (s *Shard) setType(e *entry.Entry, c *Change) {
+	if c.Verb == Verb_VERB_SET_ATTRIBUTES && s.summary.Allows(protocol.Safeguards) {
+		e.Attributes = e.Attributes.WithType(c.Fields)
 	}
 }
 
