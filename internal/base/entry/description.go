@@ -3,8 +3,6 @@ package entry
 import (
 	"cmp"
 	"slices"
-
-	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // Restore gives a file that has just been put the dates that it had elsewhere, so that its life does not start anew.
@@ -22,9 +20,6 @@ func (e *Entry) Restore(past *Past, name string, rules *RuleSet, now int64, vers
 	if past.Ruled {
 		ruledAs := cmp.Or(past.RuledAs, name)
 		e.ExpirySource, e.RuledAs, e.SlidesAs = ExpirySource_EXPIRY_SOURCE_RULES, past.RuledAs, past.SlidesAs
-		if version >= protocol.Safeguards {
-			e.outliveChangedRule(rules)
-		}
 		e.lengthen(ruledAs, rules.DefaultExpiry(ruledAs), version)
 		if past.SlidesAs != "" {
 			e.lengthen(past.SlidesAs, rules.DefaultExpiry(past.SlidesAs), version)

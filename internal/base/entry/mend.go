@@ -29,6 +29,9 @@ func (e *Entry) NeedsMending() bool {
 
 // Mend takes the rules that the file's shard had when it adopted protocol.Safeguards.
 func (e *Entry) Mend(rules *RuleSet) {
+	if e.Expiry == nil && !slices.ContainsFunc(e.Links, (*Link).HasSay) { // No rule can end it, and a say could only change that.
+		return
+	}
 	for _, link := range e.Links {
 		link.Ruling = link.Ruling || link.wasRenamedWithoutSay()
 	}

@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestAFileThatVersion9HasRenamedFollowsItsFirstRule(t *testing.T) {
@@ -98,4 +100,43 @@ func TestALinkedFileThatVersion9HasMovedComesUnderItsNewBucket(t *testing.T) {
 	h.setRulesOf("c", lastingRule("c", "", 9*time.Hour))
 	h.wantLife(t, "c/0", 8*time.Hour)
 	h.wantLife(t, "c/1", time.Hour)
+}
+
+func TestMendingGivesNoGuestThePowerToEndAPermanentFile(t *testing.T) {
+	h := newHarness(time.Minute)
+	h.setRulesOf("b", lastingRule("b", "other", time.Hour))
+	h.makeEmptyFiles(1)
+	h.rebind(Verb_VERB_LINK, "b/0", "c/part")
+	h.rebind(Verb_VERB_RENAME, "c/part", "c/0")
+	e, _ := h.file("c/0")
+	e.Links = slices.DeleteFunc(e.Links, (*entry.Link).HasSay)
+	if e.Mend(h.view().rules.current()); e.Links[0].HasSay() {
+		t.Errorf("the rules of its bucket now decide for %v", e)
+	}
+}
+
+func slidingRule(ttl time.Duration) *entry.Rule {
+	return &entry.Rule{Bucket: "b", Expiry: &entry.Expiry{Ttl: int64(ttl), Anchor: entry.Anchor_ANCHOR_MODIFIED}}
+}
+
+func TestAnImportKeepsAnExpiryWhoseRuleHasChangedItsAnchor(t *testing.T) {
+	h := newHarness(time.Minute)
+	h.setRulesOf("b", slidingRule(time.Hour))
+	want := &entry.Expiry{Ttl: int64(time.Hour), Anchor: entry.Anchor_ANCHOR_MODIFIED, LeastLife: int64(2 * time.Hour)}
+	e := &entry.Entry{Expiry: want.CloneVT(), Links: []*entry.Link{{Name: "b/draft"}}}
+	e.Restore(&entry.Past{CreatedAt: 1, ModifiedAt: 1, Ruled: true, RuledAs: "b/0"}, "b/draft", h.view().rules.current(), 2, protocol.Safeguards)
+	if !e.Expiry.EqualVT(want) {
+		t.Errorf("its expiry is %v", e.Expiry)
+	}
+}
+
+func TestMendingKeepsTheExpiryOfALogThatWasRotatedUnderOneRule(t *testing.T) {
+	knownbug.Open(t, "upgrade-keeps-some-renamed-files-too-long")
+	h := newHarness(time.Minute)
+	h.setRulesOf("b", lastingRule("b", "", 2*time.Hour))
+	h.makeEmptyFiles(1)
+	h.rebind(Verb_VERB_RENAME, "b/0", "b/0.1")
+	h.setRulesOf("b", slidingRule(time.Hour))
+	h.do(&Command_AdoptVersion{protocol.Safeguards})
+	h.wantLife(t, "b/0.1", 2*time.Hour)
 }
