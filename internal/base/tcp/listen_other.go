@@ -2,7 +2,16 @@
 
 package tcp
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // DeferAccept does nothing on this system.
 func DeferAccept(string, string, syscall.RawConn) error { return nil }
+
+// DateArrivals does nothing on this system.
+func DateArrivals(syscall.Conn) {}
+
+// FirstArrival cannot tell on this system, so it is the same for all connections.
+func FirstArrival(syscall.Conn) time.Time { return time.Time{} }

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
@@ -54,6 +55,8 @@ type Admission struct {
 	turnWait       time.Duration
 	watcher        tcp.Watcher
 	lines          lines
+	listeners      atomic.Int32
+	ports          ports
 }
 
 // NewAdmission returns room for a number of ordinary connections.

@@ -24,7 +24,7 @@ func Stopping(ctx context.Context) bool { return errors.Is(context.Cause(ctx), e
 
 // Serve serves HTTP on a listener from Listen, which may be wrapped in TLS, until ctx ends.
 // Requests then get a moment to finish.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+func Serve(ctx context.Context, l net.Listener, handler http.Handler, logger *slog.Logger) error {
 	s := &server{
 		handler: handler, logger: logger, sessions: map[*session]struct{}{},
 		heldAnswers: flow.NewLimit(task.System(), flow.Config{Capacity: allHeldBytes}),
@@ -32,9 +32,12 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	}
 	s.running, s.endRequests = context.WithCancelCause(context.Background())
 	defer s.stop()
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+	if plain, ok := l.(listener); ok && plain.admission.listeners.Load() > 1 {
+		return plain.admission.ports.serve(ctx, plain, s)
+	}
 	for {
-		stream, err := listener.Accept()
+		stream, err := l.Accept()
 		switch {
 		case err == nil:
 			s.start(stream)
@@ -42,9 +45,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
-		default: // As a rule the process is out of file descriptors, which passes.
-			logger.Warn("a connection could not be accepted", "cause", err)
-			task.Sleep(ctx, task.System(), 100*time.Millisecond)
+		default:
+			s.outlast(err)
 		}
 	}
 }
@@ -65,6 +67,12 @@ type server struct {
 	unfinished sync.WaitGroup
 	mu         sync.Mutex
 	sessions   map[*session]struct{}
+}
+
+// outlast follows an accept that has failed. As a rule the process is out of file descriptors, which passes.
+func (s *server) outlast(cause error) {
+	s.logger.Warn("a connection could not be accepted", "cause", cause)
+	task.Sleep(s.running, task.System(), 100*time.Millisecond)
 }
 
 // start must be called in the order in which connections were accepted.
