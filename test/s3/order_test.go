@@ -111,3 +111,19 @@ func TestABatchDeleteKeepsItsPlaceAmongWritesThatLayUnread(t *testing.T) {
 	must(io.Copy(io.Discard, conn))(t)
 	equal(t, "the objects", fmt.Sprintf("%d %s", b.native("GET", "gone", nil).Status, b.native("GET", "kept", nil).Body), "404 new")
 }
+
+func TestACopyThatNamesItsSourcesVersionKeepsItsPlaceAmongWritesToThatSource(t *testing.T) {
+	b := newBucket(t)
+	for i := range 10 {
+		from, to := fmt.Sprint(i, "-from"), fmt.Sprint(i, "-to")
+		for _, request := range [][]byte{b.wire("PUT", from, "new"), b.wireCopy(from+"?versionId=null", to), b.wire("DELETE", from, "")} {
+			testcluster.SendAndClose(t, b.address(0), request)
+		}
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
+			if got := b.native("GET", to, nil).Body; string(got) != "new" {
+				return fmt.Errorf("the copy is %q", got)
+			}
+			return nil
+		})
+	}
+}

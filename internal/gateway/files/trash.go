@@ -89,6 +89,28 @@ func (s *Service) Undelete(ctx context.Context, call TrashCall, destination stri
 	return s.changeTrashed(ctx, call, &Request{Verb: catalog.Verb_VERB_RENAME, Destination: destination})
 }
 
+// FormerName returns the name that a file in the trash had. It is empty if that cannot be found, and Undelete then tells why.
+func (s *Service) FormerName(ctx context.Context, call TrashCall) string {
+	if !s.hasShardOf(call.ID) || s.meta.IsDown(entry.ShardOf(call.ID)) {
+		return ""
+	}
+	r := s.newRoute(catalog.TrashTarget(call.Bucket, call.ID))
+	for r.lost = r.target.Pointer; ; {
+		answer, err := s.finder.ask(ctx, s.shardOf(r.target), &catalog.FileQuery{Target: r.target, Detail: true})
+		if err == nil && answer.Outcome() == catalog.Outcome_OUTCOME_DONE {
+			return answer.Entry.Link(entry.TrashGeneration).GetName()
+		}
+		if err != nil || s.redirect(ctx, &r, answer.Result) != nil {
+			return ""
+		}
+	}
+}
+
+func (s *Service) hasShardOf(file uint64) bool {
+	shard := entry.ShardOf(file)
+	return shard > 0 && int(shard) <= s.meta.Shards()
+}
+
 // Purge deletes a file in the trash for good.
 func (s *Service) Purge(ctx context.Context, call TrashCall) error {
 	_, err := s.changeTrashed(ctx, call, &Request{Verb: catalog.Verb_VERB_DELETE})
@@ -99,7 +121,7 @@ func (s *Service) changeTrashed(ctx context.Context, call TrashCall, request *Re
 	if err := s.checkBucket(ctx, call.Bucket); err != nil {
 		return nil, err
 	}
-	if shard := entry.ShardOf(call.ID); shard == 0 || int(shard) > s.meta.Shards() {
+	if !s.hasShardOf(call.ID) {
 		return nil, errNotInTrash
 	}
 	target := catalog.TrashTarget(call.Bucket, call.ID)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
@@ -73,6 +74,8 @@ func (x *exchange) undelete() error {
 	}
 	destination := x.query.Get("restore")
 	if isSet(destination) {
+		names := []string{x.name, x.Files.FormerName(x.ctx, call)}
+		httpserver.NameWrites(x.r, len(names), func(i int) string { return cmp.Or(names[i], x.name) })
 		destination = ""
 	} else if err := x.caller.Allow(keyring.Admin, destination); err != nil {
 		return err

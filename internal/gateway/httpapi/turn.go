@@ -11,6 +11,11 @@ func (x *exchange) write(r *route) httpserver.Write {
 		return httpserver.Write{Names: []string{x.name}, Partial: true, Append: r.name == "append"}
 	case "link", "import_link", "rename", "import_rename":
 		return httpserver.Write{Names: []string{x.name, x.query.Get(r.parameter)}}
+	case "undelete":
+		if destination := x.query.Get(r.parameter); !isSet(destination) {
+			return httpserver.Write{Names: []string{x.name, destination}}
+		}
+		return httpserver.Write{Batch: true} // Its name is yet to be looked up.
 	case "repack", "fsck", "share", "export": // Nothing waits for these.
 		return httpserver.Write{}
 	}

@@ -35,21 +35,31 @@ func unescapeSource(escaped string) (string, error) {
 	return name, nil
 }
 
-// openSource starts to read what x-amz-copy-source names, if the caller may.
-func (x *exchange) openSource(part files.Range) (*source, error) {
+// copySource returns the name in x-amz-copy-source.
+func (x *exchange) copySource() (string, error) {
 	escaped, version, _ := strings.Cut(x.header("X-Amz-Copy-Source"), "?versionId=")
 	name, err := unescapeSource(escaped)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	name = strings.TrimPrefix(name, "/")
 	bucket, key, _ := strings.Cut(name, "/")
 	switch {
 	case bucket == "" || key == "":
-		return nil, badArgument("x-amz-copy-source", escaped, "x-amz-copy-source is bucket/key, URL-encoded")
+		return "", badArgument("x-amz-copy-source", escaped, "x-amz-copy-source is bucket/key, URL-encoded")
 	case !isOnlyVersion(version):
-		return nil, notImplemented("versions")
-	case x.r.ContentLength != 0:
+		return "", notImplemented("versions")
+	}
+	return name, nil
+}
+
+// openSource starts to read what x-amz-copy-source names, if the caller may.
+func (x *exchange) openSource(part files.Range) (*source, error) {
+	name, err := x.copySource()
+	if err != nil {
+		return nil, err
+	}
+	if x.r.ContentLength != 0 {
 		return nil, invalidRequest("a copy has no body")
 	}
 	if err := x.caller.Allow(keyring.Read, name); err != nil {
@@ -57,6 +67,7 @@ func (x *exchange) openSource(part files.Range) (*source, error) {
 	}
 	reader, err := x.Files.Open(x.ctx, name, part)
 	if err != nil {
+		bucket, key, _ := strings.Cut(name, "/")
 		return nil, withFields(err, "BucketName", bucket, "Key", key)
 	}
 	info, err := x.judgeSource(reader.Info)

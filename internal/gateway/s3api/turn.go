@@ -1,10 +1,6 @@
 package s3api
 
-import (
-	"strings"
-
-	"fernhill.example/quarry/internal/gateway/httpserver"
-)
+import "fernhill.example/quarry/internal/gateway/httpserver"
 
 // write says what a request changes, if it changes anything. A source that cannot be read is refused later.
 func (x *exchange) write(r route) httpserver.Write {
@@ -21,8 +17,8 @@ func (x *exchange) write(r route) httpserver.Write {
 		source, _ := x.renameSource()
 		names = append(names, source)
 	case "copy":
-		source, _ := unescapeSource(x.header("X-Amz-Copy-Source"))
-		names = append(names, strings.TrimPrefix(source, "/"))
+		source, _ := x.copySource()
+		names = append(names, source)
 	}
 	return httpserver.Write{Names: names}
 }
