@@ -8,12 +8,11 @@
 
 **Fix.** A file remembers such changes apart. They do not drop a put that leaves a permanent file permanent. Deletions, renames and changes of the expiry are judged as before.
 
-**Still open** for puts that have an expiry, as `expiring-pipeline-loses-its-tail`. Such a put could end a file that a later request had made permanent, so it is dropped. None of the dropped puts was acknowledged.
+**Puts that have an expiry** were still dropped, as one could end a file that a later request had made permanent. But that request's expiry is gone already. From protocol 10 on, such a put is stored
+if it gives the file the kind of expiry that it has, and no shorter one. Any other is still dropped.
 
-**Left to try.** Have the file remember the replaced expiry itself, so that the puts behind can yield to it.
+**Not built:** having the file remember the replaced expiry, so that the puts behind yield to it. That would bring back a short expiry which an acknowledged put had removed.
 
-**Tests.** `TestAPipelineKeepsItsTailAcrossAnExpiry`. `TestAPipelineOfExpiringPutsKeepsItsTailAcrossAnExpiry` is expected to fail.
+**Tests.** `TestAPipelineKeepsItsTailAcrossAnExpiry`, `TestAPipelineOfExpiringPutsKeepsItsTailAcrossAnExpiry`, `TestAnAbandonedPutThatChangesTheLifetimeIsDroppedForAReplacedExpiry`.
 
 **Cost.** `Entry` has one more field, under protocol 6 and format 10.
-
-**Closed** as [a limit](../../docs/guarantees.md#requests-without-an-answer). An `?expiry` of the same client now [takes its turn](../order-of-requests.md).

@@ -67,6 +67,11 @@ func (f *Field) DescribesContent() bool {
 
 var contentFields = []string{"mtime", "md5chksum", "s3cmd-attrs", "mc-attrs", "file-mtime", "goog-reserved-file-mtime", "src_last_modified_millis"}
 
+// DescribeContent reports whether they have a checksum or a time of modification, which a request can set without writing the content.
+func (a *Attributes) DescribeContent() bool {
+	return len(a.GetSums()) > 0 || slices.ContainsFunc(a.GetFields(), (*Field).DescribesContent)
+}
+
 // AfterChange returns what stays true of the attributes once the content has changed.
 func (a *Attributes) AfterChange() *Attributes {
 	fields := a.GetFields()

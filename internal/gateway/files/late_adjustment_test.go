@@ -98,7 +98,11 @@ func TestAnAbandonedPutIsStoredUnderALaterExpiryOrTier(t *testing.T) {
 					// One whose sender waits yields to nothing, and no other takes over its expiry.
 					c.Must(put(awaited, "awaited"))
 					err = put(last, "last")
-					c.Check(errors.Is(err, meta.ErrSuperseded), "the last put got %v", err)
+					if later == "tier" { // The file has expired meanwhile, and its tombstone does not tell its changes apart.
+						c.Check(errors.Is(err, meta.ErrSuperseded), "the last put got %v", err)
+					} else {
+						c.Check(err == nil && textOf(c, name) == "last", "the last put got %v", err)
+					}
 					c.Sleep(2 * time.Minute)
 					c.Check(textOf(c, name) == "", "the awaited put did not expire")
 				})
@@ -119,5 +123,20 @@ func TestAnAbandonedPutTakesOverNoEarlierExpiry(t *testing.T) {
 		c.Must(changeIn(abandoned, c, r))
 		c.Sleep(2 * time.Minute)
 		c.Check(textOf(c, name) == "late", "the file has %q", textOf(c, name))
+	})
+}
+
+func TestAnAbandonedEditErasesNoLaterTimeOfModification(t *testing.T) {
+	inBothPlacements(t, func(c *rig.Cluster) {
+		abandoned, awaited := c.Abandoned(), c.Awaited()
+		mtime := &entry.Attributes{Fields: []*entry.Field{{Name: "x-amz-meta-mtime", Value: "1577836800"}}}
+		c.Must(changeIn(context.Background(), c, &files.Request{Verb: catalog.Verb_VERB_SET_ATTRIBUTES, Name: yieldingName, Attributes: mtime}))
+		for _, late := range []*files.Request{
+			textRequest(catalog.Verb_VERB_OVERWRITE, yieldingName, "F", ""), {Verb: catalog.Verb_VERB_TRUNCATE, Name: yieldingName, Offset: 3},
+		} {
+			err := changeIn(abandoned, c, late)
+			c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, yieldingName) == "first", "a late %v got %v", late.Verb, err)
+		}
+		c.Must(changeIn(awaited, c, textRequest(catalog.Verb_VERB_OVERWRITE, yieldingName, "F", "")))
 	})
 }

@@ -102,7 +102,7 @@ func TestAPutYieldsToNoExpiryThatMayHaveComeFirst(t *testing.T) {
 }
 
 // pipelineAcrossAnExpiry has a client leave between the turns of two puts that both came before a change of the expiry.
-func pipelineAcrossAnExpiry(t *testing.T, expiry *entry.Expiry, want string) {
+func pipelineAcrossAnExpiry(t *testing.T, expiry *entry.Expiry) {
 	inBothPlacements(t, func(c *rig.Cluster) {
 		awaited, abandoned := c.Awaited(), c.Abandoned()
 		expireInAMinute(c, nil)
@@ -111,14 +111,34 @@ func pipelineAcrossAnExpiry(t *testing.T, expiry *entry.Expiry, want string) {
 		c.Must(changeIn(awaited, c, head))
 		err := changeIn(abandoned, c, &files.Request{Verb: catalog.Verb_VERB_DELETE, Name: yieldingName})
 		c.Check(errors.Is(err, meta.ErrSuperseded), "a late deletion got %v", err)
-		err = changeIn(abandoned, c, tail)
-		c.Check(textOf(c, yieldingName) == want && (err == nil) == (want == "tail"), "the tail got %v, and the file has %q", err, textOf(c, yieldingName))
+		c.Must(changeIn(abandoned, c, tail))
+		c.Check(textOf(c, yieldingName) == "tail", "the file has %q", textOf(c, yieldingName))
 	})
 }
 
-func TestAPipelineKeepsItsTailAcrossAnExpiry(t *testing.T) { pipelineAcrossAnExpiry(t, nil, "tail") }
+func TestAPipelineKeepsItsTailAcrossAnExpiry(t *testing.T) { pipelineAcrossAnExpiry(t, nil) }
 
-// The tail would replace an expiry that was acknowledged after it was sent.
-func TestAnAbandonedExpiringPutIsDroppedForALaterExpiry(t *testing.T) {
-	pipelineAcrossAnExpiry(t, &entry.Expiry{Ttl: int64(time.Hour)}, "head")
+func TestAPipelineOfExpiringPutsKeepsItsTailAcrossAnExpiry(t *testing.T) {
+	pipelineAcrossAnExpiry(t, &entry.Expiry{Ttl: int64(time.Hour)})
+}
+
+func TestAnAbandonedPutThatChangesTheLifetimeIsDroppedForAReplacedExpiry(t *testing.T) {
+	hour := &entry.Expiry{Ttl: int64(time.Hour), Anchor: entry.Anchor_ANCHOR_MODIFIED}
+	for story, expiries := range map[string][2]*entry.Expiry{
+		"shorter":           {hour, {Ttl: int64(time.Minute), Anchor: entry.Anchor_ANCHOR_MODIFIED}},
+		"no longer sliding": {hour, {Ttl: int64(2 * time.Hour), Anchor: entry.Anchor_ANCHOR_CREATED}},
+		"made to expire":    {nil, hour},
+		"made permanent":    {hour, nil},
+	} {
+		t.Run(story, func(t *testing.T) {
+			inBothPlacements(t, func(c *rig.Cluster) {
+				awaited, abandoned := c.Awaited(), c.Abandoned()
+				expireInAMinute(c, nil)
+				head, tail := putOf("first", ""), putOf("tail", "")
+				head.Expiry, tail.Expiry = expiries[0], expiries[1]
+				c.Must(changeIn(awaited, c, head))
+				checkDropped(abandoned, c, tail)
+			})
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // A gateway can stand still at any moment, also just after a check of its own. So the shard decides
@@ -142,10 +143,13 @@ func (s *Shard) yielded(c *Change, e *entry.Entry) *Change {
 	return c
 }
 
-// staysPermanent reports whether a file has no expiry, and gets none from a put. That undoes nothing of an expiry that is gone already.
-func (s *Shard) staysPermanent(put *Change, e *entry.Entry) bool {
-	now := s.summary.Now
-	return e.Expiry.Deadline(now, now) == entry.Never && s.rules.expiryOf(put, put.Target.Name).Deadline(now, now) == entry.Never
+// keepsLifetime reports whether a put gives a file the kind of expiry that it has, and no shorter one. That undoes nothing of an expiry that is gone already.
+func (s *Shard) keepsLifetime(put *Change, e *entry.Entry) bool {
+	now, given := s.summary.Now, s.rules.expiryOf(put, put.Target.Name)
+	if e.Expiry.Deadline(now, now) == entry.Never {
+		return given.Deadline(now, now) == entry.Never
+	}
+	return s.summary.Allows(protocol.Safeguards) && given != nil && given.Slides() == e.Expiry.Slides() && given.Deadline(now, now) >= e.Expiry.Deadline(now, now)
 }
 
 // putSuperseded is superseded for a put that replaces a file's content.
@@ -155,7 +159,7 @@ func (s *Shard) putSuperseded(c *Change, e *entry.Entry) *Result {
 	if c.Attributes != nil { // No other put sets the tier.
 		settings, rivals = append(settings, e.TierChanges), rivals.With(e.ConditionalTierChanges)
 	}
-	if !s.staysPermanent(c, e) {
+	if !s.keepsLifetime(c, e) {
 		rivals = rivals.With(e.ReplacedExpiryChanges)
 	}
 	for _, requests := range settings {
@@ -183,7 +187,11 @@ func (s *Shard) changeSuperseded(c *Change, e *entry.Entry) *Result {
 	case c.Verb == Verb_VERB_PUT && e != nil:
 		return s.putSuperseded(c, e)
 	case c.keepsAdjustments() && e != nil:
-		return s.superseded(c, s.tombstone(c.Target.Name, concernedSince(c)).With(e.Writes))
+		rivals := s.tombstone(c.Target.Name, concernedSince(c)).With(e.Writes)
+		if c.Verb != Verb_VERB_LINK && e.Attributes.DescribeContent() && s.summary.Allows(protocol.Safeguards) {
+			rivals = rivals.With(e.Adjustments) // One of them may have set what new content erases.
+		}
+		return s.superseded(c, rivals)
 	}
 	return s.superseded(c, s.writesOf(c.Target.Name, s.pointerOf(c.Target), concernedSince(c)).With(changesOf(e)))
 }
