@@ -177,9 +177,9 @@ func (s *session) endBody() {
 	if s.turn == nil || !s.turn.declared {
 		return
 	}
-	// A client that has waited for each answer so far is not worth a system call, unless the gateway has stood still.
+	// The append of a client that has waited for each answer so far is not worth a system call, unless the gateway has stood still.
 	came, isFirstEnd := s.conn.age.came, s.turn.first && !s.turn.whole
-	followed := s.in.Buffered() > 0 || (s.turn.first || s.pipelined || came.From.Before(came.To)) && s.hasInput()
+	followed := s.in.Buffered() > 0 || (s.turn.first || !s.turn.Partial || s.pipelined || came.From.Before(came.To)) && s.hasInput()
 	// An append on a kept connection never counts as started, so whether it is whole changes no other write's wait.
 	if followed || s.turn.first || !s.turn.Partial {
 		s.line.update(s.turn, func(t *turn) {
@@ -204,7 +204,7 @@ func (s *session) endTurn(status int) {
 		s.turn = nil
 		return
 	}
-	if t.first && s.body.ended() && s.answer.sink == nil {
+	if (t.first || !t.Partial) && s.body.ended() && s.answer.sink == nil {
 		s.endBody() // The next request may have come meanwhile, although the answer has not left.
 	}
 	mayHaveChanged := t.declared && status/100 != 4 && !a.refused.Load()
