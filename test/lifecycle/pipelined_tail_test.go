@@ -40,7 +40,7 @@ func TestALongPipelinedUploadKeepsItsTail(t *testing.T) {
 				sent <- errors.Join(err, conn.Close())
 			}()
 			// HTTP has the files commit one after another. So their pace is the disk's, and only a standstill is a failure.
-			wantFiles(t, cluster, int64(files), time.Minute)
+			wantFiles(t, cluster, int64(files), 20*time.Second)
 			_ = conn.SetDeadline(time.Now())
 			if err := <-sent; err != nil {
 				t.Error(err)

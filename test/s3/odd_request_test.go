@@ -151,9 +151,7 @@ func TestTheChecksumOfAHugeObjectEndsWithItsClient(t *testing.T) {
 	r := must(http.NewRequest(http.MethodPut, b.url("sparse"), nil))(t)
 	r.Header = http.Header{"X-Amz-Content-Sha256": {"UNSIGNED-PAYLOAD"}, "X-Amz-Copy-Source": {*b.name + "/sparse"}, "X-Amz-Checksum-Algorithm": {"SHA256"}}
 	must(0, v4.NewSigner().SignHTTP(t.Context(), b.keys(), r, "UNSIGNED-PAYLOAD", "s3", "any", time.Now()))(t)
-	// From the other tests' address it would count as their client, and wait behind their pipelines and batches.
-	apart := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 9, 1)}}
-	conn := must(apart.Dial("tcp", b.address(0)))(t)
+	conn := must(net.Dial("tcp", b.address(0)))(t)
 	defer conn.Close()
 	must(0, r.Write(conn))(t)
 	_, _ = conn.(*net.TCPConn).CloseWrite(), conn.SetDeadline(time.Now().Add(time.Minute))

@@ -97,3 +97,27 @@ func TestBytesThatCameInAPauseAreAsOldAsThePauseAndNoOlder(t *testing.T) {
 		t.Errorf("the bytes came %v to %v into a pause of %v", came.From.Sub(paused), came.To.Sub(paused), watcher.Paused(came.From))
 	}
 }
+
+// A request comes as the pause begins, and the end of TLS as it ends. The kernel dates only the latter.
+func TestNoBytesOfAPauseAreDatedByTheirClientsLeaving(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells of unread bytes")
+	}
+	for _, pause := range []time.Duration{shortestPause, time.Second, 3 * time.Second} {
+		near, far := pair(t)
+		var watcher Watcher
+		in := watcher.Watch(far)
+		watcher.mu.Lock()
+		paused := time.Now()
+		_, _ = near.Write([]byte{0})
+		time.Sleep(pause)
+		_, _ = near.Write([]byte{1})
+		_ = near.Close()
+		watcher.mu.Unlock()
+		_, err := far.Read(make([]byte, 2))
+		if came, _ := in.Last(); err != nil || came.From.After(paused) {
+			t.Errorf("the request is dated %v into a pause of %v: %v", came.From.Sub(paused), pause, err)
+		}
+		in.Release()
+	}
+}

@@ -22,8 +22,12 @@ func TestAOneOffUploadOfUnknownOutcomeDropsNoneThatWaitedForIt(t *testing.T) {
 	checkOneOffPlaces(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
 }
 
-// checkOneOffPlaces has the first connection's head come after the second's, which has to wait for it.
 func checkOneOffPlaces(t *testing.T, answer http.HandlerFunc) {
+	untilInTime(t, "the second upload stopped waiting", func() bool { return tryOneOffPlaces(t, answer) })
+}
+
+// tryOneOffPlaces has the first connection's head come after the second's, which has to wait for it.
+func tryOneOffPlaces(t *testing.T, answer http.HandlerFunc) (inTime bool) {
 	const upload = " HTTP/1.1\r\nHost: h\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"
 	const delay = headWait / 4
 	// Each is as late as it can be, but placedFrom.
@@ -52,7 +56,7 @@ func checkOneOffPlaces(t *testing.T, answer http.HandlerFunc) {
 	_, _ = io.WriteString(first, "PUT /list?first"+upload)
 	one, two := <-served["first"], <-served["second"]
 	if one == nil {
-		t.Skip("the machine was so slow that the second upload stopped waiting")
+		return false
 	}
 	if early := sent.Sub(one.placed); early > delay/2 {
 		t.Errorf("the first is placed %v before it was sent", early)
@@ -60,4 +64,5 @@ func checkOneOffPlaces(t *testing.T, answer http.HandlerFunc) {
 	if two.head.Before(one.placedFrom) || two.ended.Before(one.placedFrom) {
 		t.Errorf("the first supersedes the second by %v", one.placedFrom.Sub(two.head))
 	}
+	return true
 }

@@ -190,10 +190,6 @@ func TestADeleteWaitsForItsPutInAnotherConnectionsPipeline(t *testing.T) {
 	for _, pipelined := range []bool{false, true} {
 		s := serveShard(t, turnWait, slowerAtFirst)
 		puts, deletes := s.dial(), s.dial()
-		// A connection whose every answer has left before its next request came looks like that of a client that waits.
-		for _, pipeline := range []visitor{puts, deletes} {
-			_, _ = io.WriteString(pipeline, strings.Repeat(writeWithLength("POST", "other", 1), 2))
-		}
 		for i := range files {
 			_, _ = io.WriteString(puts, writeWithLength("PUT", fmt.Sprint(i, "?first"), 30_000))
 			if request := strings.Replace(chunkedPut(fmt.Sprint(i, "?second"), ""), "PUT", "DELETE", 1); pipelined {

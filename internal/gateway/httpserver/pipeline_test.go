@@ -131,8 +131,23 @@ func TestARefusalReachesAClientThatNeverStopsSending(t *testing.T) {
 }
 
 func TestAServerThatStopsGoesOnWithAPipeline(t *testing.T) {
+	untilInTime(t, "the server's stop took half its grace", func() bool { return checkStopInAPipeline(t) })
+}
+
+// untilInTime repeats a check whose story a slow machine can spoil. It fails if that happens each time.
+func untilInTime(t *testing.T, spoiled string, check func() (inTime bool)) {
+	const tries = 10
+	for range tries {
+		if check() {
+			return
+		}
+	}
+	t.Fatalf("in all %d tries, %s", tries, spoiled)
+}
+
+func checkStopInAPipeline(t *testing.T) (inTime bool) {
 	const uploads = 3
-	begun := make(chan struct{})
+	begun, inTime := make(chan struct{}), true
 	withPipeline(t, func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/0" {
 			for begun <- struct{}{}; !sessionOf(r).server.stopping.Load(); {
@@ -144,10 +159,12 @@ func TestAServerThatStopsGoesOnWithAPipeline(t *testing.T) {
 		<-begun
 		began := time.Now()
 		if stop(); time.Since(began) >= stopGrace/2 {
-			t.Skip("the machine is so slow that the grace has run out")
+			inTime = false
+			return
 		}
 		for range uploads {
 			client.wantAnswer(t, http.StatusOK)
 		}
 	})
+	return inTime
 }
