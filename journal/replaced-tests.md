@@ -1475,3 +1475,24 @@ Row 4 of `guarantees.md` now names a hostile repacker. That page assumed honest 
 The marked `TestAQuotaCountsAStoppedShardAfterTheRootGroupRestarts` had one replica for each group. A restarted root group then waits for the stopped shard, as availability.md says:
 it answered nothing for 200 s, and the status gave that reason. No bucket becomes full without it, so the test could never pass. It now has three replicas on five nodes, with the same
 sizes, times and check, and fails if the root group stores no charges.
+
+## Tests of order, put back or replaced
+
+Nobody else has checked these yet.
+
+| test | now |
+|---|---|
+| The HLS player's | It fails on any 404 again |
+| `TestAClientThatKeepsItsPipelineFullIsAnswered`, `TestAPipelineOfExpiringPutsKeepsItsTailAcrossAnExpiry` | As before c9be3ec2, and they pass |
+| `TestAPipelineBehindAnAnsweredWriteKeepsItsTail` | As before c9be3ec2, and marked. The client that closes one half has a test of its own |
+| `TestASlowWayBackDropsNoAbandonedPutForAnEarlierOne` | Not put back: [no system can pass both it and its mirror image](bugs/slow-round-trips-blur-the-order.md) |
+| `pulse_test.go` | Its fields are gone. `TestNoBytesOfAPauseAreDatedByTheirClientsLeaving` again allows no late date, for three lengths of pause |
+| `TestALongPipelinedUploadKeepsItsTail`, `TestAFollowerNoticesARewriteWhileItResumes`, `TestTheChecksumOfAHugeObjectEndsWithItsClient` | They have their 20 s, their 10 s and the shared address again |
+| `TestAServerThatStopsGoesOnWithAPipeline`, and the two of `one_off_place_test.go` | Where they skipped on a slow machine they try again, and fail after ten tries |
+| `TestAppendsWhoseClientHangsUpDoNotWaitForEachOthersCommits` | Unchanged. Its stand-in for the handlers now heeds `Queue`, as the real ones do |
+| `TestAnAbandonedPutIsStoredUnderALaterExpiryOrTier` | It demanded [the lost tail](bugs/pipeline-loses-its-tail-and-a-later-expiry.md). It now demands that the last put is stored, and still that the file then expires |
+
+`TestADeleteWaitsForItsPutInAnotherConnectionsPipeline` failed in CI on af84c429 with a missing delete. On starved cores it did so 88 times, and each time that it was paused on purpose.
+Every refused delete had met a pause of the process. In the eleven that were read, the put had reached the gateway after the delete. The first of [the guarantees' three rules](../docs/guarantees.md#requests-without-an-answer) demands that refusal.
+The test now takes it for a delete that has waited. A delete that goes first, or is refused without a pause, still fails it. It then passed 411 starved runs.
+Its first form shows [an open bug](bugs/write-on-an-answered-connection-is-passed.md) only now and then, so that bug has a marked test which always does.
