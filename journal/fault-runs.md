@@ -1416,3 +1416,7 @@ Three **FAILED** while other work saturated the cores and the disk. None broke a
 - `TestPromisesHoldUnderFaults` and `TestPromisesHoldThroughAnUpgrade` never exercised "conditions". That check judged only files with no write in doubt, and none with a condition was left.
   It now also judges each write that directly follows a known version. Both histories pass the stricter check, and exercise it.
 - In `TestPromisesHoldWhileTheClusterChanges`, `quarry node replicas 5` gave up on a gateway that stalled. Healing took up to 86 s in that run. It was not traced further.
+
+## New seeds after the fixes to rules and recovery
+
+Of 534 runs with new seeds, three **FAILED**, and none of those was traced. Two are [shards that stay stopped](bugs/old-meta-disk-and-lost-store-stop-shards.md). `TestUpgrading` 910022 had a storm of messages at version 9, amid one-way cuts.
