@@ -1420,3 +1420,12 @@ Three **FAILED** while other work saturated the cores and the disk. None broke a
 ## New seeds after the fixes to rules and recovery
 
 Of 534 runs with new seeds, three **FAILED**, and none of those was traced. Two are [shards that stay stopped](bugs/old-meta-disk-and-lost-store-stop-shards.md). `TestUpgrading` 910022 had a storm of messages at version 9, amid one-way cuts.
+
+## The outside checks beside the fixes to the order of requests
+
+They ran on four starved cores. No acknowledged byte was lost.
+
+| check and seed | result |
+|---|---|
+| the main job, 14165 | Six parts held, two were stopped, and three **FAILED**. In one, 31 of 290 hung-up appends were missing, all sent within 9 s before their gateway was killed. In two, a file's writes ended only with a forced repack of 2 to 4 s. In the one that was read, plain reads of that file took up to 1.4 s too |
+| the history, 27004 | **FAILED** in all five parts, on doubled lines as on 690b8e7a. Three parts also had reads by time that gave earlier bytes, which was not traced |

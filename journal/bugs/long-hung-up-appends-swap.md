@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. The wait could count from when the earlier write has begun.
 
-**Test.** None yet.
+**Test.** `TestLongAppendsKeepTheirOrderIfTheirClientHangsUp`, which is expected to fail.

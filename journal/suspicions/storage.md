@@ -17,8 +17,8 @@
 690b8e7a took 1,000 appends a second to 2,000 rotating files for 65 minutes, on a busy machine. Every answer was right.
 Each meta node reached about 870 MiB within 20 minutes, and then stayed between 724 and 959. Its garbage collector runs at 960.
 
-A second run had heap profiles. The live heap was 344 MB after ten minutes, and 374 after 24. Its largest parts all have bounds: the kept Raft logs (8 MiB a group), Pebble's cache (200 MiB) and the cache of records (160 MiB).
-Only the last was still growing.
+A second run had heap profiles. The live heap was 344 MB after ten minutes, 374 after 24, and 408 after 44. Its largest parts all have bounds: the kept Raft logs (8 MiB a group), Pebble's cache (200 MiB) and the cache of records (160 MiB).
+After 24 minutes, only the last was still growing.
 
 ## 400 stores on one machine
 

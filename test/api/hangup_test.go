@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -148,4 +149,25 @@ func TestAnswersThatWereHeldBackAllCome(t *testing.T) {
 	for range uploads + 1 {
 		waiting.want(t, 200)
 	}
+}
+
+func TestLongAppendsKeepTheirOrderIfTheirClientHangsUp(t *testing.T) {
+	knownbug.Open(t, "long-hung-up-appends-swap")
+	file, _ := begin(t)
+	var sent []byte
+	for number := range 600 {
+		line := fmt.Appendln(nil, number)
+		if number%10 >= 7 {
+			line = append(line, bytes.Repeat([]byte("x"), 300_000)...)
+		}
+		testcluster.SendAndClose(t, addressOf(file), wire(file, "POST", "?append", line, len(line)))
+		sent = append(sent, line...)
+	}
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
+		if size := file.Do("HEAD", "", nil).Header.Get("Quarry-Size"); size != fmt.Sprint(len(sent)) {
+			return fmt.Errorf("%s of %d bytes are stored", size, len(sent))
+		}
+		return nil
+	})
+	file.WantContent(sent)
 }
