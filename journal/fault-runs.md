@@ -1429,3 +1429,8 @@ They ran on four starved cores. No acknowledged byte was lost.
 |---|---|
 | the main job, 14165 | Six parts held, two were stopped, and three **FAILED**. In one, 31 of 290 hung-up appends were missing, all sent within 9 s before their gateway was killed. In two, a file's writes ended only with a forced repack of 2 to 4 s. In the one that was read, plain reads of that file took up to 1.4 s too |
 | the history, 27004 | **FAILED** in all five parts, on doubled lines as on 690b8e7a. Three parts also had reads by time that gave earlier bytes, which was not traced |
+
+## The outside checks on eb9b13f4
+
+With 32 cores, all 11 parts of the main job held on seed 14165. That points to starvation as the cause of the failures above, but does not prove it: the code had changed too.
+Of the 95 cases, 93 were right. `copy-that-lacks-two-writes-stops` was wrong, and the one that needs OpenTelemetry's Python exporter did not run.
