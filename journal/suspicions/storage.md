@@ -9,7 +9,7 @@
 | A full cluster stays full, as a restart misses staged bytes behind 256 newer copies | Fixed before: a store searches all its copies. `TestAStoreThatRestartsKeepsRoomForStagedBytesBehindNewerSlabs` |
 | Two tests of wrong folders copy the lost slabs back themselves | Their strict forms are back, as [an open bug](../bugs/three-unnoticed-wrong-folders-lose-files.md) |
 | False alarms and failed moves on 400 stores | Did not show: see below |
-| A cluster that is full by a user's disk quota has no room to repack | Not tried. `statfs` shows no such quota, so it is likely |
+| A cluster that is full by a user's disk quota has no room to repack | True by reading, and [fixed](../bugs/store-overlooks-its-users-disk-quota.md). It was tried only with injected answers of the kernel |
 | Nothing scrubs the metadata's files; a forged copy counts until a read or a repair meets it | True, and not changed. Both are found when they are read, and no wrong byte is served |
 
 ## An hour of appends

@@ -157,7 +157,7 @@ func (d systemDir) Space() (Space, error) {
 		return Space{}, &fs.PathError{Op: "statfs", Path: string(d), Err: err}
 	}
 	blockBytes := blockBytesOf(&status)
-	return Space{TotalBytes: int64(status.Blocks * blockBytes), FreeBytes: int64(status.Bavail * blockBytes)}, nil
+	return withinQuotas(string(d), Space{TotalBytes: int64(status.Blocks * blockBytes), FreeBytes: int64(status.Bavail * blockBytes)}), nil
 }
 
 type systemFile struct{ *os.File }
