@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -152,7 +151,6 @@ func TestAnswersThatWereHeldBackAllCome(t *testing.T) {
 }
 
 func TestLongAppendsKeepTheirOrderIfTheirClientHangsUp(t *testing.T) {
-	knownbug.Open(t, "long-hung-up-appends-swap")
 	file, _ := begin(t)
 	var sent []byte
 	for number := range 600 {

@@ -79,6 +79,11 @@ type turn struct {
 	role                       role
 	// unawaited is set once its client is known not to wait for the answer, and left once it has closed the connection.
 	unawaited, left bool
+	// hidesClose is set if its client's close may wait behind its body, on that client's machine.
+	hidesClose bool
+	// outwaited is set once it has seen a write begin, and given up on its body. Later ones then count their wait for this
+	// one from their own arrival. Or the waits of slow uploads would add up.
+	outwaited bool
 	// queues is set if its handler is to keep its order, and queued once that has given it a place (queue.go).
 	queues, queued bool
 	// behind has, for each pipeline, the offset up to which its requests go first.

@@ -29,6 +29,8 @@ type shard struct {
 	// listsStalled has written also show, in its place, a write that is refused for a later one after the gateway has stood still.
 	// The guarantees demand that refusal, and a busy machine makes such pauses.
 	listsStalled atomic.Bool
+	// asked counts the calls of AwaitTurn.
+	asked atomic.Int64
 
 	mu      sync.Mutex
 	stamps  map[string]time.Time
@@ -51,6 +53,7 @@ func (s *shard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(delay)
 	}
 	_ = Admit(r, flow.Key("key"+r.Header.Get("Key")), nil)
+	s.asked.Add(1)
 	AwaitTurn(r, Write{Names: []string{name}, Partial: isPost, Append: isPost && name != "/batch", Batch: name == "/batch"})
 	if delay, err := time.ParseDuration(r.Header.Get("Slow-Body")); err == nil {
 		time.Sleep(delay)
