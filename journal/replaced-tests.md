@@ -1496,3 +1496,9 @@ Nobody else has checked these yet.
 Every refused delete had met a pause of the process. In the eleven that were read, the put had reached the gateway after the delete. The first of [the guarantees' three rules](../docs/guarantees.md#requests-without-an-answer) demands that refusal.
 The test now takes it for a delete that has waited. A delete that goes first, or is refused without a pause, still fails it. It then passed 411 starved runs.
 Its first form shows [an open bug](bugs/write-on-an-answered-connection-is-passed.md) only now and then, so that bug has a marked test which always does.
+
+## A seed whose check takes minutes
+
+`TestALostStoreBesideAnOldMetaDiskStopsNoShardForGood` ran two seeds while it was expected to fail. Both pass with [the fix](bugs/old-meta-disk-and-lost-store-stop-shards.md).
+But in 990141 of `TestReshaping` requests overlap for minutes, and finding their order took 142 s on a busy machine, where the search gives up after five minutes.
+A story that fails without the fix, and that no change of timing can shift, takes that seed's place.

@@ -16,7 +16,7 @@ Unless a row says otherwise, the try was a story in the simulated rig.
 | A candidate that once lagged cannot lead beside a stopped group | fixed, in the same entry |
 | The status blames a meta node that only its gateway cannot reach | [fixed](../bugs/status-blames-a-node-for-its-own-link.md) |
 | A machine resumes from memory with its store, while the only other one with a write is down | did not show in one story: nothing was answered until the other was back with the write. The fault model promises nothing here (row 4) |
-| The root group waits for good after two stores are lost | did not show as a bug in 16 stories. It waited only if two of a panel's three died within 20 s, as documented, and `quarry recover` then started it. A seed with one lost store [is open](../bugs/old-meta-disk-and-lost-store-stop-shards.md) |
+| The root group waits for good after two stores are lost | did not show as a bug in 16 stories. It waited only if two of a panel's three died within 20 s, as documented, and `quarry recover` then started it. A seed with one lost store [is fixed](../bugs/old-meta-disk-and-lost-store-stop-shards.md) |
 | A gateway that reaches one meta node stays slow | [fixed](../bugs/second-detour-is-never-found.md) |
 | A cluster stays unhealthy for 40 s after its right folders are back | did not show when the outside check's seed 910901 was run again on real processes and busy cores: it was healthy in 5 s. Neither sighting kept its status, so the cause is unknown |
 | After a cell has resumed from memory, a store needs a restart | [fixed](../bugs/resumed-leader-leaves-a-store-foreign.md) |

@@ -18,7 +18,8 @@ func (c *cluster) giveUpLostDisks() {
 	awaitsDisks := func(p inspect.Problem) bool { return strings.Contains(p.What, "the only node to know of a write") }
 	for c.lastLoss(config.Meta) > 0 && c.lastLoss(config.Store) > 0 {
 		c.sleep(time.Minute)
-		if status, _ := c.status(); !slices.ContainsFunc(status.Problems, awaitsDisks) {
+		status, err := c.status()
+		if c.note("the operator reads the status: %v", err); !slices.ContainsFunc(status.Problems, awaitsDisks) {
 			continue
 		}
 		meta, store := c.lastLoss(config.Meta), c.lastLoss(config.Store)

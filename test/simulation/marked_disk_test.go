@@ -1,16 +1,10 @@
 package simulation
 
-import (
-	"errors"
-	"testing"
+import "testing"
 
-	"fernhill.example/quarry/test/knownbug"
-)
-
-// A change to the product may give these seeds other histories.
+// A change to the product may give this seed another history. TestALaggingReplicaDoesNotMakeAWaitForAStoreAnOldCopy has its story.
 func TestALostStoreBesideAnOldMetaDiskStopsNoShardForGood(t *testing.T) {
-	knownbug.Open(t, "old-meta-disk-and-lost-store-stop-shards")
-	if err := errors.Join(RunReshaping(990141, nil).Err, RunUpgrading(990115, nil).Err); err != nil {
+	if err := RunUpgrading(990115, nil).Err; err != nil {
 		t.Error(err)
 	}
 }

@@ -437,8 +437,11 @@ type GroupReport struct {
 	Outrun []uint64 `protobuf:"varint,46,rep,packed,name=outrun,proto3" json:"outrun,omitempty"`
 	// Set by the leader: the slabs that would be lost with one rack, though there are three or more.
 	RackBoundSlabs int64 `protobuf:"varint,60,opt,name=rack_bound_slabs,json=rackBoundSlabs,proto3" json:"rack_bound_slabs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last entry of the replica's log.
+	LastTerm      uint64 `protobuf:"varint,1000,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,1001,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -646,6 +649,20 @@ func (x *GroupReport) GetRackBoundSlabs() int64 {
 	return 0
 }
 
+func (x *GroupReport) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *GroupReport) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -755,7 +772,7 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xf8\x06\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xb6\a\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -784,7 +801,10 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\x05panel\x18% \x01(\v2\x16.quarry.timeline.PanelR\x05panel\x12\x18\n" +
 	"\astalled\x18- \x01(\bR\astalled\x12\x16\n" +
 	"\x06outrun\x18. \x03(\x04R\x06outrun\x12(\n" +
-	"\x10rack_bound_slabs\x18< \x01(\x03R\x0erackBoundSlabs\"l\n" +
+	"\x10rack_bound_slabs\x18< \x01(\x03R\x0erackBoundSlabs\x12\x1c\n" +
+	"\tlast_term\x18\xe8\a \x01(\x04R\blastTerm\x12\x1e\n" +
+	"\n" +
+	"last_index\x18\xe9\a \x01(\x04R\tlastIndex\"l\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

@@ -12,7 +12,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// Objections returns, for each group that waits for its panel or for its folders' sake, the report with the gravest objection.
+// Objections returns, for each group that waits for its panel or for its folders' sake, the report whose objection stands for the group.
 // If one group is outdated, so are those that only wait for it. The reports are those of the roster's nodes.
 func Objections(known *roster.Roster, reports []*Report) map[uint32]*GroupReport {
 	objections, leaders, held := map[uint32]*GroupReport{}, Leaders(reports), map[uint32]bool{}
@@ -62,12 +62,20 @@ func FormerHolders(known *roster.Roster, reports []*Report) string {
 }
 
 // outweighs reports whether a replica's objection stands for its group rather than another's, which may be nil.
-// A founded replica comes first, because the group can go on from it whatever the others lack.
+// A founded replica comes first, because the group can go on from it whatever the others lack. So does the longest
+// log: the stores object to any replica that has merely lagged. Logs of two foundings cannot be compared.
 func outweighs(report, other *GroupReport) bool {
-	if report.Objection != timeline.Objection_OBJECTION_NONE && other != nil && report.Founded != other.Founded {
+	graver := cmp.Compare(report.Objection, other.GetObjection())
+	switch {
+	case report.Objection == timeline.Objection_OBJECTION_NONE || other == nil:
+		return graver > 0
+	case report.Founded != other.Founded:
 		return report.Founded
+	case max(report.Objection, other.Objection) == timeline.Objection_OBJECTION_OTHER_FOUNDING:
+		return graver > 0
+	default:
+		return cmp.Or(cmp.Compare(report.LastTerm, other.LastTerm), cmp.Compare(report.LastIndex, other.LastIndex), graver) > 0
 	}
-	return report.Objection > other.GetObjection()
 }
 
 func (o observation) objectionProblems() (problems []Problem) {

@@ -31,7 +31,7 @@ func (o observation) panelProblems(objections map[uint32]*GroupReport) []Problem
 	}
 	if waiting == 0 && len(awaited) > 0 {
 		return []Problem{{
-			fmt.Sprintf("Metadata groups wait (%d of %d): a meta node is down or has lost its folder, so %s may be the only node to know of a write, and it is down or has lost its folder too.",
+			fmt.Sprintf("Metadata groups wait (%d of %d): a meta node is down, or on an old or empty folder, so %s may be the only node to know of a write, and it is down or has lost its folder too.",
 				len(awaited), len(o.roster.Groups), slices.Min(awaited)),
 			"They answer no read or write, and nothing is deleted or overwritten.",
 			`Start that store or that meta node on its own disk. An empty folder will not do. ` + o.adviseOnMarkedWitnesses() +

@@ -51,7 +51,7 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 		k.role, k.leader = soft.RaftState, soft.Lead
 	}
 	if k.leader != raft.None {
-		g.election.objection, g.election.unsealed, g.election.bareSinceTick = Objection{}, Objection{}, 0
+		g.election.objection, g.election.unsealed, g.election.bareSinceTick, g.election.logged = Objection{}, Objection{}, 0, 0
 		g.election.awaitedStore = ""
 	}
 	if k.term != term {

@@ -22,8 +22,10 @@ type election struct {
 	witnessed bool
 	// objection is the witnesses' reason, if they last refused and there has been no leader since.
 	objection Objection
-	consent   consent
-	sealing   *sealing
+	// logged is the last kind that the log was told of in that time.
+	logged  timeline.Objection
+	consent consent
+	sealing *sealing
 	// unsealed is why the last round of seals has found no quorum, if there has been no leader since.
 	unsealed Objection
 	// awaitedStore is one that the replica last lacked, although a quorum of its panel had answered (see wholepanel.go).

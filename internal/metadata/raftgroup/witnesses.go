@@ -135,7 +135,8 @@ func (g *group) witnessesAllow() bool {
 	if objection.Kind != timeline.Objection_OBJECTION_NONE && objection.Witness == "" {
 		g.host.wantWitnessReport.Notify() // Those who are missing may be just starting.
 	}
-	if objection.Witness != "" && objection.Kind != g.election.objection.Kind {
+	if objection.Witness != "" && objection.Kind != g.election.logged {
+		g.election.logged = objection.Kind
 		g.logger.Error("this replica may not lead: " + objection.String())
 	}
 	if g.election.objection = objection; g.history.GetPanel() == nil {

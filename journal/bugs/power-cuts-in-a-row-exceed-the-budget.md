@@ -1,0 +1,14 @@
+# Power cuts in a row exceed the simulation's budget (open)
+
+**Found by** seed 910022 of `TestUpgrading` on 28d23362: 100,973 steps for 314 requests within 30 s.
+
+**Cause.** Neither its one-way cuts nor version 9, as was first thought. The cuts were over. The window has three power cuts of all 17 machines, at 31, 44 and 49 s, and three restarts of stores besides.
+After each cut the groups elect twice, as the first leader hands over to the preferred one. Each new leader compares all twelve stores, and all writers' slabs are fenced, sealed and closed.
+That is 20,000 to 25,000 steps within three seconds, and then the cluster is back at 2,000 to 4,000 a second. The budget grows with requests and replicas, but not with restarts or stores.
+
+Each step was counted by its task and its wait, in that seed and in one of the test below. There is no loop: the largest part is the calls to the panel, for about 1,100 queries of ten kinds and for the commits.
+Idle wakings and the repeats of calls while there is no leader come to a few per cent each.
+
+**Why it is open.** No single saving was found that would be enough, as in [the earlier attempts](simulation-storms.md). An allowance for each restart would be a looser check, so the budget is unchanged.
+
+**Test.** `TestOnePowerCutAfterAnotherStaysWithinTheBudgets`, which is expected to fail. Four of its first 20 seeds do, and break no other promise up to then.
