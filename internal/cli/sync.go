@@ -24,7 +24,7 @@ Only what differs is sent, and of a file that has grown only its tail. It is saf
 
 With --from and no arguments, copy the buckets, rules and files of another running cluster of any release, with their
 links, types, metadata, expiry and tier, and read each file back to verify it. That needs the admin tokens of both
-clusters, and writes nothing to the other one. Run it again to resume, or with --overwrite to bring what has changed.`,
+clusters, and changes no file of the other one. Run it again to resume, or with --overwrite to bring what has changed.`,
 		Example: `  quarry sync /var/log logs/web-1
   quarry sync logs/web-1 ./copy --delete --dry-run
   quarry sync --from OTHER/cluster.json`,

@@ -32,9 +32,11 @@ var (
 )
 
 type earlierRelease struct {
-	client *client.Client
-	s3     *s3Door
-	rules  *entry.RuleSet
+	client  *client.Client
+	s3      *s3Door
+	rules   *entry.RuleSet
+	cluster client.Cluster
+	options client.Options
 }
 
 func newEarlierRelease(c *client.Client, cluster client.Cluster, options client.Options, documents map[string]json.RawMessage) (*earlierRelease, error) {
@@ -42,7 +44,7 @@ func newEarlierRelease(c *client.Client, cluster client.Cluster, options client.
 	if err != nil {
 		return nil, fmt.Errorf("its release shows types and metadata only through S3, and %w", err)
 	}
-	e := &earlierRelease{client: c, s3: door}
+	e := &earlierRelease{client: c, s3: door, cluster: cluster, options: options}
 	for bucket, document := range documents {
 		var content struct{ Rules []client.Rule }
 		if err := json.Unmarshal(document, &content); err != nil {
@@ -92,7 +94,9 @@ func (e *earlierRelease) describe(ctx context.Context, name string) (*original, 
 		if match := s3ETag.FindStringSubmatch(info.ETag); match != nil {
 			found.ETag = match[1]
 		}
-		found.mayBeGuest = info.Version > 1 // A link raises the version.
+		if info.Version == 1 && layout.Links == 1 { // A link raises the version.
+			found.owner = entry.BucketOf(name)
+		}
 		found.date(info, e.rules.DefaultExpiry(name))
 		return found, nil
 	}

@@ -4,9 +4,9 @@ import (
 	"context"
 	"io"
 	"slices"
-	"strings"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -79,7 +79,8 @@ func (c *copier) describeAnew(ctx context.Context, attempts []*attempt) (next []
 			if file == nil {
 				continue
 			} else if same := byID[file.id]; same != nil && file.err == nil {
-				same.listed = append(same.listed, file.listed...)
+				file.join(same.original)
+				same.original = file
 				continue
 			}
 			byID[file.id] = &attempt{original: file, written: slices.Clip(a.written)}
@@ -104,19 +105,19 @@ func (c *copier) conclude(a *attempt) {
 	if a.ownExpiry {
 		c.report.Omission(Anchors, a.listed[0])
 	}
-	if !c.from.exports() && (len(a.GuestNames) > 0 || a.mayBeGuest) {
-		c.report.Omission(OwnerBucket, strings.Join(a.listed, " = "))
+	if !c.from.exports() {
+		for _, name := range a.GuestNames {
+			c.report.Omission(GuestRules, name)
+		}
 	}
 }
 
-// settleNames makes the listed names the description's. If it does not say which bucket owns the file, the first name does.
+// settleNames makes the listed names the description's.
 func (o *original) settleNames() {
 	guests := o.GuestNames
-	owner, _, _ := strings.Cut(o.listed[0], "/")
-	known := len(o.AllNames()) > 0
 	o.Names, o.GuestNames = nil, nil
 	for _, name := range o.listed {
-		if known && slices.Contains(guests, name) || !known && !strings.HasPrefix(name, owner+"/") {
+		if entry.BucketOf(name) != o.owner || slices.Contains(guests, name) {
 			o.GuestNames = append(o.GuestNames, name)
 		} else {
 			o.Names = append(o.Names, name)
@@ -137,7 +138,7 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 			byName[name] = a
 		}
 		a.settleNames()
-		a.file = restore.File{Description: a.Description, Size: a.size, Times: a.times, CopyOf: c.from.noteOn(a.original), OwnerIsGuessed: !c.from.exports()}
+		a.file = restore.File{Description: a.Description, Size: a.size, Times: a.times, CopyOf: c.from.noteOn(a.original), RuleIsGuessed: !c.from.exports()}
 		a.file.Open = func(ctx context.Context) io.Reader {
 			content, err := c.from.open(ctx, a.original)
 			if err != nil {

@@ -53,12 +53,12 @@ type Omission string
 
 // The omissions. The last three come of what the earlier releases do not show.
 const (
-	Identities  Omission = "file ids, versions, ETags other than S3's, idempotency keys, unfinished uploads, shared URLs, the status of backups and the keys of cluster.json"
-	AccessKeys  Omission = `access keys: make them again with "quarry key create"`
-	Trash       Omission = "the deleted files in the trash of these buckets: restore those in the source that you want, and run this again"
-	Details     Omission = "times of creation, fractions of seconds, whether a request or a rule has set an expiry, and S3's checksums and part boundaries, as the source's release does not show them"
-	Anchors     Omission = `whether a request has set an expiry, and whether that moves with each write: these expire at the moment that they would now, and each write puts that off, until "quarry expire" says otherwise`
-	OwnerBucket Omission = "which bucket owns a file that has, or may have had, names in several: it is now that of its first name, whose keys can read it"
+	Identities Omission = "file ids, versions, ETags other than S3's, idempotency keys, unfinished uploads, shared URLs, the status of backups and the keys of cluster.json"
+	AccessKeys Omission = `access keys: make them again with "quarry key create"`
+	Trash      Omission = "the deleted files in the trash of these buckets: restore those in the source that you want, and run this again"
+	Details    Omission = "times of creation, fractions of seconds, whether a request or a rule has set an expiry, and S3's checksums and part boundaries, as the source's release does not show them"
+	Anchors    Omission = `whether a request has set an expiry, and whether that moves with each write: these expire at the moment that they would now, and each write puts that off, until "quarry expire" says otherwise`
+	GuestRules Omission = "whether these links from other buckets were made by a rename: they count as plain links, so their own buckets' rules do not decide how long the files live"
 )
 
 // copier is one run.
@@ -164,7 +164,7 @@ func (c *copier) gatherLinks(found []*original) (whole []*original) {
 		}
 		if file.links > 1 {
 			if earlier := c.partial[file.id]; earlier != nil {
-				file.listed = append(earlier.listed, file.listed...)
+				file.join(earlier)
 			}
 			if c.partial[file.id] = file; len(file.listed) < file.links {
 				continue

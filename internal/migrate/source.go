@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -13,10 +14,11 @@ import (
 	"strconv"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/copying"
 )
 
-// Source is the cluster that is copied. Nothing is written to it.
+// Source is the cluster that is copied. None of its files and buckets is changed.
 type Source struct {
 	client    *client.Client
 	buckets   []string
@@ -38,10 +40,15 @@ type original struct {
 	listed []string
 	// ownExpiry is set if it is not known what the expiry counts from.
 	ownExpiry bool
-	// mayBeGuest is set if it may belong to a bucket in which it has no name left.
-	mayBeGuest bool
+	// owner is the bucket that it belongs to, or nothing if only guest links are known.
+	owner string
 	// err says why it cannot be copied. Nothing but listed need be set then.
 	err error
+}
+
+// join adds what an earlier look has found of the same file under other names.
+func (o *original) join(earlier *original) {
+	o.listed, o.owner = slices.Concat(earlier.listed, o.listed), cmp.Or(o.owner, earlier.owner)
 }
 
 // fromSource tells the operator which of the two clusters an error is about.
@@ -83,7 +90,9 @@ func (s *Source) survey(ctx context.Context, cluster client.Cluster, options cli
 	if s.id, err = s.client.ClusterID(ctx); errors.Is(err, client.ErrNotFound) {
 		key := sha256.Sum256([]byte("the id of a cluster " + cluster.S3.SecretKey)) // It was made at random for that cluster.
 		s.id = hex.EncodeToString(key[:8])
-		s.earlier, err = newEarlierRelease(s.client, cluster, options, s.documents)
+		if s.earlier, err = newEarlierRelease(s.client, cluster, options, s.documents); err == nil {
+			err = s.earlier.revokeLeftovers(ctx)
+		}
 	}
 	return err
 }
@@ -101,7 +110,7 @@ func (s *Source) exports() bool { return s.earlier == nil }
 func (s *Source) describe(ctx context.Context, names []string) ([]*original, error) {
 	found := make([]*original, len(names))
 	if !s.exports() {
-		return found, each(ctx, len(names), func(ctx context.Context, i int) (err error) {
+		err := each(ctx, len(names), func(ctx context.Context, i int) (err error) {
 			if found[i], err = s.earlier.describe(ctx, names[i]); errors.Is(err, client.ErrNotFound) {
 				return nil
 			} else if errors.Is(err, errRestless) {
@@ -109,6 +118,10 @@ func (s *Source) describe(ctx context.Context, names []string) ([]*original, err
 			}
 			return err
 		})
+		if err != nil {
+			return nil, err
+		}
+		return found, s.earlier.findOwners(ctx, found)
 	}
 	exported, err := describeAll(ctx, s.client, names, client.Wanted{AllTimes: true})
 	for i, file := range exported {
@@ -117,6 +130,9 @@ func (s *Source) describe(ctx context.Context, names []string) ([]*original, err
 		case file.Refusal == nil:
 			found[i] = &original{Description: file.Description, id: strconv.FormatUint(file.FileID, 10), size: file.Size, times: file.Times, links: len(file.AllNames()), listed: listed}
 			found[i].version = strconv.FormatUint(file.RewriteVersion, 10)
+			if len(file.Names) > 0 {
+				found[i].owner = entry.BucketOf(file.Names[0])
+			}
 		case !errors.Is(file.Refusal, client.ErrNotFound):
 			found[i] = &original{listed: listed, err: fromSource(file.Refusal)}
 		}

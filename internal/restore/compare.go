@@ -41,7 +41,7 @@ func (f *File) sameOwner(found *client.Description) bool {
 	overlap := func(a, b []string) bool {
 		return slices.ContainsFunc(a, func(name string) bool { return slices.Contains(b, name) })
 	}
-	return f.OwnerIsGuessed || !overlap(f.Names, found.GuestNames) && !overlap(f.GuestNames, found.Names)
+	return !overlap(f.Names, found.GuestNames) && !overlap(f.GuestNames, found.Names)
 }
 
 // sameTrash is also true of a copy that has yet to lose the name.
@@ -80,7 +80,7 @@ func (f *File) sameRules(found *client.Description) bool {
 	case !ours.Ruled || ours.TTL == 0, !sameSpans(ours, theirs): // A longer rule takes the place of the one that gave the expiry.
 		return true
 	case ours.RuledAs == "": // A file that has never been linked or renamed follows the name that it has.
-		return f.OwnerIsGuessed || isPresent(theirs.RuledAs) && isPresent(theirs.SlidesAs)
+		return f.RuleIsGuessed || isPresent(theirs.RuledAs) && isPresent(theirs.SlidesAs)
 	case theirs.RuledAs == "":
 		return isPresent(ours.RuledAs) && isPresent(ours.SlidesAs)
 	}

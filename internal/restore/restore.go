@@ -34,8 +34,8 @@ type File struct {
 	Times []byte
 	// CopyOf is too. It must name these very bytes.
 	CopyOf string
-	// OwnerIsGuessed says that any of the names may be a guest.
-	OwnerIsGuessed bool
+	// RuleIsGuessed says that it is not known by which name the file has got its expiry.
+	RuleIsGuessed bool
 	// Open returns the bytes. It may be called again, and its context ends when they are no longer needed.
 	// An error in reading them costs only this file.
 	Open func(context.Context) io.Reader

@@ -2,14 +2,16 @@
 
 **Found by** an outside test of the operator's tools.
 
-**How it showed.** A file of 01c5657 whose last name was a link in another bucket became that bucket's, unnamed.
+**How it showed.** A file of 01c5657 whose last name was a link in another bucket became that bucket's, whose keys could then read it.
 
-**Cause.** The guess of an owner was reported only if the names that were left lay in several buckets.
+**Cause.** The copy guessed that a file belongs to the bucket of its first name. No answer of that release to an admin depends on the owner.
 
-**Fix.** Where the source shows owners, they are compared like any attribute. That release shows them only to a limited key, and a copy must not write to its source to make one. So each file that has had a second version is named. To make all those guests would shut limited keys out of every log.
+**Fix.** The guess is gone. That release does refuse a guest link to a limited key. So for each page of names in which a file may have been linked, the command makes a read key for that bucket in the source, asks with it, and revokes it.
+If it cannot make one, the run ends. Owners are now compared for every source, so `--overwrite` mends a copy that an earlier release has made.
 
-**Still open.** The gateway of 01c5657 was searched for any answer to an admin that depends on the owner, and has none. So a file that was linked and lost its own name cannot be told from one that was renamed. The shard in its id shows only that its first name may have been another.
+**Tried before.** Naming every file that has had a second version left the leak in place. Making guests of them all would shut limited keys out of every log.
+`Last-Modified` shows a link only until the next append, and does not tell it from a rename. The shard in a file's id can show that its first name was another, but never that it was not.
 
-**Cost.** The list is long, and the operator must still remove such links.
+**Cost.** The command used to write nothing at all to its source. Into one of 01c5657 or earlier it now writes these keys, and a killed run can leave one, whose token nobody has, until the next run. Each such file takes a fourth request.
 
-**Test.** `TestACopyNamesTheOwnersAndAnchorsThatItGuesses`, `TestRandomChangesAroundKilledRunsAreCopied`. `TestACopyOfAnEarlierReleaseKeepsAForeignLinkClosed` is expected to fail.
+**Test.** `TestACopyOfAnEarlierReleaseKeepsAForeignLinkClosed`, `TestLimitedKeysReadInACopyWhatTheyReadInItsSource`.

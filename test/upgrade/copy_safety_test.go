@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"fernhill.example/quarry/test/knownbug"
@@ -15,7 +17,7 @@ func beginMove(t *testing.T, program string) *move {
 
 func TestACopyNamesTheOwnersAndAnchorsThatItGuesses(t *testing.T) {
 	t.Parallel()
-	m := beginMove(t, testcluster.Release(t, movedByCopying[1]))
+	m := beginMove(t, testcluster.Release(t, releases[0]))
 	m.do(m.from, "PUT", "/v1/buckets/audit", []byte(`{"rules": [{"prefix": "app", "ttl_seconds": 864000}]}`))
 	m.write("POST", "audit/app.log", "?append", []byte("line\n"), "Quarry-TTL: 3600", "Quarry-TTL-Anchor: modified")
 	m.write("PUT", "audit/salaries", "", []byte("secret"))
@@ -60,17 +62,72 @@ func TestACopyOfWhatMaySlideDoesNotExpireFirst(t *testing.T) {
 }
 
 func TestACopyOfAnEarlierReleaseKeepsAForeignLinkClosed(t *testing.T) {
-	knownbug.Open(t, "sync-from-opens-a-foreign-link")
 	t.Parallel()
-	m := beginMove(t, testcluster.Release(t, movedByCopying[1]))
+	m := beginMove(t, testcluster.Release(t, releases[0]))
 	m.do(m.from, "PUT", "/v1/buckets/audit", nil)
 	m.write("PUT", "audit/salaries", "", []byte("secret"))
 	m.link("audit/salaries", "default/link")
 	m.write("DELETE", "audit/salaries", "", nil)
 	m.sync(0, "default/link")
+	for _, cluster := range []*testcluster.Cluster{m.from, m.to} {
+		var key struct{ Token string }
+		m.do(cluster, "POST", "/v1/keys", []byte(`{"name": "a reader", "right": "read", "buckets": ["default"]}`)).Decode(t, &key)
+		testcluster.Endpoint{URL: cluster.Gateways[0], Token: key.Token}.Do(t, "GET", pathOf("default/link"), nil).Want(t, 403)
+	}
+}
+
+func TestLimitedKeysReadInACopyWhatTheyReadInItsSource(t *testing.T) {
+	t.Parallel()
+	for _, commit := range slices.Concat(movedByCopying, releases) {
+		t.Run(commit[:7], func(t *testing.T) {
+			t.Parallel()
+			m := beginMove(t, testcluster.Release(t, commit))
+			m.fillWithLinks()
+			m.sync(0, "Copied and verified 8 names")
+			m.do(m.from, "POST", "/v1/keys", []byte(`{"name": "quarry sync --from (temporary)", "right": "read", "buckets": ["audit"]}`))
+			m.sync(0, "8 were here already", "--overwrite")
+			var left struct{ Keys []struct{ Name string } }
+			if m.do(m.from, "GET", "/v1/keys", nil).Decode(t, &left); len(left.Keys) > 0 {
+				t.Errorf("the source is left with the keys %v", left.Keys)
+			}
+			if there, here := m.limitedReads(m.from), m.limitedReads(m.to); !maps.Equal(there, here) {
+				t.Errorf("a limited key gets %v from the source, and %v from the copy", there, here)
+			}
+		})
+	}
+}
+
+func (m *move) fillWithLinks() {
+	m.do(m.from, "PUT", "/v1/buckets/audit", nil)
+	for _, name := range []string{"default/log", "default/rotated", "default/moved", "default/shared", "audit/left once", "audit/left twice"} {
+		m.write("POST", name, "?append", []byte("first\n"))
+		m.write("POST", name, "?append", []byte("second\n"))
+	}
+	m.link("default/shared", "audit/listed first")
+	m.link("audit/left once", "default/only link")
+	m.link("audit/left twice", "default/link 1")
+	m.link("audit/left twice", "default/link 2")
+	for name, newName := range map[string]string{"default/rotated": "default/rotated.1", "default/moved": "audit/moved"} {
+		m.write("POST", name, "?rename="+testcluster.Escape(newName), nil)
+		delete(m.names, name)
+		m.names[newName] = true
+	}
+	for _, name := range []string{"audit/left once", "audit/left twice"} {
+		m.write("DELETE", name, "", nil)
+		delete(m.names, name)
+	}
+	m.write("POST", "default/only link", "?append", []byte("third\n"))
+}
+
+// limitedReads returns the status of each name for a key that lists its buckets.
+func (m *move) limitedReads(cluster *testcluster.Cluster) map[string]int {
 	var key struct{ Token string }
-	m.do(m.to, "POST", "/v1/keys", []byte(`{"name": "a reader", "right": "read", "buckets": ["default"]}`)).Decode(t, &key)
-	testcluster.Endpoint{URL: m.to.Gateways[0], Token: key.Token}.Do(t, "GET", pathOf("default/link"), nil).Want(t, 403)
+	m.do(cluster, "POST", "/v1/keys", []byte(`{"name": "a reader", "right": "read", "buckets": ["audit", "default"]}`)).Decode(m.t, &key)
+	statuses := map[string]int{}
+	for name := range m.names {
+		statuses[name] = testcluster.Endpoint{URL: cluster.Gateways[0], Token: key.Token}.Do(m.t, "GET", pathOf(name), nil).Status
+	}
+	return statuses
 }
 
 func TestACopyIntoAnUnfinishedUpgradeFollowsARenameOverAYoungerFile(t *testing.T) {
