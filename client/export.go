@@ -48,12 +48,25 @@ func (c *Client) Census(ctx context.Context, after string) (CensusPage, error) {
 	return decode[CensusPage](ctx, c, r)
 }
 
-// ClusterID tells a cluster from all others, whose files have the same ids. One that was founded anew is another.
-func (c *Client) ClusterID(ctx context.Context) (string, error) {
+// Identity is what a copy or a backup must know of a cluster.
+type Identity struct {
+	// ID tells it from all others, whose files have the same ids. One that was founded anew is another.
+	ID string `json:"cluster"`
+	// Version is the cluster's, as far as the gateway has heard. A gateway that speaks none beyond 9 leaves it out.
+	Version uint32 `json:"version,omitempty"`
+}
+
+// Identity costs the cluster much less than its status does.
+func (c *Client) Identity(ctx context.Context) (Identity, error) {
 	r := c.adminRequest(http.MethodGet, "/v1/census")
 	r.query = "cluster"
-	answer, err := decode[struct{ Cluster string }](ctx, c, r)
-	return answer.Cluster, err
+	return decode[Identity](ctx, c, r)
+}
+
+// ClusterID returns the ID of the cluster's [Identity].
+func (c *Client) ClusterID(ctx context.Context) (string, error) {
+	identity, err := c.Identity(ctx)
+	return identity.ID, err
 }
 
 // Named is a name, with the file that it leads to.

@@ -67,6 +67,9 @@ func (r *round) findLastGood(ctx context.Context, h *history, point id, lacking 
 	}
 	earlier := newState()
 	earlier.departing = func(id uint64, f *file) {
+		if earlier.Protocol < r.chain.state.Protocol { // Its description lacks what is new.
+			f.Stamp = 0
+		}
 		if f.names() == nil || earlier.Cluster != r.chain.state.Cluster || r.chain.state.files[id].names() != nil {
 			return
 		} else if _, isLacking := found[id]; isLacking {

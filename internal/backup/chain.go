@@ -88,6 +88,7 @@ func (c *chain) save(ctx context.Context, kind kind, h header) error {
 	if err := c.check(ctx, c.head); err != nil {
 		return err
 	}
+	h.Protocol = c.state.Protocol
 	sent, err := c.archive.writeIndex(ctx, name, h, &c.pending)
 	if c.sent += sent; err == nil {
 		err = c.check(ctx, name)

@@ -147,7 +147,7 @@ func (f *fetcher) take(wanted *client.Wanted, file *client.Exported, bytes io.Re
 		v.AsOf = file.AsOf
 	}
 	if !f.chain.describes(id, file.Stamp) {
-		v.Stamp, v.Description = file.Stamp, &file.Description
+		v.Stamp, v.Description = file.Stamp, f.chain.storable(file.Description)
 	}
 	if f.lineOf(id, rewrite).Version = v; f.unshared || len(f.lines) >= longestPackLines {
 		f.flush()

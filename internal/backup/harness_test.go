@@ -15,6 +15,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/backup/store"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 func must(t testing.TB, err error) {
@@ -144,6 +145,7 @@ func (w *world) resume() *chain {
 	c, err := a.resume(w.t.Context(), h, func(error) {})
 	must(w.t, err)
 	c.state.Cluster = "test"
+	must(w.t, c.adopt(w.t.Context(), protocol.Version))
 	return c
 }
 

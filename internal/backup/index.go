@@ -16,7 +16,6 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/backup/store"
-	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // indexCopies is two, since an index is small, and its loss would cost every later point.
@@ -29,8 +28,8 @@ var indexJSON = json.JoinOptions(json.RejectUnknownMembers(true), jsonv1.FormatD
 type header struct {
 	Format int `json:"format"`
 	ID     id  `json:"id"`
-	// Protocol is the newest version that the writer knew. It has left out what later ones add to a description.
-	Protocol int `json:"protocol,omitzero"`
+	// Protocol is the newest version that both the writer and the cluster had, from 10 on. See versions.go.
+	Protocol uint32 `json:"protocol,omitzero"`
 	// Cluster is the one whose files the ids name.
 	Cluster string `json:"cluster"`
 	// The rest is only in a point. All that was committed before Began is in it.
@@ -118,7 +117,7 @@ func (b *indexBody) add(lines ...line) error {
 }
 
 func (a *Archive) writeIndex(ctx context.Context, name indexName, h header, body *indexBody) (sent int64, _ error) {
-	h.Format, h.ID, h.Protocol = Format, name.id, protocol.Version
+	h.Format, h.ID = Format, name.id
 	text, err := json.Marshal(h, indexJSON)
 	if err != nil {
 		return 0, err
@@ -171,16 +170,6 @@ func (a *Archive) readIndex(ctx context.Context, name indexName) (_ *index, fail
 		}
 	}
 	return nil, failure
-}
-
-// outdate has the next round look at all files, and store the index's descriptions again.
-func (x *index) outdate() {
-	x.Cursor = ""
-	for _, l := range x.files {
-		if l.Version != nil {
-			l.Version.Stamp = 0
-		}
-	}
 }
 
 func (a *Archive) readCopy(ctx context.Context, name indexName, number int) (*index, error) {

@@ -125,7 +125,9 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	c, began := r.chain, r.Archive.now()
 	c.roundBegan, c.savedAt = began, began
 	r.unread, r.free = map[client.Wanted]bool{}, map[string]bool{}
-	if err := r.checkCluster(ctx); err != nil {
+	if version, err := r.identify(ctx); err != nil {
+		return Summary{}, err
+	} else if err := c.adopt(ctx, version); err != nil {
 		return Summary{}, err
 	}
 	cursor, err := r.Client.ChangesCursor(ctx)
@@ -213,13 +215,19 @@ func (h header) sameAs(other header) bool {
 }
 
 func (r *round) checkCluster(ctx context.Context) error {
-	cluster, err := r.Client.ClusterID(ctx)
-	if s := r.chain.state; err == nil && s.Cluster == "" {
-		s.Cluster = cluster
-	} else if err == nil && s.Cluster != cluster {
-		return ErrOtherCluster
-	}
+	_, err := r.identify(ctx)
 	return err
+}
+
+// identify makes sure that the cluster is the chain's, and returns its version.
+func (r *round) identify(ctx context.Context) (uint32, error) {
+	cluster, err := r.Client.Identity(ctx)
+	if s := r.chain.state; err == nil && s.Cluster == "" {
+		s.Cluster = cluster.ID
+	} else if err == nil && s.Cluster != cluster.ID {
+		return 0, ErrOtherCluster
+	}
+	return cluster.Version, err
 }
 
 // settleNames looks at those files again that were renamed or replaced while the round went on: until

@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // extent is a piece whose block has been looked up.
@@ -172,9 +171,10 @@ func (a *Archive) replay(ctx context.Context, h *history, last id, s *state) err
 		} else if err != nil {
 			return err
 		}
-		if x.Protocol < protocol.Version {
-			x.outdate()
+		if x.Protocol > s.Protocol {
+			s.outdate()
 		}
+		s.Protocol = x.Protocol
 		if x.Cluster != s.Cluster {
 			clear(s.files)
 			s.header = x.header

@@ -8,6 +8,6 @@
 
 **Fix.** An index names its writer's protocol. The stamps and the cursor of an earlier one do not count, so the next round stores all those descriptions again. The steps of an upgrade name the backup. To refuse old programs would have stopped their backups, which is worse.
 
-**Cost.** One scan after each upgrade, which reads no bytes. 2bcc5d75 refuses a place once this release has written to it. Points that an old program has made still lack those fields.
+**Cost.** One scan after each upgrade, which reads no bytes. 2bcc5d75 refuses a place once it has a point from [after the finish](going-back-loses-the-backup.md). Points that an old program has made still lack those fields.
 
 **Test.** `TestDescriptionsThatAnEarlierReleaseHasStoredAreFetchedAgain`.

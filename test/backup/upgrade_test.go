@@ -69,3 +69,46 @@ func TestTheLastReleasesStateAndBackupOutliveAnUpgrade(t *testing.T) {
 	wantExit(t, cluster, 0, "backup", "prune", place, "--keep-last", "1")
 	wantRestored(snapshotOf(t, c))
 }
+
+func TestTheLastReleaseGoesOnWithABackupUntilTheUpgradeIsFinished(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds an earlier commit")
+	}
+	old, present, options := testcluster.LastRelease(t), testcluster.Binary(t), small
+	options.Program = old
+	cluster, place := testcluster.Start(t, options), t.TempDir()
+	c, done := connect(t, cluster), wrote(t)
+	install := func(program string) {
+		for _, node := range cluster.Nodes {
+			node.Install(t, program)
+			cluster.WaitHealthy(t)
+		}
+		cluster.UseProgram(program)
+		done(c.File("default", "programs").Append(t.Context(), []byte(program)))
+	}
+	backUp(t, cluster, place)
+
+	install(present)
+	fillWithEveryKind(t, cluster)
+	backUp(t, cluster, place)
+	if summary := backUp(t, cluster, place); summary.ChangedFiles > 0 {
+		t.Errorf("the backup does not trust its own descriptions: %+v", summary)
+	}
+	wantExit(t, cluster, 0, "backup", "prune", place, "--keep-last", "2")
+
+	install(old)
+	if summary := backUp(t, cluster, place); summary.ReadBytes > mib {
+		t.Errorf("the backup began anew: %+v", summary)
+	}
+	wantExit(t, cluster, 0, "backup", "verify", place)
+	wantExit(t, cluster, 0, "backup", "prune", place, "--keep-last", "1")
+	fresh := cluster.Beside(t, options)
+	wantExit(t, fresh, 0, "restore", place)
+	snapshotOf(t, connect(t, fresh)).wantSame(t, snapshotOf(t, c))
+
+	install(present)
+	wantExit(t, cluster, 0, "upgrade", "finish")
+	if summary := backUp(t, cluster, place); summary.ChangedFiles < summary.Files || summary.ReadBytes > mib {
+		t.Errorf("after the finish, just the descriptions are to be stored again: %+v", summary)
+	}
+}

@@ -10,6 +10,9 @@ import (
 
 // These are the gates of protocol.Safeguards for what the copying commands send.
 
+// ClusterVersion is the newest that this gateway has heard of.
+func (s *Service) ClusterVersion() uint32 { return max(s.meta.Roster().ClusterVersion, protocol.First) }
+
 // markImport gives the change of an import only the fields that every replica knows.
 func (w *write) markImport(c *catalog.Change) {
 	if c.Imports = w.meta.Roster().Allows(protocol.Safeguards); c.Imports {

@@ -48,7 +48,7 @@ func (x *exchange) clusterID() error {
 	if err != nil {
 		return err
 	}
-	return x.answerJSON(http.StatusOK, map[string]string{"cluster": fmt.Sprintf("%016x", founding)})
+	return x.answerJSON(http.StatusOK, client.Identity{ID: fmt.Sprintf("%016x", founding), Version: x.Files.ClusterVersion()})
 }
 
 func (x *exchange) export() error {

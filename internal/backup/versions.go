@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"context"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
+)
+
+// An index has only the fields of its cluster's version. So until an upgrade is finished, the release that the
+// cluster can go back to can go on with the backup. Afterwards the descriptions are stored again, with all that is new.
+
+// outdate has the next round look at all files, and store their descriptions again.
+func (s *state) outdate() {
+	s.Cursor = ""
+	for _, f := range s.files {
+		f.Stamp = 0
+	}
+}
+
+// adopt comes before a round. It never goes back, as a gateway may not have heard yet that an upgrade is finished.
+func (c *chain) adopt(ctx context.Context, clusterVersion uint32) error {
+	version := min(clusterVersion, protocol.Version)
+	if version < protocol.Safeguards || version <= c.state.Protocol {
+		return nil
+	}
+	if err := c.saveStep(ctx); err != nil {
+		return err
+	}
+	c.state.outdate()
+	c.state.Protocol = version
+	return nil
+}
+
+// storable returns a description that the chain's version can hold. An earlier one has no doubts, so they lengthen the life itself.
+func (c *chain) storable(d client.Description) *client.Description {
+	if c.state.Protocol >= protocol.Safeguards {
+		return &d
+	}
+	life := &d.Lifetime
+	fromCreation := &life.TTL
+	if life.Slides {
+		life.TTL, fromCreation = min(life.TTL+life.ModifiedDoubt, entry.MaxTTL), &life.LeastLife
+	}
+	if *fromCreation != 0 {
+		*fromCreation = min(*fromCreation+life.CreatedDoubt, entry.MaxTTL)
+	}
+	life.CreatedDoubt, life.ModifiedDoubt = 0, 0
+	return &d
+}
