@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,9 @@ func (a *app) syncFrom(cmd *cobra.Command, c *client.Client, path string, option
 	}
 	if options.Target, err = a.cluster(); err != nil {
 		return err
+	}
+	if cache, err := os.UserCacheDir(); err == nil {
+		options.Ledgers = filepath.Join(cache, "quarry", "copies-1")
 	}
 	source, err := migrate.Open(cmd.Context(), other, a.clientOptions())
 	if err != nil {

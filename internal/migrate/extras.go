@@ -96,7 +96,7 @@ func (c *copier) settleExtra(ctx context.Context, bucket string, listed *client.
 		return outcome, nil
 	case !c.sourceHasFiles, !slices.Contains(c.from.buckets, bucket): // The first is how it looks if the two clusters were mixed up.
 		found, err := describeAll(ctx, c.to, []string{outcome.Name}, client.Wanted{})
-		if err != nil || !c.from.isOriginOf(found[0]) {
+		if err != nil || !c.isCopy(found[0]) {
 			outcome.Err = errNoCopy
 			return outcome, err
 		}

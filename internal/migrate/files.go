@@ -129,6 +129,7 @@ func (o *original) settleNames() {
 
 func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 	byName := map[string]*attempt{}
+	var files []restore.File
 	for _, a := range attempts {
 		if a.err != nil {
 			a.end(restore.Failed, a.err)
@@ -146,6 +147,10 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 			}
 			return content // The end of ctx closes it.
 		}
+		files = append(files, a.file)
+	}
+	if c.dropsNotes {
+		_ = c.ledger.note(files) // Without it a later run only spares more.
 	}
 	target := restore.IntoClusterBy(c.to, restore.Policy{
 		Spare: func(file *restore.File, found *client.Exported) restore.Result {
@@ -154,8 +159,8 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 		Refuse: c.buckets.Refuse, Exposes: c.buckets.Exposes, CallerReadsBack: true, TrustNotes: c.Quick && try == 1,
 	})
 	return restore.Run(ctx, target, func(yield func(restore.File, error) bool) {
-		for _, a := range attempts {
-			if a.err == nil && !yield(a.file, nil) {
+		for _, file := range files {
+			if !yield(file, nil) {
 				return
 			}
 		}

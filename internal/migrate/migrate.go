@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/restore"
 )
 
@@ -29,6 +30,8 @@ type Options struct {
 	Quick bool
 	// Target describes the cluster that is written to, as only its S3 endpoint deletes a bucket.
 	Target client.Cluster
+	// Ledgers is a folder for notes on the copies in a cluster whose version cannot keep them.
+	Ledgers string
 }
 
 // The results beyond those of package restore, whose Restored and Present here mean that the file was also verified.
@@ -70,6 +73,9 @@ type copier struct {
 	// partial holds, by their ids, the files of which the listing has yet to bring some names.
 	partial map[string]*original
 	buckets restore.Buckets
+	ledger  *ledger
+	// dropsNotes says that only the ledger will know this run's copies.
+	dropsNotes bool
 	// incomplete says that some file has not been copied.
 	sourceHasFiles, incomplete bool
 }
@@ -77,11 +83,13 @@ type copier struct {
 // Run copies all buckets and files. An error ends it; what concerns one file is only reported.
 func Run(ctx context.Context, from *Source, to *client.Client, options Options, report Reporter) error {
 	c := &copier{Options: options, from: from, to: to, report: report, partial: map[string]*original{}}
-	if own, err := to.ClusterID(ctx); err != nil {
+	own, err := to.Identity(ctx)
+	if err != nil {
 		return err
-	} else if own == from.id {
+	} else if own.ID == from.id {
 		return errors.New("the source is this very cluster: name the new one with --cluster")
 	}
+	c.ledger, c.dropsNotes = readLedger(options.Ledgers, own.ID), own.Version < protocol.Safeguards
 	if err := c.nameOmissions(ctx); err != nil {
 		return err
 	}

@@ -17,9 +17,9 @@ func (s *Source) noteOn(file *original) string {
 	return fmt.Sprintf("%s/%016x", s.id, xxhash.Sum64(fmt.Appendln(nil, file.id, file.version, file.size, file.Modified.UnixNano())))
 }
 
-// isOriginOf reports whether a file is a copy of one of this cluster's, which nobody has changed since.
-func (s *Source) isOriginOf(found *client.Exported) bool {
-	return strings.HasPrefix(found.CopyOf, s.id+"/")
+// isCopy reports whether a file is a copy of one of the source's, which nobody has changed since.
+func (c *copier) isCopy(found *client.Exported) bool {
+	return strings.HasPrefix(c.ledger.noteOf(found), c.from.id+"/")
 }
 
 // spare keeps a run that comes after the writers have moved from undoing their work. It returns nothing if the file may be replaced.
@@ -27,9 +27,9 @@ func (s *Source) isOriginOf(found *client.Exported) bool {
 func (c *copier) spare(a *attempt, found *client.Exported) restore.Result {
 	later := found.Modified.After(a.Modified) || found.Named.After(a.Modified) && found.Named.After(a.Named)
 	switch {
-	case later && !c.from.isOriginOf(found):
+	case later && !c.isCopy(found):
 		return Newer
-	case c.Overwrite, slices.Contains(a.written, found.CopyOf):
+	case c.Overwrite, slices.Contains(a.written, c.ledger.noteOf(found)):
 		return ""
 	}
 	return restore.Taken

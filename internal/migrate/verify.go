@@ -60,7 +60,7 @@ func (c *copier) verify(ctx context.Context, a *attempt) error {
 	case sourceErr != nil:
 		a.end(restore.Failed, fmt.Errorf("it was not verified: %w", fromSource(sourceErr)))
 	default:
-		if a.flaw = a.compare(&copied, placed); a.flaw != nil && ours && copied.CopyOf == "" { // Somebody has changed it since.
+		if a.flaw = a.compare(&copied, placed); a.flaw != nil && ours && c.ledger.noteOf(&copied) == "" { // Somebody has changed it since.
 			a.flaw = nil
 			a.end(Newer, nil)
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -131,7 +130,6 @@ func (m *move) limitedReads(cluster *testcluster.Cluster) map[string]int {
 }
 
 func TestACopyIntoAnUnfinishedUpgradeFollowsARenameOverAYoungerFile(t *testing.T) {
-	knownbug.Open(t, "sync-from-before-the-finish-spares-its-own-copy")
 	t.Parallel()
 	m := &move{t: t, from: testcluster.Start(t, testcluster.Options{Shards: 2}), names: map[string]bool{}}
 	m.to = m.from.Beside(t, testcluster.Options{Shards: 2, Program: testcluster.LastRelease(t)})
@@ -145,4 +143,26 @@ func TestACopyIntoAnUnfinishedUpgradeFollowsARenameOverAYoungerFile(t *testing.T
 	m.sync(0, "Copied and verified 2 names")
 	m.write("POST", "default/staged", "?rename=default%2Findex", nil)
 	m.sync(0, "Copied and verified 1 name", "--overwrite", "--delete")
+	m.tellCopiesFromWorkAfterTheFinish()
+}
+
+func (m *move) tellCopiesFromWorkAfterTheFinish() {
+	names := []string{"default/untouched", "default/rewritten", "default/linked", "default/mortal"}
+	for _, name := range names {
+		m.write("PUT", name+".old", "", []byte("old"))
+		m.write("PUT", name, "", []byte("young"))
+	}
+	m.link("default/untouched", "default/second name")
+	m.sync(0, "Copied and verified 9 names")
+	m.do(m.to, "PUT", pathOf("default/rewritten"), []byte("YOUNG"))
+	m.do(m.to, "POST", pathOf("default/linked")+"?link=default%2Fmine", nil, newIdempotencyKey())
+	m.do(m.to, "POST", pathOf("default/mortal")+"?expiry", nil, "Quarry-TTL: 5000")
+	wantOutput(m.t, m.to, 0, "", "upgrade", "finish")
+	for _, name := range names {
+		m.write("POST", name+".old", "?rename="+testcluster.Escape(name), nil)
+	}
+	m.sync(1, "3 differences", "--overwrite")
+	for i, content := range []string{"old", "YOUNG", "young", "young"} {
+		m.do(m.to, "GET", pathOf(names[i]), nil).WantBody(m.t, []byte(content))
+	}
 }
