@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
 func TestAPutThroughTheHTTPAPIShowsItsMD5WhereToolsLook(t *testing.T) {
@@ -36,13 +37,16 @@ func (l likeS3cmd) Do(r *http.Request) (*http.Response, error) {
 	return l.HTTPClient.Do(r)
 }
 
+func shownToS3cmd(t *testing.T, b bucket, key string) map[string]string {
+	t.Helper()
+	return must(b.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: b.name, Key: &key}, func(o *s3.Options) {
+		o.HTTPClient = likeS3cmd{o.HTTPClient}
+	}))(t).Metadata
+}
+
 func TestAnOverwrittenFileShowsAnMD5(t *testing.T) {
 	b := newBucket(t)
-	shown := func() string {
-		return must(b.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: b.name, Key: new("a")}, func(o *s3.Options) {
-			o.HTTPClient = likeS3cmd{o.HTTPClient}
-		}))(t).Metadata["s3cmd-attrs"]
-	}
+	shown := func() string { return shownToS3cmd(t, b, "a")["s3cmd-attrs"] }
 	b.native("PUT", "a", []byte("old")).Want(t, http.StatusOK)
 	b.native("PATCH", "a?offset=0", []byte("new")).Want(t, http.StatusOK)
 	equal(t, "what s3cmd reads", shown(), fmt.Sprintf("md5:%x", md5.Sum([]byte("new"))))
@@ -61,4 +65,49 @@ func TestTheShownMD5DoesNotStickToOtherBytes(t *testing.T) {
 	shown["owner"] = "me"
 	must(b.PutObject(t.Context(), &s3.PutObjectInput{Bucket: b.name, Key: new("a"), Body: strings.NewReader("new"), Metadata: shown}))(t)
 	equal(t, "the metadata", fmt.Sprint(must(b.head("a"))(t).Metadata), "map[owner:me]")
+}
+
+func replaceMetadata(t *testing.T, b bucket, key string, metadata map[string]string) {
+	t.Helper()
+	must(b.CopyObject(t.Context(), &s3.CopyObjectInput{
+		Bucket: b.name, Key: &key, CopySource: new(*b.name + "/" + key), MetadataDirective: types.MetadataDirectiveReplace, Metadata: metadata,
+	}))(t)
+}
+
+func TestACopyInPartsThatGotTheShownMD5ShowsOne(t *testing.T) {
+	b := newBucket(t)
+	b.native("PUT", "a", []byte("old")).Want(t, http.StatusOK)
+	upload := must(b.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("copy"), Metadata: shownToS3cmd(t, b, "a")}))(t).UploadId
+	part := must(b.UploadPartCopy(t.Context(), &s3.UploadPartCopyInput{
+		Bucket: b.name, Key: new("copy"), UploadId: upload, PartNumber: new(int32(1)), CopySource: new(*b.name + "/a"),
+	}))(t).CopyPartResult
+	must(b.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{
+		Bucket: b.name, Key: new("copy"), UploadId: upload,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}},
+	}))(t)
+	for range 2 {
+		shown := shownToS3cmd(t, b, "copy")
+		equal(t, "what s3cmd reads", shown["s3cmd-attrs"], fmt.Sprintf("md5:%x", md5.Sum([]byte("old"))))
+		replaceMetadata(t, b, "copy", shown)
+	}
+}
+
+func TestALongFileStillDiffersOnceS3cmdHasModifiedIt(t *testing.T) {
+	b := newBucket(t)
+	b.native("PUT", "a", []byte("old")).Want(t, http.StatusOK)
+	b.native("POST", "a?truncate=2000000000", nil).Want(t, http.StatusOK)
+	before := shownToS3cmd(t, b, "a")
+	replaceMetadata(t, b, "a", before)
+	if after := shownToS3cmd(t, b, "a")["s3cmd-attrs"]; after == "" || after == before["s3cmd-attrs"] {
+		t.Errorf("s3cmd reads %q, and would take another file of that size for equal", after)
+	}
+}
+
+func TestTheShownMD5IsNoUsersMetadata(t *testing.T) {
+	b := newBucket(t)
+	b.native("PUT", "a", []byte("old")).Want(t, http.StatusOK)
+	long := strings.Repeat("v", 2047)
+	replaceMetadata(t, b, "a", map[string]string{"k": long})
+	replaceMetadata(t, b, "a", must(b.head("a"))(t).Metadata)
+	equal(t, "the metadata", must(b.head("a"))(t).Metadata["k"], long)
 }

@@ -2,15 +2,17 @@ package config
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"fernhill.example/quarry/internal/base/input"
 )
@@ -28,7 +30,7 @@ type operatorCertificate struct {
 	logger             *slog.Logger
 	current            atomic.Pointer[tls.Certificate]
 
-	reading sync.Mutex
+	reading *semaphore.Weighted
 	readAt  time.Time
 	// chain and key were last read, and complaint was last logged.
 	chain, key []byte
@@ -37,7 +39,7 @@ type operatorCertificate struct {
 
 // ServeCertificate has a gateway serve HTTPS, with the certificate in these PEM files for the names that it covers.
 func (i *Identity) ServeCertificate(chainPath, keyPath string, logger *slog.Logger) error {
-	i.PublicTLS, i.operators = true, &operatorCertificate{chainPath: chainPath, keyPath: keyPath, logger: logger}
+	i.PublicTLS, i.operators = true, &operatorCertificate{chainPath: chainPath, keyPath: keyPath, logger: logger, reading: semaphore.NewWeighted(1)}
 	return i.operators.read()
 }
 
@@ -59,10 +61,12 @@ func (i *Identity) publicCertificate(hello *tls.ClientHelloInfo) (*tls.Certifica
 
 // latest keeps the last sound certificate while the files hold none, as they do halfway through a renewal.
 func (o *operatorCertificate) latest() *tls.Certificate {
-	if !o.reading.TryLock() {
+	patience, cancel := context.WithTimeout(context.Background(), rereadPause)
+	defer cancel()
+	if o.reading.Acquire(patience, 1) != nil { // Files that hang must not stop all handshakes.
 		return o.current.Load()
 	}
-	defer o.reading.Unlock()
+	defer o.reading.Release(1)
 	if time.Since(o.readAt) < rereadPause {
 		return o.current.Load()
 	}

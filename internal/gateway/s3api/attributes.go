@@ -2,7 +2,6 @@ package s3api
 
 import (
 	"cmp"
-	"encoding/base64"
 	"fmt"
 	"net/http"
 	"slices"
@@ -44,16 +43,12 @@ func tierOf(storageClass string) (entry.Tier, error) {
 // requestedAttributes returns what the request says about the object that it makes.
 func (x *exchange) requestedAttributes() (*entry.Attributes, entry.Tier, error) {
 	var fields []*entry.Field
-	var userBytes, fieldBytes int
 	for name := range x.r.Header {
 		name, value := strings.ToLower(name), x.header(name)
 		if name == "content-encoding" { // aws-chunked is only how the body travels.
 			value = strings.Join(slices.DeleteFunc(strings.Split(value, ","), func(coding string) bool { return strings.TrimSpace(coding) == "aws-chunked" }), ",")
 		}
-		switch own, isUsers := strings.CutPrefix(name, userPrefix); {
-		case isUsers:
-			userBytes += len(own) + len(value)
-		case !slices.Contains(keptHeaders, name) || value == "" || name == "content-type" && value == defaultContentType:
+		if !strings.HasPrefix(name, userPrefix) && (!slices.Contains(keptHeaders, name) || value == "" || name == "content-type" && value == defaultContentType) {
 			continue
 		}
 		if !utf8.ValidString(name + value) {
@@ -62,41 +57,37 @@ func (x *exchange) requestedAttributes() (*entry.Attributes, entry.Tier, error) 
 		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) { // A presigned URL's query can have any bytes.
 			return nil, 0, invalidArgument("%q could not be returned as a header: its name must be a token, and its value must have no line break or other control character", name)
 		}
-		fields, fieldBytes = append(fields, &entry.Field{Name: name, Value: strings.Trim(value, " \t")}), fieldBytes+len(name)+len(value)
-	}
-	if userBytes > maxUserBytes || fieldBytes > entry.MaxFieldBytes {
-		err := badRequest("MetadataTooLarge", "an object has at most %d bytes of user metadata, and %d of headers in all", maxUserBytes, entry.MaxFieldBytes)
-		if userBytes > maxUserBytes {
-			return nil, 0, withFields(err, "Size", userBytes, "MaxSizeAllowed", maxUserBytes)
-		}
-		return nil, 0, withFields(err, "Size", fieldBytes, "MaxSizeAllowed", entry.MaxFieldBytes)
+		fields = append(fields, &entry.Field{Name: name, Value: strings.Trim(value, " \t")})
 	}
 	slices.SortFunc(fields, func(a, b *entry.Field) int { return cmp.Compare(a.Name, b.Name) })
 	fields = withoutShownMD5(fields)
+	if err := checkFieldBytes(fields); err != nil {
+		return nil, 0, err
+	}
 	tags, tagsErr := x.requestedTags()
 	tier, err := tierOf(cmp.Or(x.header("X-Amz-Storage-Class"), storageClasses[entry.Tier_TIER_HOT]))
 	return &entry.Attributes{Fields: fields, ObjectTags: tags}, tier, cmp.Or(err, tagsErr)
 }
 
-const rcloneMD5Field = userPrefix + "md5chksum"
-
-// md5Fields is how a file's MD5 is shown as metadata.
-func md5Fields(sum []byte) []*entry.Field {
-	return []*entry.Field{
-		{Name: rcloneMD5Field, Value: base64.StdEncoding.EncodeToString(sum)},
-		{Name: s3cmdField, Value: fmt.Sprintf("md5:%x", sum)},
+func checkFieldBytes(fields []*entry.Field) error {
+	var userBytes, fieldBytes int
+	for _, field := range fields {
+		if fieldBytes += len(field.Name) + len(field.Value); isUsers(field) {
+			userBytes += len(field.Name) - len(userPrefix) + len(field.Value)
+		}
 	}
+	if userBytes <= maxUserBytes && fieldBytes <= entry.MaxFieldBytes {
+		return nil
+	}
+	err := badRequest("MetadataTooLarge", "an object has at most %d bytes of user metadata, and %d of headers in all", maxUserBytes, entry.MaxFieldBytes)
+	if userBytes > maxUserBytes {
+		return withFields(err, "Size", userBytes, "MaxSizeAllowed", maxUserBytes)
+	}
+	return withFields(err, "Size", fieldBytes, "MaxSizeAllowed", entry.MaxFieldBytes)
 }
 
-// withoutShownMD5 drops the md5Fields that a client has merely sent back, perhaps with other bytes. No tool makes that pair.
-func withoutShownMD5(fields []*entry.Field) []*entry.Field {
-	sum, _ := base64.StdEncoding.DecodeString((&entry.Attributes{Fields: fields}).Field(rcloneMD5Field)) // Then nothing matches.
-	shown := md5Fields(sum)
-	rest := slices.DeleteFunc(slices.Clone(fields), func(field *entry.Field) bool { return slices.ContainsFunc(shown, field.EqualVT) })
-	if len(rest)+len(shown) == len(fields) {
-		return rest
-	}
-	return fields
+func isUsers(field *entry.Field) bool {
+	return strings.HasPrefix(field.Name, userPrefix) && !isUnknownMD5(field)
 }
 
 // showVersion sets the headers that every answer about an object has.
@@ -118,7 +109,7 @@ func (x *exchange) showAttributes(info *catalog.Info) {
 		}
 	}
 	for _, field := range info.Attributes.GetFields() {
-		if strings.HasPrefix(field.Name, userPrefix) && (field.Name != s3cmdField || !strings.HasPrefix(field.Value, unknownMD5)) { // s3cmd modify sends that back.
+		if isUsers(field) {
 			header[field.Name] = []string{field.Value} // Some clients keep the case that they are sent.
 		}
 	}

@@ -3,6 +3,10 @@ package s3api
 import (
 	"crypto/md5"
 	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -19,9 +23,45 @@ const (
 	maxSummedBytes = 1 << 30
 )
 
+const rcloneMD5Field = userPrefix + "md5chksum"
+
+// md5Fields is how a file's MD5 is shown as metadata.
+func md5Fields(sum []byte) []*entry.Field {
+	return []*entry.Field{
+		{Name: rcloneMD5Field, Value: base64.StdEncoding.EncodeToString(sum)},
+		{Name: s3cmdField, Value: fmt.Sprintf("md5:%x", sum)},
+	}
+}
+
+// withoutShownMD5 drops the md5Fields that a client has merely sent back, perhaps with other bytes. No tool makes that pair.
+// It leaves unknownMD5 in their place, as s3cmd counts on them for a copy in parts.
+func withoutShownMD5(fields []*entry.Field) []*entry.Field {
+	sum, _ := base64.StdEncoding.DecodeString((&entry.Attributes{Fields: fields}).Field(rcloneMD5Field)) // Then nothing matches.
+	shown := md5Fields(sum)
+	rest := slices.DeleteFunc(slices.Clone(fields), func(field *entry.Field) bool { return slices.ContainsFunc(shown, field.EqualVT) })
+	if len(rest)+len(shown) == len(fields) {
+		at, _ := slices.BinarySearchFunc(rest, s3cmdField, func(field *entry.Field, name string) int { return strings.Compare(field.Name, name) })
+		return slices.Insert(rest, at, &entry.Field{Name: s3cmdField, Value: unknownMD5})
+	}
+	return fields
+}
+
+// isUnknownMD5 also knows the one that s3cmd was shown, and has sent back.
+func isUnknownMD5(field *entry.Field) bool {
+	return field.Name == s3cmdField && strings.HasPrefix(field.Value, unknownMD5)
+}
+
+// lacksMD5 is false for other tools' uploads in parts, which have none in S3 either.
+func lacksMD5(a *entry.Attributes) bool {
+	if slices.ContainsFunc(a.GetFields(), isUnknownMD5) {
+		return len(a.GetMd5()) == 0 && (a.GetTag() == "" || strings.Contains(a.GetTag(), "-"))
+	}
+	return len(a.GetMd5()) == 0 && a.GetTag() == "" && a.Field(s3cmdField) == ""
+}
+
 // showMD5ToS3cmd reads a file that has none. s3cmd is the one tool that sends no User-Agent.
 func (x *exchange) showMD5ToS3cmd(info *catalog.Info) {
-	if a := info.Attributes; x.has("User-Agent") || x.caller.IsPublic() || a.GetTag() != "" || len(a.GetMd5()) > 0 || a.Field(s3cmdField) != "" {
+	if x.has("User-Agent") || x.caller.IsPublic() || !lacksMD5(info.Attributes) {
 		return
 	}
 	shown := []*entry.Field{{Name: s3cmdField, Value: unknownMD5 + rand.Text()}}
