@@ -21,7 +21,8 @@ Unless a row says otherwise, the try was a story in the simulated rig.
 | A cluster stays unhealthy for 40 s after its right folders are back | did not show when the outside check's seed 910901 was run again on real processes and busy cores: it was healthy in 5 s. Neither sighting kept its status, so the cause is unknown |
 | After a cell has resumed from memory, a store needs a restart | [fixed](../bugs/resumed-leader-leaves-a-store-foreign.md) |
 | After a rollback, stores outside the panel force a recovery | open: they know of commits that nobody heard of, as in [this bug](../bugs/resumed-meta-nodes-mislead-stores.md), which has the test |
-| Cells miscount their outdated groups, and cannot vouch for each other | not tried |
+| Cells cannot vouch for each other | [fixed](../bugs/cell-starts-from-a-copy.md) |
+| Cells miscount their outdated groups | did not show in twelve stories: folders, machines or memory from before a split or a merger, with three replicas and with five. Six of them are `TestAllGroupsCountAsOutdatedWhereverTheyHaveMoved` |
 | A lost panel excuses delays in all shards, and `TestCells` recovers from any objection | [narrowed](../replaced-tests.md#three-allowances-made-narrower) |
 | The bound on a founding's calls was loosened | not restored, as no earlier form was ever committed. Each of 40 stores now gets 57 calls, and each of 160 gets 74 |
 | The budgets for storms replaced a stricter limit on all steps | not restored: [tracing every step](../bugs/simulation-storms.md#closed-the-check-measured-load) had shown that it failed large clusters for their load |

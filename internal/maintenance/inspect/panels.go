@@ -47,7 +47,7 @@ func (o observation) panelProblems(objections map[uint32]*GroupReport) []Problem
 	}
 	return []Problem{{
 		fmt.Sprintf("Metadata groups wait (%d of %d): no majority of the stores answers%s, so they cannot tell whether the metadata is current.", waiting, len(o.roster.Groups), which),
-		"They answer no read or write, and nothing is deleted or overwritten. They go on as soon as enough of those stores are back.",
+		"They answer no read or write, and nothing is deleted or overwritten. They go on as soon as enough of those stores are back, which after a restart is a majority of every panel.",
 		`Start those stores. Empty folders will do only if their disks are lost, and no meta node has gone back to a copy. If they run, check their disks, and that the meta nodes can reach them. Only if they are gone for good, see "quarry recover".`,
 	}}
 }

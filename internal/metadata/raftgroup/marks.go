@@ -309,7 +309,9 @@ func (h *Host) LogEnds() (ends []*LogEnd) {
 	for _, g := range open {
 		g.do(func() {
 			if g.history != nil || g.forgotten != nil && g.applied.Index == 0 && !g.applied.Dropped {
-				ends = append(ends, &LogEnd{Group: g.id, End: g.log.end(), Forgotten: g.forgotten})
+				ends = append(ends, &LogEnd{
+					Group: g.id, End: g.log.end(), Forgotten: g.forgotten, Panel: g.history.GetPanel(), Confirmed: g.recoveryState == Confirmed,
+				})
 			}
 		})
 	}

@@ -7,6 +7,7 @@
 package raftgroup
 
 import (
+	timeline "fernhill.example/quarry/internal/base/timeline"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -888,10 +889,13 @@ func (x *Mark) GetEnd() *Position {
 
 // LogEnd is where a replica's log ends, and where it once ended if it has gone back from there.
 type LogEnd struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	End           *Position              `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Forgotten     *Position              `protobuf:"bytes,3,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	End       *Position              `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Forgotten *Position              `protobuf:"bytes,3,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The one that the replica has applied.
+	Panel         *timeline.Panel `protobuf:"bytes,1000,opt,name=panel,proto3" json:"panel,omitempty"`
+	Confirmed     bool            `protobuf:"varint,1001,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +949,20 @@ func (x *LogEnd) GetForgotten() *Position {
 		return x.Forgotten
 	}
 	return nil
+}
+
+func (x *LogEnd) GetPanel() *timeline.Panel {
+	if x != nil {
+		return x.Panel
+	}
+	return nil
+}
+
+func (x *LogEnd) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 // State says how far a replica has applied its log. It changes in the same
@@ -1276,7 +1294,7 @@ var File_internal_metadata_raftgroup_raftgroup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\"\xa9\x04\n" +
+	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\x1a%internal/base/timeline/timeline.proto\"\xa9\x04\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
@@ -1355,11 +1373,13 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12,\n" +
-	"\x03end\x18\x04 \x01(\v2\x1a.quarry.raftgroup.PositionR\x03end\"\x86\x01\n" +
+	"\x03end\x18\x04 \x01(\v2\x1a.quarry.raftgroup.PositionR\x03end\"\xd4\x01\n" +
 	"\x06LogEnd\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12,\n" +
 	"\x03end\x18\x02 \x01(\v2\x1a.quarry.raftgroup.PositionR\x03end\x128\n" +
-	"\tforgotten\x18\x03 \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\"\xd2\x02\n" +
+	"\tforgotten\x18\x03 \x01(\v2\x1a.quarry.raftgroup.PositionR\tforgotten\x12-\n" +
+	"\x05panel\x18\xe8\a \x01(\v2\x16.quarry.timeline.PanelR\x05panel\x12\x1d\n" +
+	"\tconfirmed\x18\xe9\a \x01(\bR\tconfirmed\"\xd2\x02\n" +
 	"\x05State\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1401,20 +1421,21 @@ func file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP() []byte {
 
 var file_internal_metadata_raftgroup_raftgroup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_metadata_raftgroup_raftgroup_proto_goTypes = []any{
-	(*Envelope)(nil),    // 0: quarry.raftgroup.Envelope
-	(*Message)(nil),     // 1: quarry.raftgroup.Message
-	(*Recovery)(nil),    // 2: quarry.raftgroup.Recovery
-	(*Entry)(nil),       // 3: quarry.raftgroup.Entry
-	(*Frame)(nil),       // 4: quarry.raftgroup.Frame
-	(*Record)(nil),      // 5: quarry.raftgroup.Record
-	(*Position)(nil),    // 6: quarry.raftgroup.Position
-	(*Marks)(nil),       // 7: quarry.raftgroup.Marks
-	(*Mark)(nil),        // 8: quarry.raftgroup.Mark
-	(*LogEnd)(nil),      // 9: quarry.raftgroup.LogEnd
-	(*State)(nil),       // 10: quarry.raftgroup.State
-	(*Page)(nil),        // 11: quarry.raftgroup.Page
-	(*Pair)(nil),        // 12: quarry.raftgroup.Pair
-	(*PageReceipt)(nil), // 13: quarry.raftgroup.PageReceipt
+	(*Envelope)(nil),       // 0: quarry.raftgroup.Envelope
+	(*Message)(nil),        // 1: quarry.raftgroup.Message
+	(*Recovery)(nil),       // 2: quarry.raftgroup.Recovery
+	(*Entry)(nil),          // 3: quarry.raftgroup.Entry
+	(*Frame)(nil),          // 4: quarry.raftgroup.Frame
+	(*Record)(nil),         // 5: quarry.raftgroup.Record
+	(*Position)(nil),       // 6: quarry.raftgroup.Position
+	(*Marks)(nil),          // 7: quarry.raftgroup.Marks
+	(*Mark)(nil),           // 8: quarry.raftgroup.Mark
+	(*LogEnd)(nil),         // 9: quarry.raftgroup.LogEnd
+	(*State)(nil),          // 10: quarry.raftgroup.State
+	(*Page)(nil),           // 11: quarry.raftgroup.Page
+	(*Pair)(nil),           // 12: quarry.raftgroup.Pair
+	(*PageReceipt)(nil),    // 13: quarry.raftgroup.PageReceipt
+	(*timeline.Panel)(nil), // 14: quarry.timeline.Panel
 }
 var file_internal_metadata_raftgroup_raftgroup_proto_depIdxs = []int32{
 	1,  // 0: quarry.raftgroup.Envelope.messages:type_name -> quarry.raftgroup.Message
@@ -1429,14 +1450,15 @@ var file_internal_metadata_raftgroup_raftgroup_proto_depIdxs = []int32{
 	6,  // 9: quarry.raftgroup.Mark.end:type_name -> quarry.raftgroup.Position
 	6,  // 10: quarry.raftgroup.LogEnd.end:type_name -> quarry.raftgroup.Position
 	6,  // 11: quarry.raftgroup.LogEnd.forgotten:type_name -> quarry.raftgroup.Position
-	12, // 12: quarry.raftgroup.Page.pairs:type_name -> quarry.raftgroup.Pair
-	10, // 13: quarry.raftgroup.Page.state:type_name -> quarry.raftgroup.State
-	2,  // 14: quarry.raftgroup.Page.recovery:type_name -> quarry.raftgroup.Recovery
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 12: quarry.raftgroup.LogEnd.panel:type_name -> quarry.timeline.Panel
+	12, // 13: quarry.raftgroup.Page.pairs:type_name -> quarry.raftgroup.Pair
+	10, // 14: quarry.raftgroup.Page.state:type_name -> quarry.raftgroup.State
+	2,  // 15: quarry.raftgroup.Page.recovery:type_name -> quarry.raftgroup.Recovery
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_raftgroup_raftgroup_proto_init() }

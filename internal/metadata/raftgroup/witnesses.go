@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/witness"
 )
 
 // The quorum rule tolerates one stale disk. If more are stale, such as all of them after a
@@ -48,6 +49,8 @@ type WitnessReport struct {
 	// MarkAhead is set if some group's log once went further than any does now. Only whole records on the stores can show
 	// that no client has heard of the rest. For the reason above, the other groups wait for those too.
 	MarkAhead bool
+	// PanelAway is set if some restarted group finds no quorum of its panel. It may yet turn out to be outdated, so the others wait as well.
+	PanelAway bool
 	// Unheard are the hosts that were asked about their replicas, and did not answer.
 	Unheard []uint64
 }
@@ -195,7 +198,7 @@ func (g *group) objection() Objection {
 
 // objectionIn returns the gravest objection.
 func (g *group) objectionIn(t WitnessReport) (objection Objection) {
-	if !g.hasEnoughIn(t) {
+	if !g.hasEnoughIn(t) || t.PanelAway {
 		objection.Kind = timeline.Objection_OBJECTION_TOO_FEW_STORES
 	}
 	if len(t.Outdated) > 0 {
@@ -213,13 +216,16 @@ func (g *group) objectionIn(t WitnessReport) (objection Objection) {
 	return objection
 }
 
-// hasEnoughIn reports whether a quorum of the replica's panel has answered. A store that has lost its record, and not its slabs, counts as absent.
+// hasEnoughIn reports whether a quorum of the replica's panel has answered.
 func (g *group) hasEnoughIn(t WitnessReport) bool {
-	quorum := g.quorum()
-	vouches := func(store string) bool {
-		return slices.ContainsFunc(t.Witnesses, func(w Witness) bool { return w.Name == store && (!w.Seen.Partial || w.Seen.Of(g.id) != nil) })
-	}
-	return (g.history.GetPanel() != nil || t.EnoughWithoutPanel) && (len(quorum) == 0 || quorum.MetBy(vouches))
+	return (g.history.GetPanel() != nil || t.EnoughWithoutPanel) && t.Meets(g.quorum(), g.id)
+}
+
+// Meets reports whether a group's quorum, which may be empty, has answered. A store that has lost its record, and not its slabs, counts as absent.
+func (t WitnessReport) Meets(quorum witness.Quorum, group uint32) bool {
+	return len(quorum) == 0 || quorum.MetBy(func(store string) bool {
+		return slices.ContainsFunc(t.Witnesses, func(w Witness) bool { return w.Name == store && (!w.Seen.Partial || w.Seen.Of(group) != nil) })
+	})
 }
 
 // holds reports whether the replica has an entry, which it may not have applied yet.
