@@ -10,6 +10,6 @@ Once the panel was back, it objected. The operator could then no longer put all 
 **Fix.** Meta nodes that compare their logs also name each replica's panel, and say whether it is confirmed. No group starts on restarted replicas while another has no confirmed one and lacks a majority of its panel.
 
 **Cost.** After a power cut, a cell whose panel stays down keeps the other cells waiting too, until its stores return or the operator runs `quarry recover`. A cell that runs is not stopped.
-Two fields in a message. Nodes of the former release neither send nor heed them.
+Two fields in a message, so the fix needs `quarry upgrade finish`.
 
 **Test.** `TestNoCellStartsFromACopyWhileAnothersPanelIsAway`.

@@ -13,6 +13,7 @@ The status showed each group's gravest objection, which was theirs. It did so to
 It used to log one in every campaign, between the second vote and the third, which had misled the first reading of this bug.
 
 **Considered.** Letting the wait for a store outrank every other objection needs no new field. But a replica keeps its last objection when it no longer gets the votes, so a stale wait could hide a real old copy.
+That rule therefore applies only until `quarry upgrade finish`, while no report may have the new fields.
 
 **Cost.** Two fields in a report. The wait itself stays, until the store returns or the operator runs `quarry recover --accept-loss`, which lost nothing in either seed.
 

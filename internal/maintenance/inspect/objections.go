@@ -73,6 +73,8 @@ func outweighs(report, other *GroupReport) bool {
 		return report.Founded
 	case max(report.Objection, other.Objection) == timeline.Objection_OBJECTION_OTHER_FOUNDING:
 		return graver > 0
+	case min(report.LastIndex, other.LastIndex) == 0 && report.awaitsAStore() != other.awaitsAStore():
+		return report.awaitsAStore() // Before version 10 no log's end is told, but this one has satisfied all other stores.
 	default:
 		return cmp.Or(cmp.Compare(report.LastTerm, other.LastTerm), cmp.Compare(report.LastIndex, other.LastIndex), graver) > 0
 	}

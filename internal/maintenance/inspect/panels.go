@@ -16,16 +16,20 @@ func (g *GroupReport) Witnesses(store string) bool {
 	return slices.Contains(witness.QuorumOf(g.GetPanel()).Stores(), store)
 }
 
+// awaitsAStore reports whether a replica lacks one store, although a majority of its panel has answered.
+func (g *GroupReport) awaitsAStore() bool {
+	return g.Objection == timeline.Objection_OBJECTION_TOO_FEW_STORES && g.ObjectingStore != ""
+}
+
 func (o observation) panelProblems(objections map[uint32]*GroupReport) []Problem {
 	var needed witness.Quorum
 	var awaited []string
 	waiting := 0
 	for _, report := range objections {
 		switch {
-		case report.Objection != timeline.Objection_OBJECTION_TOO_FEW_STORES:
-		case report.ObjectingStore != "":
+		case report.awaitsAStore():
 			awaited = append(awaited, report.ObjectingStore)
-		default:
+		case report.Objection == timeline.Objection_OBJECTION_TOO_FEW_STORES:
 			waiting, needed = waiting+1, needed.And(report.Panel)
 		}
 	}
