@@ -169,6 +169,16 @@ func (s *Service) Find(ctx context.Context, bucket string) error {
 	return err
 }
 
+// FindUnlessCutOff is like Find, but goes by the gateway's copy of the roster while the root group does not answer.
+func (s *Service) FindUnlessCutOff(ctx context.Context, bucket string) error {
+	if !s.meta.IsDown(roster.RootGroup) {
+		if err := s.Find(ctx, bucket); !s.meta.IsDown(roster.RootGroup) {
+			return err
+		}
+	}
+	return s.FindCached(ctx, bucket)
+}
+
 // FindCached is like Find, but trusts the gateway's copy of the roster if that has the bucket. So
 // a client that asks before each request keeps working while the root group is down.
 func (s *Service) FindCached(ctx context.Context, bucket string) error {

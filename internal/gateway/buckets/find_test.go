@@ -22,3 +22,14 @@ func TestOnlyTheRootGroupDeniesABucket(t *testing.T) {
 		c.Check(err != nil && !errors.Is(err, files.ErrNoSuchBucket), "a gateway that is cut off says: %v", err)
 	})
 }
+
+func TestAKnownBucketIsFoundWhileTheRootGroupIsAway(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		c.Must(putLogs(c))
+		c.Isolate("gateway-1")
+		for range 30 {
+			c.Must(c.Buckets.FindUnlessCutOff(t.Context(), "logs"))
+			c.Sleep(700 * time.Millisecond)
+		}
+	})
+}

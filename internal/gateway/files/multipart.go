@@ -24,7 +24,7 @@ func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, 
 	if strings.Contains(name, "\x00") { // In the upload's name that ends the key, so it would be listed out of order.
 		return "", fmt.Errorf("%w: a key with a zero byte cannot be uploaded in parts", ErrInvalid)
 	}
-	id, err := s.FirstChoice(ctx, name, "the id of an upload", idempotencyKey, ownUploadID(ctx, fmt.Sprintf("%016x%016x", uint64(s.rt.Now().UnixNano()), s.rt.Random())))
+	id, err := s.FirstChoice(ctx, name, "the id of an upload", idempotencyKey, ownUploadID(ctx, fmt.Sprintf("%016x%016x", uint64(s.meta.ClusterTime().UnixNano()), s.rt.Random())))
 	if err != nil {
 		return "", err
 	}
@@ -35,7 +35,7 @@ func (s *Service) BeginUpload(ctx context.Context, name, idempotencyKey string, 
 	return id, err
 }
 
-// UploadBegan returns when an upload began, by its gateway's clock.
+// UploadBegan returns when an upload began.
 func UploadBegan(id string) time.Time {
 	nanoseconds, _ := strconv.ParseInt(id[:entry.UploadIDBytes/2], 16, 64) // BeginUpload wrote it.
 	return time.Unix(0, nanoseconds)

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"time"
 
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/ingest"
@@ -82,7 +81,7 @@ func (x *exchange) ingestBulk() error {
 
 func (x *exchange) ingest(protocol *ingest.Protocol) error {
 	request := &ingest.Request{
-		Protocol: protocol, Bucket: x.name, Template: x.query.Get("key"), ContentType: x.r.Header.Get("Content-Type"), Arrival: time.Now(),
+		Protocol: protocol, Bucket: x.name, Template: x.query.Get("key"), ContentType: x.r.Header.Get("Content-Type"), Arrival: x.Keys.ClusterTime(),
 		Verify: x.digests.Verify, Reserve: func(bytes int64) error { return httpserver.Reserve(x.r, bytes) },
 		AwaitTurn: func(count int, name func(int) string) { httpserver.NameWrites(x.r, count, name) },
 	}

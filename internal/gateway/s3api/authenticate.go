@@ -112,9 +112,9 @@ func (x *exchange) signatureInHeaders() (*signature, error) {
 	switch {
 	case err != nil:
 		return nil, accessDenied("the request needs a well-formed x-amz-date")
-	case time.Since(signed).Abs() > clockSkew:
-		return nil, withFields(problem.New(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than %v from the gateway's", clockSkew),
-			"RequestTime", signed.Format(stampLayout), "ServerTime", serverTime(time.Now()), "MaxAllowedSkewMilliseconds", clockSkew.Milliseconds())
+	case time.Since(signed).Abs() > clockSkew && x.Keys.ClusterTime().Sub(signed).Abs() > clockSkew: // The latter lags for a moment after a suspension.
+		return nil, withFields(problem.New(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than %v from the cluster's", clockSkew),
+			"RequestTime", signed.Format(stampLayout), "ServerTime", serverTime(x.Keys.ClusterTime()), "MaxAllowedSkewMilliseconds", clockSkew.Milliseconds())
 	case !x.has("X-Amz-Content-Sha256"):
 		return nil, invalidRequest("the request needs x-amz-content-sha256")
 	}

@@ -48,7 +48,7 @@ func (x *exchange) deleteBucket() error {
 // headBucket says that the bucket is in whatever region the client has signed for.
 func (x *exchange) headBucket() error {
 	x.w.Header().Set("X-Amz-Bucket-Region", strings.Split(x.signature.scope, "/")[1])
-	return x.Buckets.Find(x.ctx, x.bucket)
+	return x.Buckets.FindUnlessCutOff(x.ctx, x.bucket)
 }
 
 // listedBucketBytes is about the memory of a bucket in an answer.

@@ -62,7 +62,7 @@ func (x *exchange) deleteMany() error {
 	if len(request.Object) == 0 || len(request.Object) > maxDeletions {
 		return malformedXML("a request deletes 1 to %d objects", maxDeletions)
 	}
-	if err := x.Buckets.Find(x.ctx, x.bucket); err != nil {
+	if err := x.Buckets.FindUnlessCutOff(x.ctx, x.bucket); err != nil {
 		return err
 	}
 	if err := httpserver.Reserve(x.r, int64(min(len(request.Object), parallelDeletions)*deletionBytes+len(request.Object)*outcomeBytes)); err != nil {

@@ -50,7 +50,7 @@ func (x *exchange) browse(limitParameter, after string, browse func(files.Listin
 	}
 	l := files.Listing{Bucket: x.bucket, Prefix: x.query.Get("prefix"), Delimiter: x.query.Get("delimiter"), After: after, Limit: p.limit}
 	if p.Prefix, p.Delimiter = p.encode(l.Prefix), p.encode(l.Delimiter); limit == 0 {
-		return p, cmp.Or(x.caller.Reach(l.Bucket+"/"+l.Prefix), x.Buckets.Find(x.ctx, x.bucket))
+		return p, cmp.Or(x.caller.Reach(l.Bucket+"/"+l.Prefix), x.Buckets.FindUnlessCutOff(x.ctx, x.bucket))
 	}
 	listed, more, err := browse(l)
 	err = cmp.Or(err, httpserver.Reserve(x.r, files.ListedBytes(listed)))

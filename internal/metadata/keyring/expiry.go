@@ -36,6 +36,13 @@ func (r *Ring) Now() time.Time {
 	return own
 }
 
+// ClusterTime is the time for all but the end of access. A fast clock of the gateway does not move it.
+func (r *Ring) ClusterTime() time.Time { return r.root.ClusterTime() }
+
+func (r *Ring) hasPassedForAll(expiry time.Time) bool {
+	return !expiry.IsZero() && !r.ClusterTime().Before(expiry)
+}
+
 func (r *Ring) hasPassed(expiry time.Time) bool {
 	return !expiry.IsZero() && !r.Now().Before(expiry)
 }
@@ -57,7 +64,7 @@ func (k *Key) bound(wanted time.Time) time.Time {
 
 // makeRoom revokes the key that expired first, so that short-lived ones cannot fill the roster.
 func (r *Ring) makeRoom(ctx context.Context, full *roster.Roster) error {
-	expired := slices.DeleteFunc(slices.Clone(full.Keys), func(k *roster.Key) bool { return !r.hasPassed(ExpiryOf(k)) })
+	expired := slices.DeleteFunc(slices.Clone(full.Keys), func(k *roster.Key) bool { return !r.hasPassedForAll(ExpiryOf(k)) })
 	if len(expired) == 0 {
 		return fmt.Errorf("%w: a cluster has at most %d keys; revoke some", ErrInvalid, roster.MaxKeys)
 	}

@@ -63,8 +63,23 @@ func TestASlowClockAdmitsNoExpiredKeyOrURL(t *testing.T) {
 	})
 }
 
+func TestAFastClockLengthensNoSharedURL(t *testing.T) {
+	play(t, func(p *sim.Process, _, fast *Ring, way *link, _ *Key) {
+		way.ahead = 24 * time.Hour
+		_, key, err := fast.Create(t.Context(), "", "name", Scope{Right: Read})
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		_, expiry, err := fast.Share(key, "logs/", time.Minute)
+		if life := expiry.Sub(way.ClusterTime()); err != nil || life > time.Minute+time.Second {
+			t.Errorf("the URL lasts %v: %v", life, err)
+		}
+	})
+}
+
 func TestExpiredKeysMakeRoomAndOthersDoNot(t *testing.T) {
-	play(t, func(p *sim.Process, maker, _ *Ring, way *link, _ *Key) {
+	play(t, func(p *sim.Process, maker, fast *Ring, way *link, _ *Key) {
 		way.roster.ClusterVersion = protocol.LimitedKeys
 		brief, _, err := maker.Create(t.Context(), "", "brief", Scope{Right: Read, Expiry: p.Now().Add(time.Hour)})
 		for err == nil {
@@ -74,6 +89,11 @@ func TestExpiredKeysMakeRoomAndOthersDoNot(t *testing.T) {
 			t.Error("a full roster:", err)
 		}
 		task.Sleep(t.Context(), p, time.Hour)
+		way.ahead = time.Minute
+		if _, _, err = fast.Create(t.Context(), "", "early", Scope{Right: Read}); err == nil || !way.roster.HasKey(brief.GetId()) {
+			t.Error("a fast clock has ended a key:", err)
+		}
+		way.ahead = 0
 		if _, _, err = maker.Create(t.Context(), "", "next", Scope{Right: Read}); err != nil || way.roster.HasKey(brief.GetId()) || len(way.roster.Keys) != roster.MaxKeys {
 			t.Error("once a key has expired:", err)
 		}

@@ -52,7 +52,7 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, scope Sc
 		return nil, nil, err
 	}
 	receipt := NewReceipt(ctx, r.rt, "create a key", idempotencyKey, rpc.Marshal(record))
-	record.Id, record.Salt, record.CreatedAt = newID(), newSalt(), r.Now().Unix()
+	record.Id, record.Salt, record.CreatedAt = newID(), newSalt(), r.ClusterTime().Unix()
 	receipt.Note = rpc.Marshal(record)
 	for range addAttempts {
 		current, err := r.root.RefreshRoster(ctx)
@@ -95,7 +95,7 @@ func (r *Ring) admit(record *roster.Key, current *roster.Roster) error {
 	switch expiry := ExpiryOf(record); {
 	case limited && !current.Allows(protocol.LimitedKeys):
 		return errNeedsUpgrade
-	case r.hasPassed(expiry) || expiry.After(r.Now().Add(entry.MaxTTL)):
+	case r.hasPassedForAll(expiry) || expiry.After(r.ClusterTime().Add(entry.MaxTTL)):
 		return fmt.Errorf("%w: its expiry must lie in the future, by at most a hundred years", ErrInvalid)
 	}
 	return nil

@@ -17,6 +17,7 @@ type Root interface {
 	Roster() *roster.Roster
 	CachedRoster() *roster.Roster
 	ShardTime() time.Time
+	ClusterTime() time.Time
 	RefreshRoster(context.Context) (*roster.Roster, error)
 	ChangeRosterOnce(context.Context, *roster.Command) (*roster.Roster, *roster.Receipt, error)
 }

@@ -24,6 +24,9 @@ type link struct {
 	cut       bool
 	calls     int
 	shardTime time.Time
+	rt        task.Runtime
+	// ahead is how fast the gateway's clock is.
+	ahead time.Duration
 }
 
 var secrets = config.Secrets{Token: "token", AdminToken: "admin", KeySeed: "seed", AuthorityTokenHash: config.HashToken("authority")}
@@ -33,6 +36,8 @@ var errCut = errors.New("no answer")
 func (l *link) Roster() *roster.Roster { return l.copy }
 
 func (l *link) ShardTime() time.Time { return l.shardTime }
+
+func (l *link) ClusterTime() time.Time { return l.rt.Now().Add(-l.ahead) }
 
 func (l *link) CachedRoster() *roster.Roster { return l.copy }
 
@@ -53,7 +58,7 @@ func (l *link) ChangeRosterOnce(_ context.Context, command *roster.Command) (_ *
 }
 
 func (g *group) gateway(rt task.Runtime) (*Ring, *link) {
-	l := &link{group: g, copy: g.roster}
+	l := &link{group: g, copy: g.roster, rt: rt}
 	return New(rt, l, secrets), l
 }
 

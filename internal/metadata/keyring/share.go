@@ -38,7 +38,7 @@ func (r *Ring) Share(lender *Key, prefix string, life time.Duration) (ticket str
 	if err := lender.AllowFile(Read, prefix); err != nil {
 		return "", time.Time{}, err
 	}
-	expiry = lender.bound(time.Unix(r.Now().Add(life+time.Second-1).Unix(), 0))
+	expiry = lender.bound(time.Unix(r.ClusterTime().Add(life+time.Second-1).Unix(), 0))
 	return r.sign(lender, prefix, expiry.Unix()), expiry, nil
 }
 
