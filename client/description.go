@@ -10,7 +10,9 @@ type Description struct {
 	GuestNames []string `json:"guest_names,omitempty"`
 	// RulingNames are the guest names whose buckets' rules count for the file's life, because a rename has taken it there.
 	RulingNames []string `json:"ruling_names,omitempty"`
-	// TrashAs is the last name that the file had in a bucket whose trash still takes it.
+	// RulingPresumed says that an upgrade has only presumed such a rename. Those rules then never shorten the file's life.
+	RulingPresumed bool `json:"ruling_presumed,omitzero"`
+	// TrashAs is the last name that the file had in a bucket whose trash still takes it, or "?" if that is unknown.
 	TrashAs string `json:"trash_as,omitempty"`
 	// Created is the time of the last put, and Modified that of the last change of content.
 	Created  time.Time `json:"created"`

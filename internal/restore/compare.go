@@ -74,6 +74,9 @@ func (f *File) sameRules(found *client.Description) bool {
 			return false
 		}
 	}
+	if len(found.RulingNames) > 0 && f.RulingPresumed && !found.RulingPresumed {
+		return false
+	}
 	ours, theirs := f.Lifetime, found.Lifetime
 	isPresent := func(name string) bool { return name == "" || slices.Contains(found.AllNames(), name) }
 	switch {

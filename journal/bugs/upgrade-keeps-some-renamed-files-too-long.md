@@ -6,6 +6,18 @@
 
 **Cause.** Their records equal those of files that had lost a rule, or were moved into that bucket, and would expire early.
 
-**Fix.** A permanent file with only such links is left alone. The rest is open: not to mend would lose the other files.
+**Fix.** The loss is fixed: a say that the mending has presumed only lengthens a life, also after a backup and a restore. Leaving alone only the files that had no name of their own at the finish was not enough, as that name can go later.
 
-**Test.** `TestMendingGivesNoGuestThePowerToEndAPermanentFile`, and the marked `TestMendingKeepsTheExpiryOfALogThatWasRotatedUnderOneRule`.
+**Why the rest is open.** Version 9 keeps no earlier rules, and no count of a file's renames. So each of these pairs leaves one record under one set of rules:
+
+| must expire | must be kept |
+|---|---|
+| a log is rotated, and its rule changes its anchor | a log is renamed under that rule from a longer one, and rotated; the first rule is removed |
+| an ingested log is rotated, and its sliding rule is shortened | the same, with an ingest |
+| a link from another bucket is renamed there, and the owner sends `existing` | one of two names is renamed into that bucket, and `existing` covers only the other |
+
+Three ways to tell them apart were worked through, and each would lose a file of the right column. A rule for the whole bucket would bound what the lost name can get, but that name may lie in another bucket.
+A file's shard is that of its first name, but two names can share one. A version of 2 shows a single rename, but a restore begins the count anew.
+A file that is kept can still be deleted, so the mending keeps both.
+
+**Tests.** `TestAMendedGuestKeepsAFileButDoesNotEndIt`, `TestMendingGivesNoGuestThePowerToEndAPermanentFile`, and the marked `TestMendingKeepsTheExpiryOfALogThatWasRotatedUnderOneRule` and `TestARenamedGuestDoesNotShieldAFileFromItsOwnersExisting`.

@@ -10,7 +10,7 @@ import (
 func (e *Entry) Restore(past *Past, name string, rules *RuleSet, now int64, version uint32) {
 	e.CreatedAt, e.CreatedDoubt, e.ModifiedAt, e.ModifiedDoubt = min(past.CreatedAt, now), past.CreatedDoubt, min(past.ModifiedAt, now), past.ModifiedDoubt
 	e.LastNamedAt, e.TierSetAt, e.Ingested = min(past.LastNamedAt, now), min(past.TierSetAt, now), past.Ingested
-	e.CopyOf, e.TrashAs = past.CopyOf, past.TrashAs
+	e.CopyOf, e.TrashAs, e.RulingPresumed = past.CopyOf, past.TrashAs, past.RulingPresumed
 	if e.TrashAs != "" {
 		e.TrashAsOf = rules.GetRevision()
 	}
@@ -43,7 +43,7 @@ func (e *Entry) Past(rules *RuleSet) *Past {
 	for _, link := range e.Links {
 		past.LastNamedAt = max(past.LastNamedAt, link.NamedAt)
 		if link.Guest && link.Ruling {
-			past.RulingNames = append(past.RulingNames, link.Name)
+			past.RulingNames, past.RulingPresumed = append(past.RulingNames, link.Name), e.RulingPresumed
 		}
 	}
 	return past

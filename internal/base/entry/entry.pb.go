@@ -1340,14 +1340,16 @@ type Entry struct {
 	CopyOf string `protobuf:"bytes,1020,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	// If two rules add up to the expiry: the name whose rule gave the part that slides. It needs protocol.Safeguards.
 	SlidesAs string `protobuf:"bytes,1000,opt,name=slides_as,json=slidesAs,proto3" json:"slides_as,omitempty"`
-	// If only guests are left: its last name in its own bucket, whose trash still takes this content. It needs protocol.Safeguards.
+	// If only guests are left: its last name in its own bucket, whose trash still takes this content, or UnknownName. It needs protocol.Safeguards.
 	TrashAs string `protobuf:"bytes,1001,opt,name=trash_as,json=trashAs,proto3" json:"trash_as,omitempty"`
 	// The revision of the rules under which it lost that name.
 	TrashAsOf uint64 `protobuf:"varint,1003,opt,name=trash_as_of,json=trashAsOf,proto3" json:"trash_as_of,omitempty"`
 	// It needs protocol.Safeguards.
-	FormerNames   *FormerNames `protobuf:"bytes,1002,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerNames *FormerNames `protobuf:"bytes,1002,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
+	// The mending has made a link ruling, which may be a mere guest (mend.go). It needs protocol.Safeguards.
+	RulingPresumed bool `protobuf:"varint,1004,opt,name=ruling_presumed,json=rulingPresumed,proto3" json:"ruling_presumed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -1707,6 +1709,13 @@ func (x *Entry) GetFormerNames() *FormerNames {
 		return x.FormerNames
 	}
 	return nil
+}
+
+func (x *Entry) GetRulingPresumed() bool {
+	if x != nil {
+		return x.RulingPresumed
+	}
+	return false
 }
 
 // FormerNames are those that a file had when it lost one while the root group was out of reach. The root group
@@ -2378,9 +2387,11 @@ type Past struct {
 	CreatedDoubt  int64  `protobuf:"varint,1022,opt,name=created_doubt,json=createdDoubt,proto3" json:"created_doubt,omitempty"`
 	ModifiedDoubt int64  `protobuf:"varint,1023,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
 	// The guest links that are ruling.
-	RulingNames   []string `protobuf:"bytes,1024,rep,name=ruling_names,json=rulingNames,proto3" json:"ruling_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RulingNames []string `protobuf:"bytes,1024,rep,name=ruling_names,json=rulingNames,proto3" json:"ruling_names,omitempty"`
+	// As in an Entry.
+	RulingPresumed bool `protobuf:"varint,1001,opt,name=ruling_presumed,json=rulingPresumed,proto3" json:"ruling_presumed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Past) Reset() {
@@ -2509,6 +2520,13 @@ func (x *Past) GetRulingNames() []string {
 		return x.RulingNames
 	}
 	return nil
+}
+
+func (x *Past) GetRulingPresumed() bool {
+	if x != nil {
+		return x.RulingPresumed
+	}
+	return false
 }
 
 // Description is all that a backup keeps of a version, but for its bytes. It holds nothing that a repack changes.
@@ -2695,7 +2713,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12 \n" +
 	"\vother_names\x18\xe8\a \x03(\tR\n" +
-	"otherNames\"\x88\x0f\n" +
+	"otherNames\"\xb2\x0f\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -2752,7 +2770,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\tslides_as\x18\xe8\a \x01(\tR\bslidesAs\x12\x1a\n" +
 	"\btrash_as\x18\xe9\a \x01(\tR\atrashAs\x12\x1f\n" +
 	"\vtrash_as_of\x18\xeb\a \x01(\x04R\ttrashAsOf\x12=\n" +
-	"\fformer_names\x18\xea\a \x01(\v2\x19.quarry.entry.FormerNamesR\vformerNamesB\x0e\n" +
+	"\fformer_names\x18\xea\a \x01(\v2\x19.quarry.entry.FormerNamesR\vformerNames\x12(\n" +
+	"\x0fruling_presumed\x18\xec\a \x01(\bR\x0erulingPresumedB\x0e\n" +
 	"\f_edit_source\";\n" +
 	"\vFormerNames\x12\x15\n" +
 	"\x05names\x18\xe8\a \x03(\tR\x05names\x12\x15\n" +
@@ -2811,7 +2830,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02at\x18\x06 \x01(\x03R\x02at\x12\x19\n" +
 	"\aversion\x18\xe8\a \x01(\rR\aversion\x12\x16\n" +
-	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\"\xb3\x03\n" +
+	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\"\xdd\x03\n" +
 	"\x04Past\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x01 \x01(\x03R\tcreatedAt\x12\x1f\n" +
@@ -2828,7 +2847,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\btrash_as\x18\xfd\a \x01(\tR\atrashAs\x12$\n" +
 	"\rcreated_doubt\x18\xfe\a \x01(\x03R\fcreatedDoubt\x12&\n" +
 	"\x0emodified_doubt\x18\xff\a \x01(\x03R\rmodifiedDoubt\x12\"\n" +
-	"\fruling_names\x18\x80\b \x03(\tR\vrulingNames\"\xfc\x01\n" +
+	"\fruling_names\x18\x80\b \x03(\tR\vrulingNames\x12(\n" +
+	"\x0fruling_presumed\x18\xe9\a \x01(\bR\x0erulingPresumed\"\xfc\x01\n" +
 	"\vDescription\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1f\n" +
 	"\vguest_names\x18\x02 \x03(\tR\n" +

@@ -391,6 +391,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.TrashAs = m.TrashAs
 	r.TrashAsOf = m.TrashAsOf
 	r.FormerNames = m.FormerNames.CloneVT()
+	r.RulingPresumed = m.RulingPresumed
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -649,6 +650,7 @@ func (m *Past) CloneVT() *Past {
 	r.TrashAs = m.TrashAs
 	r.CreatedDoubt = m.CreatedDoubt
 	r.ModifiedDoubt = m.ModifiedDoubt
+	r.RulingPresumed = m.RulingPresumed
 	if rhs := m.RulingNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1330,6 +1332,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.TrashAsOf != that.TrashAsOf {
 		return false
 	}
+	if this.RulingPresumed != that.RulingPresumed {
+		return false
+	}
 	if this.CopyOf != that.CopyOf {
 		return false
 	}
@@ -1696,6 +1701,9 @@ func (this *Past) EqualVT(that *Past) bool {
 		return false
 	}
 	if this.SlidesAs != that.SlidesAs {
+		return false
+	}
+	if this.RulingPresumed != that.RulingPresumed {
 		return false
 	}
 	if this.CopyOf != that.CopyOf {
@@ -2710,6 +2718,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3f
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.RulingPresumed {
+		i--
+		if m.RulingPresumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.TrashAsOf != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashAsOf))
@@ -3753,6 +3773,18 @@ func (m *Past) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.RulingPresumed {
+		i--
+		if m.RulingPresumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3e
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.SlidesAs) > 0 {
 		i -= len(m.SlidesAs)
 		copy(dAtA[i:], m.SlidesAs)
@@ -4431,6 +4463,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.TrashAsOf != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashAsOf))
 	}
+	if m.RulingPresumed {
+		n += 3
+	}
 	l = len(m.CopyOf)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4706,6 +4741,9 @@ func (m *Past) SizeVT() (n int) {
 	l = len(m.SlidesAs)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RulingPresumed {
+		n += 3
 	}
 	l = len(m.CopyOf)
 	if l > 0 {
@@ -8209,6 +8247,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1004:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulingPresumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RulingPresumed = bool(v != 0)
 		case 1020:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CopyOf", wireType)
@@ -9914,6 +9972,26 @@ func (m *Past) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SlidesAs = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulingPresumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RulingPresumed = bool(v != 0)
 		case 1020:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CopyOf", wireType)
@@ -13777,6 +13855,26 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1004:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulingPresumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RulingPresumed = bool(v != 0)
 		case 1020:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CopyOf", wireType)
@@ -15534,6 +15632,26 @@ func (m *Past) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SlidesAs = stringValue
 			iNdEx = postIndex
+		case 1001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulingPresumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RulingPresumed = bool(v != 0)
 		case 1020:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CopyOf", wireType)

@@ -112,7 +112,8 @@ func (e *Entry) SetExpiry(expiry *Expiry, source ExpirySource) {
 func (e *Entry) Follow(names RuledNames, changes []*LifetimeChange) bool {
 	at := cmp.Or(changes...).GetAt()
 	counted := e.countedAt(names, at)
-	shortens := len(counted) > 0 && !slices.ContainsFunc(counted, func(i int) bool { return !changes[i].GetExisting() }) &&
+	shortens := len(counted) > 0 && !e.hasOnlyPresumedSays() &&
+		!slices.ContainsFunc(counted, func(i int) bool { return !changes[i].GetExisting() }) &&
 		slices.ContainsFunc(counted, func(i int) bool { return !e.wasWrittenAfterItsEnd(changes[i]) })
 	for i := names.own; i < len(changes); i++ {
 		if (shortens || !e.owesExpiryTo(names.All[i]) && !e.MayHaveLost(changes[i])) && !slices.Contains(counted, i) { // That name's say has ended.

@@ -9,21 +9,21 @@ import "slices"
 // maxFormerNames bounds what a file remembers. Beyond it, no change of that time shortens its life.
 const maxFormerNames = 8
 
-// unknownNames lies under no rule.
-const unknownNames = "?"
+// UnknownName stands for a name that no record has. It lies in no bucket, and under no rule.
+const UnknownName = "?"
 
 // RememberNames goes before the loss of a name. The shard is known to have all changes that were stored until confirmedAt.
 func (e *Entry) RememberNames(confirmedAt, now int64) {
 	names := e.ownNames()
 	if len(names) == 0 { // No rule has covered it.
-		names = []string{unknownNames}
+		names = []string{UnknownName}
 	}
 	if e.FormerNames.GetUntil() > confirmedAt {
 		names = append(names, e.FormerNames.Names...)
 	}
 	slices.Sort(names)
-	if names = slices.Compact(names); len(names) > maxFormerNames || slices.Contains(names, unknownNames) {
-		names = []string{unknownNames}
+	if names = slices.Compact(names); len(names) > maxFormerNames || slices.Contains(names, UnknownName) {
+		names = []string{UnknownName}
 	}
 	e.FormerNames = &FormerNames{Names: names, Until: now}
 }

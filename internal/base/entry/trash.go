@@ -63,21 +63,44 @@ func (s *RuleSet) TrashLink(e *Entry, through *Link, version uint32) *Link {
 		}
 	}
 	kept := s.TrashFor(chosen.Name)
-	if former := s.FormerTrashFor(e); former > kept || former > 0 && chosen.Guest && BucketOf(e.TrashAs) == BucketOf(chosen.Name) {
-		return &Link{Name: e.TrashAs}
-	}
-	if kept == 0 {
+	switch former := s.FormerTrashFor(e); {
+	case max(kept, former) == 0:
 		return nil
+	case e.TrashAs == UnknownName: // A guess could hand it to a bucket that never had it.
+		return chosen
+	case former > kept, former > 0 && chosen.Guest && BucketOf(e.TrashAs) == BucketOf(chosen.Name):
+		return &Link{Name: e.TrashAs}
 	}
 	return chosen
 }
 
+// TimeInTrash returns how long a file's content is kept under the link that TrashLink has returned.
+func (s *RuleSet) TimeInTrash(e *Entry, link *Link) time.Duration {
+	if e.TrashAs == UnknownName {
+		return max(s.TrashFor(link.GetName()), s.FormerTrashFor(e))
+	}
+	return s.TrashFor(link.GetName())
+}
+
 // FormerTrashFor is TrashFor for the bucket in which a file has lost its last name. It is zero once that has been deleted.
+// If that bucket is unknown, it is the longest of those that may be it.
 func (s *RuleSet) FormerTrashFor(e *Entry) time.Duration {
+	if e.TrashAs == UnknownName {
+		return s.longestTrashAsOf(e.TrashAsOf)
+	}
 	if s.SettingsOf(BucketOf(e.TrashAs)).GetTrashSince() > e.TrashAsOf {
 		return 0
 	}
 	return s.TrashFor(e.TrashAs)
+}
+
+func (s *RuleSet) longestTrashAsOf(revision uint64) (longest time.Duration) {
+	for _, settings := range s.GetSettings() {
+		if settings.TrashSince <= revision {
+			longest = max(longest, time.Duration(settings.GetTrashSeconds())*time.Second)
+		}
+	}
+	return longest
 }
 
 // HasTrashesOf reports whether the same buckets have a trash in another set, however long.

@@ -34,7 +34,7 @@ func (s *Service) checkBeforeSafeguards(ctx context.Context, request *Request) e
 		return nil
 	case request.Past.GetSlidesAs() != "":
 		return s.NeedSafeguards(ctx, "a lifetime that two rules have given")
-	case request.Past.GetTrashAs() != "", len(request.Past.GetRulingNames()) > 0:
+	case request.Past.GetTrashAs() != "", len(request.Past.GetRulingNames()) > 0, request.Past.GetRulingPresumed():
 		return s.NeedSafeguards(ctx, "a file that another bucket's rules or trash protect")
 	case request.Verb != catalog.Verb_VERB_LINK && request.Verb != catalog.Verb_VERB_RENAME:
 		return nil

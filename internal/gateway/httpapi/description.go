@@ -49,7 +49,7 @@ func exportedDescription(d *entry.Description) client.Description {
 			Ruled: past.Ruled, RuledAs: past.RuledAs, SlidesAs: past.SlidesAs, Ingested: past.Ingested,
 			CreatedDoubt: time.Duration(past.CreatedDoubt), ModifiedDoubt: time.Duration(past.ModifiedDoubt),
 		},
-		RulingNames: past.RulingNames, TrashAs: past.TrashAs, MD5: hex.EncodeToString(d.Attributes.GetMd5()),
+		RulingNames: past.RulingNames, RulingPresumed: past.RulingPresumed, TrashAs: past.TrashAs, MD5: hex.EncodeToString(d.Attributes.GetMd5()),
 		Cold: d.Tier == entry.Tier_TIER_COLD, TierSet: moment(past.TierSetAt),
 		Headers: byName(d.Attributes.GetFields()), ETag: d.Attributes.GetTag(), Checksums: byName(d.Attributes.GetSums()),
 		Tags: byName(d.Attributes.GetObjectTags().GetItems()),
@@ -75,7 +75,7 @@ func importRequest(file *client.Import) (*files.Request, error) {
 	r := &files.Request{Verb: catalog.Verb_VERB_PUT, Name: file.Name, Length: file.Size, Expiry: entry.Permanent(), Past: &entry.Past{
 		CreatedAt: moment(file.Created), ModifiedAt: moment(file.Modified), LastNamedAt: moment(file.Named), TierSetAt: moment(file.TierSet),
 		Ruled: life.Ruled, RuledAs: life.RuledAs, Ingested: life.Ingested, Guest: len(file.Names) == 0 && len(file.GuestNames) > 0,
-		CopyOf: file.CopyOf, SlidesAs: life.SlidesAs, RulingNames: file.RulingNames, TrashAs: file.TrashAs,
+		CopyOf: file.CopyOf, SlidesAs: life.SlidesAs, RulingNames: file.RulingNames, RulingPresumed: file.RulingPresumed, TrashAs: file.TrashAs,
 		CreatedDoubt: int64(life.CreatedDoubt), ModifiedDoubt: int64(life.ModifiedDoubt),
 	}}
 	if !life.At.IsZero() || life.TTL != 0 {
@@ -102,7 +102,7 @@ func importRequest(file *client.Import) (*files.Request, error) {
 		return nil, invalid("copy_of has at most %d bytes", maxCopyOfBytes)
 	case len(file.RulingNames) > entry.MaxLinks || slices.ContainsFunc(file.RulingNames, isNoName):
 		return nil, invalid("ruling_names are at most %d names of the form BUCKET/KEY", entry.MaxLinks)
-	case file.TrashAs != "" && isNoName(file.TrashAs):
+	case file.TrashAs != "" && file.TrashAs != entry.UnknownName && isNoName(file.TrashAs):
 		return nil, invalid("trash_as has the form BUCKET/KEY")
 	case min(life.TTL, life.LeastLife, life.CreatedDoubt, life.ModifiedDoubt) < 0, max(life.TTL, life.LeastLife, life.CreatedDoubt, life.ModifiedDoubt) > entry.MaxTTL,
 		max(len(life.RuledAs), len(life.SlidesAs)) > 2*files.MaxKeyBytes,

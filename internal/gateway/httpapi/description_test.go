@@ -34,13 +34,16 @@ func carriedEntries() []*entry.Entry {
 		CreatedAt: 1, ModifiedAt: 2, LastNamedAt: 3, TierSetAt: 4, CreatedDoubt: 5, ModifiedDoubt: 6, Tier: entry.Tier_TIER_COLD,
 		Expiry:       &entry.Expiry{Ttl: 7, Anchor: entry.Anchor_ANCHOR_MODIFIED, LeastLife: 8},
 		ExpirySource: entry.ExpirySource_EXPIRY_SOURCE_RULES, RuledAs: "own/a", SlidesAs: "own/b", Ingested: true, TrashAs: "own/c", TrashAsOf: 3,
-		Links: []*entry.Link{{Name: "other/d", Guest: true, Ruling: true}},
+		Links: []*entry.Link{{Name: "other/d", Guest: true, Ruling: true}}, RulingPresumed: true,
 		Attributes: &entry.Attributes{
 			Fields: fields, Tag: "tag", Sums: fields, Parts: []*entry.PartRun{{Count: 2, Length: 5}},
 			ObjectTags: &entry.ObjectTags{Items: fields}, Md5: []byte("sixteen of these"),
 		},
 	}, {
 		CreatedAt: 1, ModifiedAt: 2, Expiry: &entry.Expiry{At: 9}, ExpirySource: entry.ExpirySource_EXPIRY_SOURCE_REQUEST, Links: []*entry.Link{{Name: "own/a"}},
+	}, {
+		CreatedAt: 1, ModifiedAt: 2, Expiry: &entry.Expiry{At: 9}, ExpirySource: entry.ExpirySource_EXPIRY_SOURCE_REQUEST,
+		Links: []*entry.Link{{Name: "other/a", Guest: true}}, TrashAs: entry.UnknownName, TrashAsOf: 3,
 	}}
 }
 

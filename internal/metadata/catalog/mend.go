@@ -23,17 +23,20 @@ func (t *ruleTable) beginMending() {
 // mend takes an entry through the changes up to the mending, and reports whether any concerned it.
 func (t *ruleTable) mend(e *entry.Entry) bool {
 	mending := t.summary.RuleWalk.Mending
-	if e.FollowedChange >= mending.GetNumber() || e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_UNSETTLED { // A rename settles that.
+	if e.FollowedChange >= mending.GetNumber() {
 		return false
 	}
-	if concerned := t.followThrough(e, mending.Number); !e.NeedsMending() || e.ExpiresAt() <= mending.At {
-		return concerned
+	// An unsettled file must see all changes at once, and its life needs no mending.
+	concerned := false
+	if e.ExpirySource != entry.ExpirySource_EXPIRY_SOURCE_UNSETTLED {
+		if concerned = t.followThrough(e, mending.Number); e.ExpiresAt() <= mending.At {
+			return concerned
+		}
 	}
 	if t.mendingRules == nil {
 		t.mendingRules = cmp.Or(load[entry.RuleSet](t.r, mendingRulesKey()), &entry.RuleSet{})
 	}
-	e.Mend(t.mendingRules)
-	return true
+	return e.Mend(t.mendingRules) || concerned
 }
 
 // lostPrefixes returns those of the recorded changes that may concern a rule which the file has lost.

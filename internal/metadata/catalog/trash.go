@@ -68,6 +68,7 @@ func (s *Shard) trashLink(e *entry.Entry, through *entry.Link) *entry.Link {
 func (s *Shard) trash(e *entry.Entry, through *entry.Link) {
 	// Changes and freezes wait for a pending edit. So one is met only by a rename that began before the bucket had a trash.
 	link := s.trashLink(e, through)
+	keptFor := s.rules.current().TimeInTrash(e, link)
 	if e.TrashAs = ""; link == nil || e.EditPending() {
 		return
 	}
@@ -78,7 +79,7 @@ func (s *Shard) trash(e *entry.Entry, through *entry.Link) {
 	kept.SettleExpiry(s.rules.current(), through.Name, s.summary.ClusterVersion)
 	kept.Id, kept.ExpiryCheck, kept.TransitionCheck = s.newID(), 0, 0
 	kept.Links = []*entry.Link{{Name: link.Name, Generation: entry.TrashGeneration, Origin: kept.Id, Guest: link.Guest, Ruling: link.Ruling}}
-	kept.Trashed = &entry.Trashed{At: s.summary.Now, Until: s.latestTime() + int64(s.rules.current().TrashFor(link.Name))}
+	kept.Trashed = &entry.Trashed{At: s.summary.Now, Until: s.latestTime() + int64(keptFor)}
 	for _, other := range e.Links {
 		if other.HasSay() && other.Name != link.Name && s.summary.Allows(protocol.Safeguards) {
 			kept.Trashed.OtherNames = append(kept.Trashed.OtherNames, other.Name)

@@ -1,0 +1,91 @@
+package backup_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/testcluster"
+)
+
+func liveRules(firstTTL string) []byte {
+	return []byte(`{"trash_seconds": 7200, "ingest_key": "done/log", "rules": [
+		{"prefix": "new/", "ttl_seconds": ` + firstTTL + `}, {"prefix": "done/", "ttl_seconds": 3600, "ttl_anchor": "modified"}]}`)
+}
+
+// startWithIncompleteRecords runs the last release, which forgets the first rule of live/done/log, and the bucket of archive/shared.
+func startWithIncompleteRecords(t *testing.T) *testcluster.Cluster {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("builds an earlier commit")
+	}
+	options := small
+	options.Program = testcluster.LastRelease(t)
+	cluster := testcluster.Start(t, options)
+	c, ctx, done := connectAsAdmin(t, cluster), t.Context(), wrote(t)
+	must(t, c.PutBucketDocument(ctx, "live", liveRules("7200")))
+	must(t, c.PutBucketDocument(ctx, "archive", []byte(`{}`)))
+	done(c.File("live", "new/log").Put(ctx, strings.NewReader("{}\n")))
+	done(c.File("live", "new/log").Rename(ctx, c.File("live", "done/log")))
+	cluster.Gateway(0).Do(t, "POST", "/v1/ingest/live", []byte(`{"service": "web"}`)).Want(t, 200)
+	done(c.File("live", "shared").Put(ctx, strings.NewReader("shared")))
+	done(c.File("live", "shared").Link(ctx, c.File("archive", "shared")))
+	must(t, c.File("live", "shared").Delete(ctx))
+	return cluster
+}
+
+func wantFirstRuleFollowed(t *testing.T, c *client.Client) {
+	t.Helper()
+	must(t, c.PutBucketDocument(t.Context(), "live", liveRules("86400")))
+	if file, _ := export(t, c, "live/done/log"); file.Lifetime.TTL != 24*time.Hour || !file.Lifetime.Ingested {
+		t.Errorf("the log has %+v", file.Lifetime)
+	}
+}
+
+func wantSharedFileKept(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	wantExit(t, cluster, 0, "rm", "archive/shared")
+	wantExit(t, cluster, 0, "trash", "restore", "archive/shared")
+	if said := wantExit(t, cluster, 0, "cat", "archive/shared"); said != "shared" {
+		t.Errorf("the trash had %q", said)
+	}
+}
+
+func TestAnUpgradeMendsIncompleteRecordsAndABackupKeepsThat(t *testing.T) {
+	t.Parallel()
+	cluster, place, present := startWithIncompleteRecords(t), t.TempDir(), testcluster.Binary(t)
+	for _, node := range cluster.Nodes {
+		node.Install(t, present)
+		cluster.WaitHealthy(t)
+	}
+	cluster.UseProgram(present)
+	wantExit(t, cluster, 0, "upgrade", "finish")
+	backUp(t, cluster, place)
+	restored := cluster.Beside(t, small)
+	wantExit(t, restored, 0, "restore", place)
+	for _, each := range []*testcluster.Cluster{cluster, restored} {
+		wantFirstRuleFollowed(t, connectAsAdmin(t, each))
+		wantSharedFileKept(t, each)
+	}
+}
+
+func restoreIncompleteRecords(t *testing.T) *testcluster.Cluster {
+	t.Helper()
+	cluster, place := startWithIncompleteRecords(t), t.TempDir()
+	backUp(t, cluster, place)
+	restored := cluster.Beside(t, small)
+	wantExit(t, restored, 0, "restore", place)
+	return restored
+}
+
+func TestAnIngestedLogFromAnOldBackupFollowsItsFirstRule(t *testing.T) {
+	knownbug.Open(t, "copies-of-version-9-are-not-mended")
+	wantFirstRuleFollowed(t, connectAsAdmin(t, restoreIncompleteRecords(t)))
+}
+
+func TestAFileWithOnlyGuestsFromAnOldBackupGoesToATrash(t *testing.T) {
+	knownbug.Open(t, "copies-of-version-9-are-not-mended")
+	wantSharedFileKept(t, restoreIncompleteRecords(t))
+}
