@@ -1,12 +1,15 @@
 package buckets_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/rig"
 )
@@ -56,5 +59,25 @@ func TestAFileLosesANameWithoutTheRootGroup(t *testing.T) {
 	playEachLossOfAName(t, func(c *rig.Cluster, lose func()) {
 		c.CutPower("meta-1")
 		lose()
+	})
+}
+
+func TestAFileThatCanRememberNoMoreNamesKeepsItsOwnUntilTheRootGroupIsBack(t *testing.T) {
+	rig.Play(t, apart, func(c *rig.Cluster) {
+		name, renames := func(number int) string { return fmt.Sprintf("default/%01000d", number) }, 0
+		rename := func() error {
+			_, err := c.Files.Change(t.Context(), &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: name(renames), Destination: name(renames + 1)})
+			return err
+		}
+		c.Must(c.Append(name(0), []byte("line")))
+		c.CutPower("meta-1")
+		for renames < 40 && rename() == nil {
+			renames++
+		}
+		err := rename()
+		c.Check(renames == 33 && errors.Is(err, meta.ErrUnavailable), "after %d renames: %v", renames, err)
+		c.Start("meta-1")
+		c.Sleep(time.Minute)
+		c.Must(rename())
 	})
 }

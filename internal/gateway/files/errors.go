@@ -84,7 +84,7 @@ func refusal(result *catalog.Result) error {
 	case catalog.Outcome_OUTCOME_TIME_UNKNOWN:
 		return meta.ErrTimeUnknown
 	case catalog.Outcome_OUTCOME_RULES_UNCONFIRMED:
-		return fmt.Errorf("%w: only the root group can tell whether a rule has ended the file", meta.ErrUnavailable)
+		return fmt.Errorf("%w: only the root group can tell what the newest rules mean for the file", meta.ErrUnavailable)
 	case catalog.Outcome_OUTCOME_TOO_LATE:
 		return meta.ErrTooLate
 	default:

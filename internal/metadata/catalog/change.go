@@ -72,8 +72,9 @@ func (s *Shard) change(c *Change) *Result {
 		return s.transactions.begin(c, e, link).despite(superseded)
 	}
 	if c.deletesOneOfMany(e) {
-		if lacking := s.lacksRules(c.Target.Rules, c.RulesCheck); lacking != nil {
-			return s.receipts.issueRefusal(c, lacking.Outcome)
+		if lacking := s.lacksRules(e, c.Target.Rules, c.RulesCheck); lacking != nil {
+			s.receipts.issueRefusal(c, lacking.Outcome)
+			return lacking
 		}
 	}
 	if e.EditPending() && (c.editsLayout() || s.changeTrashes(c, e, link)) {
@@ -103,7 +104,7 @@ func (s *Shard) change(c *Change) *Result {
 		c.Attributes = nil // Only the append that creates a file gives it any.
 	}
 	if c.deletesOneOfMany(e) {
-		s.prepareLossOfName(e, c.RulesCheck)
+		s.prepareLossOfName(e, c.RulesCheck, link)
 	}
 	s.noteChange(e, c)
 	offset := s.alter(e, c, times)
@@ -154,6 +155,7 @@ func (s *Shard) raiseVersion(e *entry.Entry) {
 // alter makes the next version of a file, and returns the offset at which an append went.
 func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset int64) {
 	s.raiseVersion(e)
+	e.ForgetNames(s.rulesConfirmedAt())
 	if c.FollowsRules {
 		e.SettleIfLinked(s.rules.current())
 	}

@@ -32,11 +32,16 @@ func hasStandIn(e *entry.Entry, link *entry.Link) bool {
 	return slices.ContainsFunc(e.Links, func(l *entry.Link) bool { return l.StandsFor == link.Generation })
 }
 
-// linksWithout returns a file's links but for one, and those that it stands for. A stand-in may itself have been lost.
-func linksWithout(e *entry.Entry, link *entry.Link) []*entry.Link {
-	links := slices.Clone(e.Links)
+// linksEndingWith returns a link, and those that it stands for. A stand-in may itself have been lost.
+func linksEndingWith(e *entry.Entry, link *entry.Link) (links []*entry.Link) {
 	for ; link != nil; link = e.Link(link.StandsFor) {
-		links = slices.DeleteFunc(links, func(l *entry.Link) bool { return l == link })
+		links = append(links, link)
 	}
 	return links
+}
+
+// linksWithout returns the links that a file keeps if it loses one.
+func linksWithout(e *entry.Entry, link *entry.Link) []*entry.Link {
+	ending := linksEndingWith(e, link)
+	return slices.DeleteFunc(slices.Clone(e.Links), func(l *entry.Link) bool { return slices.Contains(ending, l) })
 }

@@ -105,7 +105,7 @@ func TestAMissedExistingSparesAFileWhoseNamesHaveChangedSince(t *testing.T) {
 		t.Fatalf("a rename by a gateway with newer rules ends with %v", got)
 	}
 	name := "b/f"
-	for _, next := range strings.Fields("0 1 2 3 4 5 6 7 8 9 renamed") { // That is more than a file remembers.
+	for _, next := range strings.Fields("0 1 2 3 4 5 6 7 8 9 renamed") {
 		s.rebind(Verb_VERB_RENAME, name, "b/tmp/"+next)
 		name = "b/tmp/" + next
 	}

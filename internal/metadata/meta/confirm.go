@@ -12,7 +12,7 @@ import (
 func (c *Client) ConfirmRules(ctx context.Context, shard uint32, asOf int64) error {
 	current, err := c.RefreshRoster(ctx)
 	if err != nil {
-		return fmt.Errorf("cannot tell whether a rule has ended a file: %w", err)
+		return fmt.Errorf("cannot tell what the newest rules mean for a file: %w", err)
 	}
 	confirm := &catalog.Command{Kind: &catalog.Command_ConfirmRules{ConfirmRules: &catalog.ConfirmRules{Revision: current.RuleSet.GetRevision(), AsOf: asOf}}}
 	result, err := c.Do(ctx, shard, confirm)
