@@ -5,8 +5,8 @@
 | `tail` stays silent at a gateway that reaches no store | [fixed earlier](../bugs/grep-stays-with-a-gateway-that-reaches-no-store.md): a stream that breaks resumes elsewhere. Not tried again |
 | `grep -q` fails despite a match | [fixed](../bugs/quiet-grep-fails-despite-a-match.md) |
 | `tail -F` prints a file again after a change of no byte | [fixed](../bugs/tail-prefix-prints-a-file-again.md) |
-| It does so after a `PATCH` at the end | [open, with a test](../bugs/tail-prefix-repeats-unchanged-lines.md) |
-| It does so after a copy in parts onto itself, without a warning | [open, with a test](../bugs/tail-prefix-repeats-unchanged-lines.md) |
+| It does so after a `PATCH` at the end | [fixed](../bugs/tail-prefix-repeats-unchanged-lines.md) |
+| It does so after a copy in parts onto itself, without a warning | [fixed](../bugs/tail-prefix-repeats-unchanged-lines.md) |
 | It takes a file that its first listing missed for new | [fixed](../bugs/tail-prefix-prints-a-file-again.md) |
 | It gives up a file that it once left out | [fixed](../bugs/tail-prefix-keeps-a-file-left-out.md) |
 | Lost bytes near a file's end make it leave out all later lines | fixed earlier: `TestAFollowedPrefixBeginsWithAWholeLine` |

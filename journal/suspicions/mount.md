@@ -10,6 +10,6 @@
 | Folders swap their numbers at a remount | [fixed](../bugs/remount-swaps-folders-numbers.md) |
 | A shell's append succeeds in a full bucket | [fixed](../bugs/mount-lets-a-shell-miss-a-refusal.md) |
 | A link too many has the wrong errno | [fixed](../bugs/mount-gives-a-link-too-many-einval.md) |
-| A gzip-encoded file that is rewritten with plain text keeps its encoding | [open, with a test](../bugs/encoding-outlives-a-mounts-rewrite.md) |
+| A gzip-encoded file that is rewritten with plain text keeps its encoding | [fixed](../bugs/encoding-outlives-a-mounts-rewrite.md) |
 | `du` and `rm -r` refuse a key its own folder | [fixed](../bugs/key-is-refused-its-own-folder.md) |
 | `rm -r` stops at a missing name | [fixed](../bugs/rm-stops-at-a-missing-name.md) |

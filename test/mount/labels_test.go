@@ -9,8 +9,6 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-
-	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestATouchOrARenameOfAFolderDoesNotReplaceItsMarker(t *testing.T) {
@@ -39,12 +37,31 @@ func TestATouchOrARenameOfAFolderDoesNotReplaceItsMarker(t *testing.T) {
 }
 
 func TestAFileThatIsRewrittenWithPlainTextLosesItsEncoding(t *testing.T) {
-	knownbug.Open(t, "encoding-outlives-a-mounts-rewrite")
 	cluster := shared.Get(t)
 	h, stored := mount(t, cluster), cluster.File(t, t.Name()+"/page")
 	stored.Put([]byte(h.shell("echo old | gzip")), "Content-Encoding: gzip")
 	h.shell("echo new >page")
 	if got := stored.Head().Header.Get("Content-Encoding"); got != "" {
 		t.Errorf("plain text has the encoding %s", got)
+	}
+}
+
+func TestAnEncodingGoesByTheFirstBytesOfARewrite(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	h, stored := mount(t, cluster), cluster.File(t, t.Name()+"/page")
+	for script, want := range map[string]string{
+		"echo new | gzip >page":                        "gzip",
+		"echo more | gzip >>page":                      "gzip",
+		"echo new | gzip | dd of=page bs=1 oflag=sync": "gzip",
+		": >page; echo new >>page":                     "",
+		"echo new 1<>page":                             "",
+		"dd if=/dev/zero of=page bs=4M count=1":        "",
+	} {
+		stored.Put([]byte(h.shell("echo old | gzip")), "Content-Encoding: gzip", "Content-Type: text/html")
+		h.shell(script)
+		if got := stored.Head().Header; got.Get("Content-Encoding") != want || got.Get("Content-Type") != "text/html" {
+			t.Errorf("after %s, the file has the headers %v", script, got)
+		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -29,13 +28,11 @@ func (b bucket) wantFollowedOnce(change func()) {
 }
 
 func TestAPatchAtTheEndHasNoLineFollowedAgain(t *testing.T) {
-	knownbug.Open(t, "tail-prefix-repeats-unchanged-lines")
 	b := newBucket(t)
 	b.wantFollowedOnce(func() { b.native("PATCH", "log?offset=4", []byte("new\n")).Want(t, http.StatusOK) })
 }
 
 func TestACopyOntoItselfInPartsHasNoLineFollowedAgain(t *testing.T) {
-	knownbug.Open(t, "tail-prefix-repeats-unchanged-lines")
 	b := newBucket(t)
 	b.wantFollowedOnce(func() {
 		b.copyInParts("log", *b.name+"/log", "bytes=0-3")

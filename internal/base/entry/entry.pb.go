@@ -219,6 +219,62 @@ func (Tier) EnumDescriptor() ([]byte, []int) {
 	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{3}
 }
 
+// Beginning is what the first bytes of a write look like.
+type Beginning int32
+
+const (
+	Beginning_BEGINNING_UNKNOWN Beginning = 0
+	Beginning_BEGINNING_GZIP    Beginning = 1
+	Beginning_BEGINNING_ZSTD    Beginning = 2
+	Beginning_BEGINNING_TEXT    Beginning = 3
+	Beginning_BEGINNING_OTHER   Beginning = 4
+)
+
+// Enum value maps for Beginning.
+var (
+	Beginning_name = map[int32]string{
+		0: "BEGINNING_UNKNOWN",
+		1: "BEGINNING_GZIP",
+		2: "BEGINNING_ZSTD",
+		3: "BEGINNING_TEXT",
+		4: "BEGINNING_OTHER",
+	}
+	Beginning_value = map[string]int32{
+		"BEGINNING_UNKNOWN": 0,
+		"BEGINNING_GZIP":    1,
+		"BEGINNING_ZSTD":    2,
+		"BEGINNING_TEXT":    3,
+		"BEGINNING_OTHER":   4,
+	}
+)
+
+func (x Beginning) Enum() *Beginning {
+	p := new(Beginning)
+	*p = x
+	return p
+}
+
+func (x Beginning) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Beginning) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_base_entry_entry_proto_enumTypes[4].Descriptor()
+}
+
+func (Beginning) Type() protoreflect.EnumType {
+	return &file_internal_base_entry_entry_proto_enumTypes[4]
+}
+
+func (x Beginning) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Beginning.Descriptor instead.
+func (Beginning) EnumDescriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{4}
+}
+
 // Chunk is a run of immutable bytes in a slab.
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2873,7 +2929,13 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x15EXPIRY_SOURCE_REQUEST\x10\x02*#\n" +
 	"\x04Tier\x12\f\n" +
 	"\bTIER_HOT\x10\x00\x12\r\n" +
-	"\tTIER_COLD\x10\x01B-Z+fernhill.example/quarry/internal/base/entryb\x06proto3"
+	"\tTIER_COLD\x10\x01*s\n" +
+	"\tBeginning\x12\x15\n" +
+	"\x11BEGINNING_UNKNOWN\x10\x00\x12\x12\n" +
+	"\x0eBEGINNING_GZIP\x10\x01\x12\x12\n" +
+	"\x0eBEGINNING_ZSTD\x10\x02\x12\x12\n" +
+	"\x0eBEGINNING_TEXT\x10\x03\x12\x13\n" +
+	"\x0fBEGINNING_OTHER\x10\x04B-Z+fernhill.example/quarry/internal/base/entryb\x06proto3"
 
 var (
 	file_internal_base_entry_entry_proto_rawDescOnce sync.Once
@@ -2887,78 +2949,79 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 	return file_internal_base_entry_entry_proto_rawDescData
 }
 
-var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),              // 0: quarry.entry.Code
 	(Anchor)(0),            // 1: quarry.entry.Anchor
 	(ExpirySource)(0),      // 2: quarry.entry.ExpirySource
 	(Tier)(0),              // 3: quarry.entry.Tier
-	(*Chunk)(nil),          // 4: quarry.entry.Chunk
-	(*ChunkTimes)(nil),     // 5: quarry.entry.ChunkTimes
-	(*Compression)(nil),    // 6: quarry.entry.Compression
-	(*Extent)(nil),         // 7: quarry.entry.Extent
-	(*Expiry)(nil),         // 8: quarry.entry.Expiry
-	(*Link)(nil),           // 9: quarry.entry.Link
-	(*Progress)(nil),       // 10: quarry.entry.Progress
-	(*Field)(nil),          // 11: quarry.entry.Field
-	(*PartRun)(nil),        // 12: quarry.entry.PartRun
-	(*Attributes)(nil),     // 13: quarry.entry.Attributes
-	(*ObjectTags)(nil),     // 14: quarry.entry.ObjectTags
-	(*Content)(nil),        // 15: quarry.entry.Content
-	(*Trashed)(nil),        // 16: quarry.entry.Trashed
-	(*Entry)(nil),          // 17: quarry.entry.Entry
-	(*FormerNames)(nil),    // 18: quarry.entry.FormerNames
-	(*Arrivals)(nil),       // 19: quarry.entry.Arrivals
-	(*Rule)(nil),           // 20: quarry.entry.Rule
-	(*BucketSettings)(nil), // 21: quarry.entry.BucketSettings
-	(*Texts)(nil),          // 22: quarry.entry.Texts
-	(*RuleSet)(nil),        // 23: quarry.entry.RuleSet
-	(*RuleChange)(nil),     // 24: quarry.entry.RuleChange
-	(*LifetimeChange)(nil), // 25: quarry.entry.LifetimeChange
-	(*Past)(nil),           // 26: quarry.entry.Past
-	(*Description)(nil),    // 27: quarry.entry.Description
+	(Beginning)(0),         // 4: quarry.entry.Beginning
+	(*Chunk)(nil),          // 5: quarry.entry.Chunk
+	(*ChunkTimes)(nil),     // 6: quarry.entry.ChunkTimes
+	(*Compression)(nil),    // 7: quarry.entry.Compression
+	(*Extent)(nil),         // 8: quarry.entry.Extent
+	(*Expiry)(nil),         // 9: quarry.entry.Expiry
+	(*Link)(nil),           // 10: quarry.entry.Link
+	(*Progress)(nil),       // 11: quarry.entry.Progress
+	(*Field)(nil),          // 12: quarry.entry.Field
+	(*PartRun)(nil),        // 13: quarry.entry.PartRun
+	(*Attributes)(nil),     // 14: quarry.entry.Attributes
+	(*ObjectTags)(nil),     // 15: quarry.entry.ObjectTags
+	(*Content)(nil),        // 16: quarry.entry.Content
+	(*Trashed)(nil),        // 17: quarry.entry.Trashed
+	(*Entry)(nil),          // 18: quarry.entry.Entry
+	(*FormerNames)(nil),    // 19: quarry.entry.FormerNames
+	(*Arrivals)(nil),       // 20: quarry.entry.Arrivals
+	(*Rule)(nil),           // 21: quarry.entry.Rule
+	(*BucketSettings)(nil), // 22: quarry.entry.BucketSettings
+	(*Texts)(nil),          // 23: quarry.entry.Texts
+	(*RuleSet)(nil),        // 24: quarry.entry.RuleSet
+	(*RuleChange)(nil),     // 25: quarry.entry.RuleChange
+	(*LifetimeChange)(nil), // 26: quarry.entry.LifetimeChange
+	(*Past)(nil),           // 27: quarry.entry.Past
+	(*Description)(nil),    // 28: quarry.entry.Description
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
-	6,  // 1: quarry.entry.Chunk.compression:type_name -> quarry.entry.Compression
-	5,  // 2: quarry.entry.Chunk.times:type_name -> quarry.entry.ChunkTimes
-	4,  // 3: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
+	7,  // 1: quarry.entry.Chunk.compression:type_name -> quarry.entry.Compression
+	6,  // 2: quarry.entry.Chunk.times:type_name -> quarry.entry.ChunkTimes
+	5,  // 3: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
 	1,  // 4: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
 	0,  // 5: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
-	11, // 6: quarry.entry.Attributes.fields:type_name -> quarry.entry.Field
-	11, // 7: quarry.entry.Attributes.sums:type_name -> quarry.entry.Field
-	12, // 8: quarry.entry.Attributes.parts:type_name -> quarry.entry.PartRun
-	14, // 9: quarry.entry.Attributes.object_tags:type_name -> quarry.entry.ObjectTags
-	11, // 10: quarry.entry.ObjectTags.items:type_name -> quarry.entry.Field
-	8,  // 11: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
-	9,  // 12: quarry.entry.Entry.links:type_name -> quarry.entry.Link
-	10, // 13: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
+	12, // 6: quarry.entry.Attributes.fields:type_name -> quarry.entry.Field
+	12, // 7: quarry.entry.Attributes.sums:type_name -> quarry.entry.Field
+	13, // 8: quarry.entry.Attributes.parts:type_name -> quarry.entry.PartRun
+	15, // 9: quarry.entry.Attributes.object_tags:type_name -> quarry.entry.ObjectTags
+	12, // 10: quarry.entry.ObjectTags.items:type_name -> quarry.entry.Field
+	9,  // 11: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
+	10, // 12: quarry.entry.Entry.links:type_name -> quarry.entry.Link
+	11, // 13: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
 	3,  // 14: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	13, // 15: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
-	16, // 16: quarry.entry.Entry.trashed:type_name -> quarry.entry.Trashed
+	14, // 15: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
+	17, // 16: quarry.entry.Entry.trashed:type_name -> quarry.entry.Trashed
 	2,  // 17: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
-	15, // 18: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
-	19, // 19: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
-	19, // 20: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
-	19, // 21: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
-	19, // 22: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
-	19, // 23: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
-	19, // 24: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
-	18, // 25: quarry.entry.Entry.former_names:type_name -> quarry.entry.FormerNames
-	8,  // 26: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	22, // 27: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
-	22, // 28: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
-	20, // 29: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	24, // 30: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
-	21, // 31: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
-	20, // 32: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	8,  // 33: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	8,  // 34: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	26, // 35: quarry.entry.Description.past:type_name -> quarry.entry.Past
-	8,  // 36: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
+	16, // 18: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
+	20, // 19: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
+	20, // 20: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
+	20, // 21: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
+	20, // 22: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
+	20, // 23: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
+	20, // 24: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
+	19, // 25: quarry.entry.Entry.former_names:type_name -> quarry.entry.FormerNames
+	9,  // 26: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	23, // 27: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
+	23, // 28: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
+	21, // 29: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	25, // 30: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	22, // 31: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
+	21, // 32: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	9,  // 33: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	9,  // 34: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	27, // 35: quarry.entry.Description.past:type_name -> quarry.entry.Past
+	9,  // 36: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
 	3,  // 37: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
-	13, // 38: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
+	14, // 38: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
 	39, // [39:39] is the sub-list for method output_type
 	39, // [39:39] is the sub-list for method input_type
 	39, // [39:39] is the sub-list for extension type_name
@@ -2978,7 +3041,7 @@ func file_internal_base_entry_entry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,

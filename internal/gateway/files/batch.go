@@ -7,8 +7,6 @@ import (
 	"io"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/appends"
@@ -144,7 +142,7 @@ func (s *Service) groupByName(ctx context.Context, all []Append, batched []batch
 			_, _ = b.finalZeros.Write(a.Data)
 		}
 		b.router, b.request = s.router, &requests[i]
-		b.body.small, b.body.hash = a.Data, xxhash.Sum64(a.Data)
+		b.body.setSmall(a.Data)
 		if a.Ingest != nil {
 			b.body.compressIfLong()
 		}

@@ -28,6 +28,8 @@ var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge
 type body struct {
 	written []chunks.Written
 	hash    uint64
+	// beginning is found before any compression.
+	beginning entry.Beginning
 	// small holds a short body. It is staged when it is committed, and again if its slab is fenced.
 	small  []byte
 	memory buffer
@@ -36,6 +38,10 @@ type body struct {
 	// restore writes those chunks of a long body again that have lost a copy. checkedFor is the latest demand of a shard for that.
 	restore    func(context.Context) error
 	checkedFor uint64
+}
+
+func (b *body) setSmall(data []byte) {
+	b.small, b.hash, b.beginning = data, xxhash.Sum64(data), entry.BeginningOf(data)
 }
 
 func (b *body) appendChunks(list []*catalog.NewChunk, shard uint32) []*catalog.NewChunk {
@@ -106,7 +112,7 @@ func (r *receiver) receive(ctx context.Context, request *Request, b *body) error
 	case request.Length < 0 && int64(len(data)) == most:
 		return r.stream(ctx, request, io.MultiReader(bytes.NewReader(data), onReaching(b.memory.release), request.Body), b)
 	}
-	b.small, b.hash = data, xxhash.Sum64(data)
+	b.setSmall(data)
 	return nil
 }
 

@@ -117,6 +117,9 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 		case err != nil:
 			return err
 		}
+		if total == 0 {
+			b.beginning = entry.BeginningOf(chunk.data)
+		}
 		total += int64(len(chunk.data))
 		if err := checkLength(request, total); err != nil {
 			chunk.release()

@@ -65,9 +65,8 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 			if decide.Assembly.GetCopyOf() == replaced.File {
 				decide.Assembly = decide.Assembly.CloneVT()
 				decide.Assembly.Inherited = frozen.Lifespan
-				// A key for one bucket changes no file of another, so it gets a copy of its own. For
-				// other keys a guest link stays one even as the file's last name, or its bucket would get the content.
-				if l := frozen.Lifespan; decide.Assembly.Verbatim && (l.Linked && !l.Guest || l.Guest && !w.request.sender.Scoped()) {
+				// A key for one bucket changes no file of another, so it gets a copy of its own.
+				if decide.Assembly.Verbatim && (!frozen.Lifespan.Guest || !w.request.sender.Scoped()) {
 					decide.Assembly.Kept = replaced
 				}
 			}

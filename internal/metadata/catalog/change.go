@@ -304,6 +304,9 @@ func (s *Shard) write(e *entry.Entry, offset int64, c *Change, times timeindex.I
 	if c.Verb != Verb_VERB_PUT_PART { // An upload's attributes describe the file that it will become.
 		e.Attributes = e.Attributes.AfterChange()
 	}
+	if offset == 0 && s.summary.Allows(protocol.Safeguards) {
+		e.Attributes = e.Attributes.AfterNewBeginning(c.Beginning)
+	}
 	s.layouts.prepareToGrow(e, len(c.Chunks))
 	s.coverExpiry(e)
 	if len(c.Chunks) > 0 {
@@ -349,13 +352,13 @@ func markRewritten(e *entry.Entry, from int64) {
 	markDirty(e, from)
 }
 
-// markEdited is for an overwrite or a truncation. One that changes no byte keeps the rewrite version, so that followers go on.
+// markEdited is for an overwrite or a truncation. One that changes no byte that is there, and leaves no gap, keeps the rewrite version, so that followers go on.
 func (s *Shard) markEdited(e *entry.Entry, c *Change) {
 	before := e.RewriteVersion
 	markRewritten(e, min(c.Offset, e.Size))
-	emptyOverwrite := c.Verb == Verb_VERB_OVERWRITE && len(c.Chunks) == 0 && c.Offset <= e.Size
+	onlyAdds := c.Verb == Verb_VERB_OVERWRITE && (c.Offset == e.Size || len(c.Chunks) == 0 && c.Offset < e.Size)
 	idleCut := c.Verb == Verb_VERB_TRUNCATE && c.Offset == e.Size && c.Times == nil
-	if (emptyOverwrite || idleCut) && c.Past == nil && s.summary.Allows(protocol.Safeguards) {
+	if (onlyAdds || idleCut) && c.Past == nil && s.summary.Allows(protocol.Safeguards) {
 		e.RewriteVersion = before
 	}
 }

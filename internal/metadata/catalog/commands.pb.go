@@ -1577,7 +1577,9 @@ type Change struct {
 	// So many of an imported put's last bytes are zeros that nobody has written. It needs protocol.Safeguards.
 	FinalGap int64 `protobuf:"varint,1021,opt,name=final_gap,json=finalGap,proto3" json:"final_gap,omitempty"`
 	// That of a put's body, for the file's attributes. It needs protocol.Safeguards.
-	Md5           []byte `protobuf:"bytes,1010,opt,name=md5,proto3" json:"md5,omitempty"`
+	Md5 []byte `protobuf:"bytes,1010,opt,name=md5,proto3" json:"md5,omitempty"`
+	// That of an append or an overwrite. If it lands at the file's start, an encoding that it contradicts is dropped. It needs protocol.Safeguards.
+	Beginning     entry.Beginning `protobuf:"varint,1070,opt,name=beginning,proto3,enum=quarry.entry.Beginning" json:"beginning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1876,6 +1878,13 @@ func (x *Change) GetMd5() []byte {
 		return x.Md5
 	}
 	return nil
+}
+
+func (x *Change) GetBeginning() entry.Beginning {
+	if x != nil {
+		return x.Beginning
+	}
+	return entry.Beginning(0)
 }
 
 // Appends are some changes that differ little, and have a result each. See rows.go.
@@ -2883,7 +2892,7 @@ type Assembly struct {
 	Inherited *Lifespan `protobuf:"bytes,4,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// The parts are all of that file's content, in order, so its time of modification stays too.
 	Verbatim bool `protobuf:"varint,5,opt,name=verbatim,proto3" json:"verbatim,omitempty"`
-	// Present if that file is to stay, because it has other names too.
+	// Present if that file is to stay, with its id and its other names.
 	Kept *Info `protobuf:"bytes,6,opt,name=kept,proto3" json:"kept,omitempty"`
 	// With verbatim, those of that file, and otherwise empty. Logs before format 12 lack this.
 	Times         *Times `protobuf:"bytes,230,opt,name=times,proto3" json:"times,omitempty"`
@@ -5205,8 +5214,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xd3\n" +
-	"\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\x8b\v\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -5256,7 +5264,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x05times\x18\xe6\x01 \x01(\v2\x15.quarry.catalog.TimesR\x05times\x12\x19\n" +
 	"\aimports\x18\xfc\a \x01(\bR\aimports\x12\x1c\n" +
 	"\tfinal_gap\x18\xfd\a \x01(\x03R\bfinalGap\x12\x11\n" +
-	"\x03md5\x18\xf2\a \x01(\fR\x03md5\"\x8c\x01\n" +
+	"\x03md5\x18\xf2\a \x01(\fR\x03md5\x126\n" +
+	"\tbeginning\x18\xae\b \x01(\x0e2\x17.quarry.entry.BeginningR\tbeginning\"\x8c\x01\n" +
 	"\aAppends\x12,\n" +
 	"\x05first\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeR\x05first\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
@@ -5684,15 +5693,16 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*entry.Attributes)(nil),  // 58: quarry.entry.Attributes
 	(*entry.Field)(nil),       // 59: quarry.entry.Field
 	(*entry.Past)(nil),        // 60: quarry.entry.Past
-	(*Info)(nil),              // 61: quarry.catalog.Info
-	(entry.ExpirySource)(0),   // 62: quarry.entry.ExpirySource
-	(*entry.FormerNames)(nil), // 63: quarry.entry.FormerNames
-	(*Relabel)(nil),           // 64: quarry.catalog.Relabel
-	(*Lease)(nil),             // 65: quarry.catalog.Lease
-	(*Binding)(nil),           // 66: quarry.catalog.Binding
-	(*Transaction)(nil),       // 67: quarry.catalog.Transaction
-	(*Hold)(nil),              // 68: quarry.catalog.Hold
-	(*Receipt)(nil),           // 69: quarry.catalog.Receipt
+	(entry.Beginning)(0),      // 61: quarry.entry.Beginning
+	(*Info)(nil),              // 62: quarry.catalog.Info
+	(entry.ExpirySource)(0),   // 63: quarry.entry.ExpirySource
+	(*entry.FormerNames)(nil), // 64: quarry.entry.FormerNames
+	(*Relabel)(nil),           // 65: quarry.catalog.Relabel
+	(*Lease)(nil),             // 66: quarry.catalog.Lease
+	(*Binding)(nil),           // 67: quarry.catalog.Binding
+	(*Transaction)(nil),       // 68: quarry.catalog.Transaction
+	(*Hold)(nil),              // 69: quarry.catalog.Hold
+	(*Receipt)(nil),           // 70: quarry.catalog.Receipt
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	4,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -5750,52 +5760,53 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	9,  // 52: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
 	60, // 53: quarry.catalog.Change.past:type_name -> quarry.entry.Past
 	45, // 54: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
-	7,  // 55: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
-	9,  // 56: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	9,  // 57: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	9,  // 58: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	52, // 59: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	54, // 60: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	9,  // 61: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	2,  // 62: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
-	52, // 63: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	18, // 64: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	9,  // 65: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	2,  // 66: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
-	20, // 67: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	58, // 68: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	19, // 69: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	61, // 70: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	45, // 71: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	56, // 72: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	62, // 73: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	63, // 74: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
-	52, // 75: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	64, // 76: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	53, // 77: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	55, // 78: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	47, // 79: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	65, // 80: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	48, // 81: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	4,  // 82: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	52, // 83: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 84: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	61, // 85: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	52, // 86: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	42, // 87: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	66, // 88: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	67, // 89: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	48, // 90: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	68, // 91: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	19, // 92: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	69, // 93: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	53, // 94: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	44, // 95: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	61, // 55: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
+	7,  // 56: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
+	9,  // 57: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	9,  // 58: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	9,  // 59: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	52, // 60: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	54, // 61: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	9,  // 62: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	2,  // 63: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
+	52, // 64: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	18, // 65: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	9,  // 66: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,  // 67: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	20, // 68: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	58, // 69: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	19, // 70: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	62, // 71: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	45, // 72: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	56, // 73: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	63, // 74: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	64, // 75: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	52, // 76: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	65, // 77: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	53, // 78: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	55, // 79: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	47, // 80: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	66, // 81: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	48, // 82: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,  // 83: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	52, // 84: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 85: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	62, // 86: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	52, // 87: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	42, // 88: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	67, // 89: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	68, // 90: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	48, // 91: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	69, // 92: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	19, // 93: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	70, // 94: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	53, // 95: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	44, // 96: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }

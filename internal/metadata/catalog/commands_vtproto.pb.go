@@ -651,6 +651,7 @@ func (m *Change) CloneVT() *Change {
 	r.Times = m.Times.CloneVT()
 	r.Imports = m.Imports
 	r.FinalGap = m.FinalGap
+	r.Beginning = m.Beginning
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3195,6 +3196,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		return false
 	}
 	if this.RulesCheck != that.RulesCheck {
+		return false
+	}
+	if this.Beginning != that.Beginning {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6058,6 +6062,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Beginning != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Beginning))
+		i--
+		dAtA[i] = 0x42
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RulesCheck != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesCheck))
@@ -10422,6 +10433,9 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.RulesCheck != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesCheck))
+	}
+	if m.Beginning != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Beginning))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15016,6 +15030,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RulesCheck |= RulesCheck(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1070:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Beginning", wireType)
+			}
+			m.Beginning = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Beginning |= entry.Beginning(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -25601,6 +25634,25 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RulesCheck |= RulesCheck(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1070:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Beginning", wireType)
+			}
+			m.Beginning = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Beginning |= entry.Beginning(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
