@@ -27,6 +27,9 @@ type folder struct {
 	// lastSeen is the last state in which it existed, or nil.
 	lastSeen atomic.Pointer[folderState]
 	sight    atomic.Pointer[sight]
+	// listingCost is what the last listing for its time took of the budget, or would have.
+	listingCost atomic.Int64
+	readers     folderReaders
 }
 
 var _ interface {
@@ -147,7 +150,10 @@ func describeFolder(modified time.Time, out *fuse.Attr) {
 
 func (d *folder) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
 	defer d.m.tree.use(d)()
-	describeFolder(d.modified(), &out.Attr)
+	modified := d.modified()
+	if describeFolder(modified, &out.Attr); d.listingCost.Load() > 0 {
+		out.SetTimes(nil, nil, new(d.readers.hold(modified)))
+	}
 	return 0
 }
 

@@ -14,11 +14,7 @@ import (
 // The cluster keeps no time for a folder, and only mounts set a marker's. So a folder's time is found by listing it.
 // In doubt it is too late rather than too early, as cleanups delete the folders that seem old.
 
-const (
-	// sightWait bounds that listing, and rootSightWait that of the mount point, which must answer without the cluster.
-	sightWait, rootSightWait = 20 * time.Second, 2 * time.Second
-	listingsAtOnce           = 8
-)
+const listingsAtOnce = 8
 
 // folderNames is what a listing says of a folder.
 type folderNames struct {
@@ -36,12 +32,15 @@ type sight struct {
 	markerTime, shown time.Time
 }
 
-func (m *Mount) namesOf(ctx context.Context, prefix string) (names folderNames, _ error) {
+// namesOf asks at each name whether it may go on.
+func (m *Mount) namesOf(ctx context.Context, prefix string, goesOn func() bool) (names folderNames, _ error) {
 	sum := sha256.New()
 	for entry, err := range m.client.ListFolder(ctx, m.options.Bucket, prefix) {
 		switch name := strings.TrimPrefix(entry.Key, prefix); {
 		case err != nil:
 			return names, err
+		case !goesOn():
+			return names, errOverBudget
 		case name == "":
 			names.markerTime = entry.Time()
 		case name != "/": // That has only keys that are no paths, such as a rename's claim.
@@ -71,8 +70,8 @@ func (d *folder) modified() time.Time {
 	if !placed {
 		return time.Now()
 	}
-	names, err := d.m.namesOf(ctx, prefix)
-	if err != nil {
+	names, listed := d.namesWithinBudget(ctx, prefix)
+	if !listed {
 		return time.Now()
 	}
 	last, shown := d.sight.Load(), time.Now()
@@ -80,6 +79,7 @@ func (d *folder) modified() time.Time {
 	case sameMarker && last.digest == names.digest:
 		return last.shown
 	case !sameMarker && !names.markerTime.IsZero():
+		var err error
 		if shown, err = d.m.lastChange(ctx, prefix, names); err != nil {
 			return time.Now()
 		}
@@ -122,7 +122,7 @@ func (d *folder) keepTime(moment time.Time) error {
 		return err
 	}
 	prefix, _ := d.prefix()
-	names, err := d.m.namesOf(d.m.ctx, prefix)
+	names, err := d.m.namesOf(d.m.ctx, prefix, func() bool { return true })
 	if err != nil {
 		return err
 	}

@@ -19,11 +19,15 @@ type listing struct {
 var _ interface {
 	fs.FileReaddirenter
 	fs.FileSeekdirer
+	fs.FileReleasedirer
 } = (*listing)(nil)
 
 func (d *folder) OpendirHandle(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	d.readers.open()
 	return &listing{folder: d}, 0, 0
 }
+
+func (l *listing) Releasedir(context.Context, uint32) { l.folder.readers.close() }
 
 func (l *listing) Readdirent(context.Context) (_ *fuse.DirEntry, errno syscall.Errno) {
 	if l.entries == nil {
@@ -69,6 +73,7 @@ func (d *folder) list() ([]fuse.DirEntry, syscall.Errno) {
 		}
 		taken[name] = true
 	}
+	d.noteRead(len(entries) - dots)
 	if d.IsRoot() {
 		return entries, 0
 	}

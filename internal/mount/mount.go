@@ -58,6 +58,7 @@ type Mount struct {
 	pieces  pieceFlags
 	retries secondTries
 	threads threads
+	sights  sightBudget
 	// streams counts those that cursors hold.
 	streams atomic.Int64
 	// renames is shared by those in progress, so that an open file can wait for them.
