@@ -69,10 +69,10 @@ One run each, on three cores of a machine with a load of 150:
 | a scattered read of 4 KiB, ms | 1.0 | 1.6 |
 
 The cache of pages cannot be turned off. For `sendfile`, the kernel's `fuse_splice_read` calls `filemap_splice_read` even on a handle with direct I/O, and that stops at the size that it has, without a request.
-A patch of 2026 makes it call `copy_splice_read`, but the kernel that was tested still used its cache. Two ways round it were weighed, and neither was built:
+A patch of 2026 makes it call `copy_splice_read`, but the kernel that was tested still used its cache. Two ways round it were weighed:
 
 - A kernel inode for each opening would give each its own pages, but locks belong to the inode, and would exclude nobody.
-- Polling each open file, and pushing its size into the kernel, would still be late. It would also uncover the cached bytes of a synced append.
+- Polling each open file, and pushing its size into the kernel, would still be late. It would also uncover the cached bytes of a synced append. It was [built later](bugs/sendfile-goes-by-the-kernels-cache.md), for files that have none.
 
 So `sendfile-goes-by-the-kernels-cache` is open.
 

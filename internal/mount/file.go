@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,6 +25,9 @@ type file struct {
 	id string
 	// seen is what the kernel was last told of it.
 	seen atomic.Pointer[client.Info]
+	// cuts counts this mount's truncations. It changes only under sizing, so that no older size reaches the kernel behind one.
+	cuts   atomic.Int64
+	sizing sync.Mutex
 }
 
 var _ interface {
@@ -94,6 +98,7 @@ func (f *file) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	}
 	thread, size := threadOf(ctx), f.seen.Load().Size
 	try, _ := f.m.retries.take(thread)
+	cuts := f.cuts.Load()
 	var found opening
 	at, err := f.lastName()
 	if err == nil {
@@ -114,31 +119,11 @@ func (f *file) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 		return nil, 0, syscall.ESTALE
 	}
 	opened := f.m.newHandle(found, flags, size)
-	if errno := f.raiseSize(opened, found, size); errno != 0 {
-		f.m.open.release(opened.file)
+	if errno := f.prepareCache(opened, found, size, cuts); errno != 0 {
+		opened.letGo()
 		return nil, 0, errno
 	}
 	return opened, opened.kernelFlags(), 0
-}
-
-// raiseSize tells the kernel of a size above the one that it was told, where sendfile would end.
-// An open's answer has no size, so this stores the last byte in the kernel's cache, which the open then empties.
-func (f *file) raiseSize(opened *handle, found opening, told int64) syscall.Errno {
-	if found.info.Size <= told || opened.flags&syscall.O_ACCMODE == syscall.O_WRONLY {
-		return 0
-	}
-	end := cursor{file: opened.file, version: found.info, kept: found.content}
-	defer end.closeStream()
-	last := reading{into: make([]byte, 1), offset: found.info.Size - 1}
-	n, err := end.read(last)
-	if n > 0 {
-		_ = f.NotifyContent(told, 0) // Both fail only if the kernel has dropped the file.
-		_ = f.WriteCache(last.offset, last.into)
-	}
-	if errno := f.m.errno(err); errno != syscall.ESTALE { // A file may go as soon as it is open.
-		return errno
-	}
-	return 0
 }
 
 // reopen finds a file that is open here by its id.
@@ -151,8 +136,15 @@ func (f *file) reopen() (found opening, err error) {
 	return found, err
 }
 
-// Getattr describes a file that has gone as it was last seen. The kernel asks between a lookup and its use, and would repeat those only once.
 func (f *file) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	told := f.seen.Load()
+	errno := f.stat(out)
+	f.dropRewritten(f.seen.Load(), told)
+	return errno
+}
+
+// stat describes a file that has gone as it was last seen. The kernel asks between a lookup and its use, and would repeat those only once.
+func (f *file) stat(out *fuse.AttrOut) syscall.Errno {
 	err := f.request(func(name client.File) error {
 		told := f.m.open.watchSize(f.id)
 		info, err := f.m.statOf(name, f.id)
@@ -194,7 +186,7 @@ func (f *file) Setattr(ctx context.Context, h fs.FileHandle, in *fuse.SetAttrIn,
 	if err != nil {
 		return f.m.errno(err)
 	}
-	return f.Getattr(ctx, h, out)
+	return f.stat(out)
 }
 
 func (f *file) truncate(size int64) error {
@@ -206,5 +198,8 @@ func (f *file) truncate(size int64) error {
 		open.rewrites.Add(1)
 		open.writes.setSize(size)
 	}
+	f.sizing.Lock()
+	defer f.sizing.Unlock()
+	f.cuts.Add(1)
 	return err
 }

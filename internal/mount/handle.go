@@ -39,6 +39,7 @@ var _ interface {
 func (m *Mount) newHandle(found opening, flags uint32, size int64) *handle {
 	file := m.open.acquire(m, found.at, found.info.FileID, size)
 	file.pages.noteVersion(found.info)
+	file.growth.count(flags, 1)
 	return &handle{file: file, flags: flags, cursor: cursor{file: file, version: found.info, kept: found.content}, earlier: file.writes.failure.Load(), end: size}
 }
 
@@ -99,9 +100,14 @@ func (h *handle) Flush(ctx context.Context) syscall.Errno {
 }
 
 func (h *handle) Release(ctx context.Context) syscall.Errno {
-	defer h.file.m.open.release(h.file)
+	defer h.letGo()
 	h.cursor.mu.Lock()
 	defer h.cursor.mu.Unlock()
 	h.cursor.closeStream()
 	return h.Flush(ctx)
+}
+
+func (h *handle) letGo() {
+	h.file.growth.count(h.flags, -1)
+	h.file.m.open.release(h.file)
 }

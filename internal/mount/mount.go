@@ -115,6 +115,9 @@ func mountPoint(path string) (string, error) {
 // Serve returns when the folder has been unmounted, which it does itself once ctx ends.
 // By then every write that was accepted is durable, or there is an error.
 func (m *Mount) Serve(ctx context.Context) (err error) {
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	go m.watchGrowth(watching)
 	unmounted := make(chan struct{})
 	go func() {
 		m.server.Wait()

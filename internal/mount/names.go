@@ -39,7 +39,9 @@ func (d *folder) Create(ctx context.Context, name string, flags, _ uint32, out *
 	}
 	d.noteChange()
 	opened := d.m.newHandle(opening{at: location{d.m.options.Bucket, key}, info: info}, flags, info.Size)
-	return d.newFile(name, info, out), opened, opened.kernelFlags(), 0
+	node := d.newFile(name, info, out)
+	opened.file.growth.inode.CompareAndSwap(nil, node.Operations().(*file))
+	return node, opened, opened.kernelFlags(), 0
 }
 
 // createOrJoin takes the other host's file if two create a name at once.

@@ -2,6 +2,8 @@ package mount
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -17,6 +19,7 @@ type openFile struct {
 	handles  int // Guarded by openFiles.mu.
 	writes   *writeQueue
 	pages    cachedPages
+	growth   growth
 	// rewrites counts the overwrites and truncations made through this mount.
 	rewrites atomic.Int64
 }
@@ -60,6 +63,12 @@ func (o *openFiles) find(id string) *openFile {
 	return o.files[id]
 }
 
+func (o *openFiles) all() []*openFile {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Collect(maps.Values(o.files))
+}
+
 // settle waits for the writes that a file has taken so far, and reports whether it is open.
 func (o *openFiles) settle(id string) bool {
 	f := o.find(id)
@@ -72,15 +81,9 @@ func (o *openFiles) settle(id string) bool {
 // finish ends all writing, and returns the failures that no close has reported.
 func (o *openFiles) finish() (err error) {
 	o.finishing.Store(true)
-	o.mu.Lock()
-	var queues []*writeQueue
-	for _, f := range o.files {
-		queues = append(queues, f.writes)
-	}
-	o.mu.Unlock()
-	for _, queue := range queues {
-		queue.settle()
-		if failure := queue.failure.Load(); failure != nil {
+	for _, f := range o.all() {
+		f.writes.settle()
+		if failure := f.writes.failure.Load(); failure != nil {
 			err = errors.Join(err, *failure)
 		}
 	}

@@ -23,8 +23,9 @@ const (
 type cachedPages struct {
 	// end lies behind all pages that have been read into it.
 	end atomic.Int64
-	// rewriteVersion is the newest that an opening has found. All handles share the pages, so none may put older bytes there.
+	// rewriteVersion is the newest that an opening or a stat has found. All handles share the pages, so none may put older bytes there.
 	rewriteVersion atomic.Int64
+	filled         filledRanges
 }
 
 func raise(value *atomic.Int64, to int64) {
@@ -44,6 +45,23 @@ func (p *cachedPages) mayHold(info client.Info) bool {
 func (p *cachedPages) dropAll(node *fs.Inode) {
 	p.end.Store(0)
 	_ = node.NotifyContent(0, 0) // It fails only if the kernel has dropped the file.
+}
+
+// dropRewritten is for a stat that has found a version. The kernel drops the pages itself if the size is new to it, but a time may be the same.
+// Dropping them in either case would make it discard that size.
+func (f *file) dropRewritten(found, told *client.Info) {
+	open := f.m.open.find(f.id)
+	if open == nil || found.RewriteVersion <= open.pages.rewriteVersion.Load() {
+		return
+	}
+	open.pages.noteVersion(*found)
+	size := told.Size
+	if open.writes.hasTaken() {
+		size = max(size, open.writes.ownSize.Load())
+	}
+	if found.Size == size && open.pages.end.Load() > 0 {
+		_ = f.NotifyContent(0, 0) // It fails only if the kernel has dropped the file.
+	}
 }
 
 // dropAppended drops a piece of an append that has passed through the cache. It lies where the kernel takes the file to end, which may be

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"os"
 	"sync"
 
 	"fernhill.example/quarry/client"
@@ -38,6 +39,7 @@ type cursor struct {
 	kept []byte
 	// seeks counts the last reads in a row that did not follow the one before.
 	seeks int
+	trail pagedTrail
 	// written and rewrites tell how this mount has changed the file since the last read.
 	written, rewrites int64
 }
@@ -59,6 +61,11 @@ func (c *cursor) read(r reading) (int, error) {
 	if c.next = r.offset + int64(n); err != nil || c.next >= c.end {
 		c.closeStream()
 	}
+	if r.paged {
+		c.trail.note(&c.file.pages.filled, r, n, err)
+	} else {
+		c.trail = pagedTrail{reached: c.next - c.next%int64(os.Getpagesize())}
+	}
 	if err == nil {
 		c.bound = n > 0 && (!r.paged || c.next < c.version.Size) // The page cache makes no read at the end.
 	}
@@ -75,12 +82,17 @@ func (c *cursor) prepare(r reading) (outdated bool) {
 	if c.seeks++; r.offset == c.next {
 		c.seeks = 0
 	} else {
-		c.bound = c.bound && r.paged && r.offset > 0
+		// The cache must be rid of the version too, or one call could get pages of both.
+		pages := &c.file.pages
+		c.bound = c.bound && r.paged && r.offset > 0 && (pages.mayHold(c.version) || !c.trail.showsSeek(&pages.filled, r.offset))
 		c.closeStream()
 	}
 	if rewrites != c.rewrites {
 		c.bound = false
 		c.closeStream()
+	}
+	if r.paged && (!c.bound || c.trail.showsSeek(&c.file.pages.filled, r.offset)) {
+		c.trail = pagedTrail{reached: r.offset}
 	}
 	outdated = written != c.written || r.offset+int64(len(r.into)) > c.end
 	c.written, c.rewrites = written, rewrites

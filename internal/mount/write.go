@@ -166,6 +166,12 @@ func (q *writeQueue) release(length int64) {
 	q.file.m.unsent.Release(length - repaid)
 }
 
+func (q *writeQueue) hasTaken() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.taken > 0
+}
+
 func (q *writeQueue) full() bool { return q.taken-q.sent >= queuedBytes || len(q.runs) >= queuedRuns }
 
 // settle waits until the writes taken so far are durable or have failed, and returns how many bytes those are.

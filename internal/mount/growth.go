@@ -1,0 +1,103 @@
+package mount
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// sendfile ends at the size that the kernel has, and asks nothing. The kernel also discards a size whose request has crossed a write.
+// So the mount raises that size itself: as a file is opened, and then whenever it finds that another host has appended.
+
+const (
+	// growthPause lies between two rounds through the open files, and growthStep between two files.
+	growthPause, growthStep = time.Second, 10 * time.Millisecond
+	// growthWait keeps a stopped shard from holding up the other files for long.
+	growthWait = 2 * time.Second
+)
+
+// growth is an open file's part in that.
+type growth struct {
+	inode atomic.Pointer[file]
+	// reliant counts the handles under which the size must not move: those that may write at it, or whose appends lie in the cache behind it.
+	readers, reliant atomic.Int64
+	// pushed is the ETag of the last version that watchGrowth has told.
+	pushed string
+}
+
+// count takes the flags of a handle that comes or goes.
+func (g *growth) count(flags uint32, change int64) {
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		g.readers.Add(change)
+	}
+	if flags&syscall.O_ACCMODE != syscall.O_RDONLY && flags&(syscall.O_APPEND|syscall.O_DSYNC) != syscall.O_APPEND {
+		g.reliant.Add(change)
+	}
+}
+
+// exceedsKernels reports whether a size may be above the kernel's, which was last told another.
+func (f *openFile) exceedsKernels(size, told int64) bool {
+	if f.writes.hasTaken() && f.growth.reliant.Load() == 0 {
+		told = f.writes.ownSize.Load()
+	}
+	return size > told
+}
+
+// prepareCache is the last step of an open, whose answer has no size.
+func (f *file) prepareCache(opened *handle, found opening, told, cuts int64) syscall.Errno {
+	opened.file.growth.inode.Store(f)
+	if opened.flags&syscall.O_ACCMODE == syscall.O_WRONLY || !opened.file.exceedsKernels(found.info.Size, told) {
+		return 0
+	}
+	if errno := f.m.errno(f.raiseSize(opened.file, found, cuts)); errno != syscall.ESTALE { // A file may go as soon as it is open.
+		return errno
+	}
+	return 0
+}
+
+// raiseSize stores a version's last byte in the kernel's cache, unless the file has had more cuts than when that was asked for.
+func (f *file) raiseSize(open *openFile, found opening, cuts int64) error {
+	end := cursor{file: open, version: found.info, kept: found.content}
+	defer end.closeStream()
+	last := reading{into: make([]byte, 1), offset: found.info.Size - 1}
+	n, err := end.read(last)
+	f.sizing.Lock()
+	defer f.sizing.Unlock()
+	if n > 0 && f.cuts.Load() == cuts {
+		_ = f.NotifyContent(0, 0) // The last page ends in zeros. Both fail only if the kernel has dropped the file.
+		_ = f.WriteCache(last.offset, last.into)
+	}
+	return err
+}
+
+func (m *Mount) watchGrowth(ctx context.Context) {
+	for ctx.Err() == nil {
+		time.Sleep(growthPause)
+		for _, open := range m.open.all() {
+			if f := open.growth.inode.Load(); f != nil && open.growth.readers.Load() > 0 && open.growth.reliant.Load() == 0 {
+				f.followGrowth(ctx, open)
+				time.Sleep(growthStep)
+			}
+		}
+	}
+}
+
+// followGrowth passes over a file that has been rewritten, as dropping its pages would give a slow reader parts of two versions.
+// A failure is left to the next round, and the search for a renamed file to its reader.
+func (f *file) followGrowth(ctx context.Context, open *openFile) {
+	at, told, cuts := open.location.Load(), f.seen.Load(), f.cuts.Load()
+	if at == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, growthWait)
+	defer cancel()
+	info, err := f.m.client.File(at.bucket, at.key).Stat(ctx)
+	if err != nil || !info.Extends(*told) || info.ETag == open.growth.pushed || !open.exceedsKernels(info.Size, told.Size) {
+		return
+	}
+	if f.raiseSize(open, opening{info: info}, cuts) == nil {
+		open.growth.pushed = info.ETag
+		f.seen.CompareAndSwap(told, &info)
+	}
+}
