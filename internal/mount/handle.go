@@ -75,20 +75,20 @@ func (f *file) Fsync(_ context.Context, opened fs.FileHandle, _ uint32) syscall.
 	if h.file.writes.noteNoCall(); h.syncedByKernel() {
 		h.file.pages.dropAll(&f.Inode) // The wait for a page may have been given up.
 	}
-	return f.m.errno(h.settle())
-}
-
-func (h *handle) settle() error {
-	h.file.writes.settle()
-	return h.failure()
-}
-
-// failure goes on once a write has failed. One that was reported only once could go to the close of a forked child.
-func (h *handle) failure() error {
-	if failure := h.file.writes.failure.Load(); failure != h.earlier {
-		return *failure
+	err := h.settle()
+	if failure := h.file.writes.failure.Load(); err == nil && !h.written.Load() && failure != h.earlier {
+		err = *failure // It can only be meant for the writes of other descriptors.
 	}
-	return nil
+	return f.m.errno(err)
+}
+
+func (h *handle) settle() error { return h.file.writes.failureOf(&h.writer) }
+
+// failure goes on once one of its own writes has failed. One that was reported only once could go to the close of a forked child.
+func (h *handle) failure() error {
+	h.file.writes.mu.Lock()
+	defer h.file.writes.mu.Unlock()
+	return h.writer.failure
 }
 
 func (h *handle) Flush(ctx context.Context) syscall.Errno {
