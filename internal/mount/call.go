@@ -39,8 +39,13 @@ func threadOf(ctx context.Context) uint32 {
 }
 
 // presentCall returns the call that a thread is in, or else its next.
-func (t *threads) presentCall(thread uint32) call {
-	_, rest, _ := strings.Cut(t.read(thread, "io"), "syscw: ")
+func (t *threads) presentCall(thread uint32) call { return t.countedCall(thread, "syscw: ") }
+
+// presentRead is presentCall for a read or readv.
+func (t *threads) presentRead(thread uint32) call { return t.countedCall(thread, "syscr: ") }
+
+func (t *threads) countedCall(thread uint32, counter string) call {
+	_, rest, _ := strings.Cut(t.read(thread, "io"), counter)
 	digits, _, _ := strings.Cut(rest, "\n")
 	count, err := strconv.ParseUint(digits, 10, 64)
 	if err != nil {

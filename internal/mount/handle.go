@@ -12,9 +12,9 @@ import (
 
 // handle is one opening of a file.
 type handle struct {
-	file   *openFile
-	flags  uint32
-	cursor cursor
+	file    *openFile
+	flags   uint32
+	cursors cursors
 	// earlier is the file's failure when it was opened.
 	earlier *error
 	writer  writer
@@ -40,7 +40,8 @@ func (m *Mount) newHandle(found opening, flags uint32, size int64) *handle {
 	file := m.open.acquire(m, found.at, found.info.FileID, size)
 	file.pages.noteVersion(found.info)
 	file.growth.count(flags, 1)
-	return &handle{file: file, flags: flags, cursor: cursor{file: file, version: found.info, kept: found.content}, earlier: file.writes.failure.Load(), end: size}
+	first := cursor{file: file, version: found.info, kept: found.content}
+	return &handle{file: file, flags: flags, cursors: cursors{current: first}, earlier: file.writes.failure.Load(), end: size}
 }
 
 // syncedByKernel reports whether the handle only appends, and durably. Its writes pass through the page cache, because only then does the
@@ -59,10 +60,13 @@ func (h *handle) kernelFlags() uint32 {
 
 func (h *handle) Read(ctx context.Context, into []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	paged := !h.file.m.pieces.has(ctx, fuse.READ_LOCKOWNER) // Only direct I/O names an owner.
+	var of call
 	if paged {
 		h.file.pages.noteRead(offset + int64(len(into)))
+	} else {
+		of = h.file.m.threads.presentRead(threadOf(ctx))
 	}
-	n, err := h.cursor.read(reading{into: into, offset: offset, thread: threadOf(ctx), paged: paged})
+	n, err := h.cursors.read(reading{into: into, offset: offset, thread: threadOf(ctx), paged: paged}, of)
 	if err != nil {
 		return nil, h.file.m.errno(err) // Beside a result the library drops the errno, and the file would seem to end here.
 	}
@@ -101,9 +105,7 @@ func (h *handle) Flush(ctx context.Context) syscall.Errno {
 
 func (h *handle) Release(ctx context.Context) syscall.Errno {
 	defer h.letGo()
-	h.cursor.mu.Lock()
-	defer h.cursor.mu.Unlock()
-	h.cursor.closeStream()
+	h.cursors.close()
 	return h.Flush(ctx)
 }
 

@@ -5,7 +5,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"sync"
 
 	"fernhill.example/quarry/client"
 )
@@ -27,7 +26,6 @@ type reading struct {
 type cursor struct {
 	file *openFile
 
-	mu sync.Mutex
 	// stream holds the version in the cluster, even once that has been replaced.
 	stream *client.Reader
 	// next is where the last read ended, and end where its stream does.
@@ -45,8 +43,6 @@ type cursor struct {
 }
 
 func (c *cursor) read(r reading) (int, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	outdated := c.prepare(r)
 	n, err := c.readVersion(r, outdated)
 	switch lost := errors.Is(err, client.ErrChanged); {

@@ -31,3 +31,14 @@ func TestAReaderBeyondTheMountsLimitHoldsNoStream(t *testing.T) {
 		t.Errorf("it still counts %d streams", left)
 	}
 }
+
+func TestAHiddenPieceThatMayContinueAnotherVersionFails(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		s, came := cursors{shared: shared}, time.Now()
+		s.mayMix(0, pieceBytes, came)
+		s.current.version.RewriteVersion++
+		if s.mayMix(0, pieceBytes, came) || s.mayMix(pieceBytes, 1, came) != shared || s.mayMix(pieceBytes, 1, came.Add(time.Hour)) {
+			t.Error("wrong for a handle that is shared:", shared)
+		}
+	}
+}

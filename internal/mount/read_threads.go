@@ -1,0 +1,88 @@
+package mount
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/client"
+)
+
+// hiddenPause is how long the next piece of a hidden call is reckoned with.
+const hiddenPause = 2 * time.Second
+
+// cursors are those of a handle. The pieces of its threads' calls can alternate, so a call that another interrupts keeps its cursor until it returns.
+type cursors struct {
+	mu      sync.Mutex
+	current cursor
+	// call is the last that has used the current one.
+	call        call
+	interrupted map[call]*cursor
+	// shared says that two pieces have come at once. Only then can hidden calls have been interrupted.
+	shared bool
+	hidden []pieceEnd
+}
+
+// pieceEnd is where a long piece of a hidden call has ended.
+type pieceEnd struct {
+	offset, rewriteVersion int64
+	at                     time.Time
+}
+
+// read takes a piece of a call, which is zero if it is not known.
+func (s *cursors) read(r reading, of call) (int, error) {
+	came, alone := time.Now(), s.mu.TryLock()
+	if !alone {
+		s.mu.Lock()
+	}
+	defer s.mu.Unlock()
+	s.shared = s.shared || !alone
+	if own := s.interrupted[of]; own != nil {
+		return own.read(r)
+	}
+	s.turnTo(of, r.thread)
+	n, err := s.current.read(r)
+	if err == nil && of == (call{}) && !r.paged && s.mayMix(r.offset, n, came) {
+		return 0, client.ErrChanged
+	}
+	return n, err
+}
+
+func (s *cursors) turnTo(next call, thread uint32) {
+	threads := &s.current.file.m.threads
+	maps.DeleteFunc(s.interrupted, func(owner call, c *cursor) bool {
+		returned := threads.presentRead(owner.thread) != owner
+		if returned {
+			c.closeStream()
+		}
+		return returned
+	})
+	if last := s.call; last.thread != 0 && last.thread != thread && threads.presentRead(last.thread) == last {
+		if s.interrupted == nil {
+			s.interrupted = map[call]*cursor{}
+		}
+		s.interrupted[last] = new(s.current)
+		s.current.stream = nil
+	}
+	s.call = next
+}
+
+// mayMix takes note of a piece that has been read, and reports whether it may belong to a call that began with another version.
+func (s *cursors) mayMix(offset int64, length int, came time.Time) bool {
+	version := s.current.version.RewriteVersion
+	s.hidden = slices.DeleteFunc(s.hidden, func(end pieceEnd) bool { return came.Sub(end.at) > hiddenPause })
+	if length >= longPieceBytes {
+		s.hidden = append(s.hidden, pieceEnd{offset + int64(length), version, time.Now()})
+	}
+	return s.shared && slices.ContainsFunc(s.hidden, func(end pieceEnd) bool { return end.offset == offset && end.rewriteVersion != version })
+}
+
+func (s *cursors) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.current.closeStream()
+	for _, c := range s.interrupted {
+		c.closeStream()
+	}
+}
