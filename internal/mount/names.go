@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -153,10 +154,10 @@ func (d *folder) Rmdir(ctx context.Context, name string) syscall.Errno {
 }
 
 // checkEmpty counts a marker that has content as a file, so that no byte goes with a folder.
-func (m *Mount) checkEmpty(prefix string) syscall.Errno {
-	first, err := m.firstKeys(m.ctx, prefix, 2)
+func (m *Mount) checkEmpty(prefix string, ownKeys ...string) syscall.Errno {
+	first, err := m.firstKeys(m.ctx, prefix, 2+len(ownKeys))
 	for _, entry := range first {
-		if entry.Key != prefix || entry.Size > 0 {
+		if entry.Key != prefix && !slices.Contains(ownKeys, entry.Key) || entry.Size > 0 {
 			return syscall.ENOTEMPTY
 		}
 	}
@@ -179,16 +180,17 @@ func (d *folder) Rename(ctx context.Context, name string, parent fs.InodeEmbedde
 	}
 	d.settleChild(name)
 	target.settleChild(newName)
-	switch moved, _ := d.knownFolder(name); {
-	case moved != nil:
+	var conditions []client.WriteOption
+	if flags == renameNoReplace {
+		conditions = append(conditions, client.IfAbsent())
+	}
+	if moved, _ := d.knownFolder(name); moved != nil {
 		defer d.m.tree.holdStill(moved)()
-		if errno = d.m.renameFolder(from+"/", to+"/"); errno == 0 {
+		if errno = d.m.renameFolder(from+"/", to+"/", conditions...); errno == 0 {
 			defer moved.moveTo(target, newName) // As late as can be, since the kernel goes by the old name until it has the answer.
 		}
-	case flags == renameNoReplace:
-		errno = d.m.errno(d.m.rename(from, to, client.IfAbsent()))
-	default:
-		errno = d.m.errno(d.m.rename(from, to))
+	} else {
+		errno = d.m.errno(d.m.rename(from, to, conditions...))
 	}
 	if errno != 0 {
 		return errno

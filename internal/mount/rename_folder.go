@@ -27,50 +27,73 @@ const (
 func isClaim(key string) bool { return strings.HasSuffix(key, "/"+claimName) }
 
 // renameFolder moves each file by itself, and over none. Refusing would make mv copy and delete, and so lose the appends that come meanwhile.
-func (m *Mount) renameFolder(from, to string) syscall.Errno {
-	if len(from+claimName) > maxKeyBytes || len(to) > maxKeyBytes {
+// The conditions are for the target's marker.
+func (m *Mount) renameFolder(from, to string, conditions ...client.WriteOption) syscall.Errno {
+	if len(from+claimName) > maxKeyBytes || len(to+claimName) > maxKeyBytes {
 		return syscall.ENAMETOOLONG
 	}
-	claimed, release, err := m.claim(from + claimName)
+	claimed, release, err := m.awaitClaim(from + claimName)
 	if err != nil {
 		return m.errno(err)
 	}
 	defer release()
-	if errno := m.checkEmpty(to); errno != 0 {
+	claimed, releaseTarget, err := m.claim(claimed, to+claimName) // Waiting could be for a rename the other way.
+	if isTaken(err) {
+		return syscall.ENOTEMPTY
+	} else if err != nil {
+		return m.errno(err)
+	}
+	defer releaseTarget()
+	if errno := m.checkEmpty(to, to+claimName); errno != 0 {
 		return errno
 	}
+	return m.errno(m.moveFolder(claimed, from, to, conditions))
+}
+
+// moveFolder leaves behind a file that another host makes under a name that has moved, as if that had come after the rename.
+func (m *Mount) moveFolder(claimed context.Context, from, to string, conditions []client.WriteOption) error {
+	moved := map[string]bool{}
 	for pass := range renamePasses {
-		var names []string
-		for entry, err := range m.client.List(m.ctx, m.options.Bucket, from) {
-			switch {
-			case err != nil:
-				return m.errno(err)
-			case isClaim(entry.Key):
-			case len(entry.Key)-len(from)+len(to) > maxKeyBytes:
-				return syscall.ENAMETOOLONG
-			default:
-				names = append(names, strings.TrimPrefix(entry.Key, from))
-			}
-		}
-		if len(names) == 0 && pass == 0 {
+		names, err := m.namesToMove(from, to, moved)
+		switch {
+		case err != nil, len(names) == 0 && pass > 0:
+			return err
+		case len(names) == 0:
 			return syscall.ENOENT
-		} else if len(names) == 0 {
-			return 0
-		}
-		if pass == 0 {
-			if names, err = m.moveMarker(from, to, names); err != nil {
-				return m.errno(err)
+		case pass == 0:
+			if names, err = m.moveMarker(from, to, names, conditions); err != nil {
+				return err
 			}
 		}
-		if err := m.moveAll(claimed, from, to, names); err != nil {
-			return m.errno(err)
+		if err := m.moveAll(claimed, from, to, names); isTaken(err) {
+			return syscall.EBUSY // After EEXIST, mv takes it that nothing has moved, and puts the rest inside the target.
+		} else if err != nil {
+			return err
+		}
+		for _, name := range names {
+			moved[name] = !strings.HasSuffix(from+name, "/")
 		}
 	}
 	return syscall.EBUSY
 }
 
+func (m *Mount) namesToMove(from, to string, moved map[string]bool) (names []string, _ error) {
+	for entry, err := range m.client.List(m.ctx, m.options.Bucket, from) {
+		switch name := strings.TrimPrefix(entry.Key, from); {
+		case err != nil:
+			return nil, err
+		case isClaim(entry.Key), moved[name]:
+		case len(to+name) > maxKeyBytes:
+			return nil, syscall.ENAMETOOLONG
+		default:
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
 // moveMarker returns the other names. The marker replaces the empty target's. If it has gone, so has the folder.
-func (m *Mount) moveMarker(from, to string, names []string) ([]string, error) {
+func (m *Mount) moveMarker(from, to string, names []string, conditions []client.WriteOption) ([]string, error) {
 	if names[0] == "" {
 		names = names[1:]
 	} else if err := m.createMarker(from); err != nil && !isTaken(err) {
@@ -79,7 +102,7 @@ func (m *Mount) moveMarker(from, to string, names []string) ([]string, error) {
 	if err := m.noteDeparture(from); err != nil {
 		return nil, err
 	}
-	return names, m.rename(from, to)
+	return names, m.rename(from, to, conditions...)
 }
 
 func (m *Mount) moveAll(claimed context.Context, from, to string, names []string) error {
@@ -112,19 +135,24 @@ func (m *Mount) mergeMarkers(from, to string) error {
 	return m.file(from).Delete(m.ctx, client.IfSize(0))
 }
 
-// claim waits until no other host is renaming a folder, or each would get some of its files. claimed ends if the claim is lost.
-func (m *Mount) claim(key string) (claimed context.Context, release func(), err error) {
+// awaitClaim waits until no other host is renaming a folder, or each would get some of its files.
+func (m *Mount) awaitClaim(key string) (claimed context.Context, release func(), err error) {
 	const pollInterval = 100 * time.Millisecond
+	for ; ; time.Sleep(pollInterval) {
+		if claimed, release, err := m.claim(m.ctx, key); !isTaken(err) {
+			return claimed, release, err
+		}
+	}
+}
+
+// claim returns a context that ends if the claim is lost.
+func (m *Mount) claim(ctx context.Context, key string) (claimed context.Context, release func(), err error) {
 	life := client.WithExpiry(client.AfterCreation(claimTime))
 	held, err := m.create(key, life)
-	for isTaken(err) {
-		time.Sleep(pollInterval)
-		held, err = m.create(key, life)
-	}
 	if err != nil {
 		return nil, nil, err
 	}
-	claimed, end := context.WithCancelCause(m.ctx)
+	claimed, end := context.WithCancelCause(ctx)
 	var renewals sync.WaitGroup
 	renewals.Go(func() {
 		for {
