@@ -19,6 +19,10 @@ func (d *folder) checkPresent() syscall.Errno {
 	if errno != 0 || d.IsRoot() {
 		return errno
 	}
+	if err := d.checkSame(); err != nil || d.markerID.Load() != nil {
+		d.marked.Store(err == nil)
+		return d.m.errno(err)
+	}
 	state, err := d.m.stateOf(prefix, d)
 	if err != nil {
 		return d.m.errno(err)

@@ -24,6 +24,8 @@ type folder struct {
 	place // Guarded by Mount.tree.
 	// marked says that the marker was there when last looked for.
 	marked atomic.Bool
+	// markerID is that of the first marker that it was seen with, or nil.
+	markerID atomic.Pointer[string]
 	// lastSeen is the last state in which it existed, or nil.
 	lastSeen atomic.Pointer[folderState]
 	sight    atomic.Pointer[sight]
@@ -69,7 +71,13 @@ func (d *folder) keyFor(name string) (string, syscall.Errno) {
 
 func (d *folder) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	defer d.m.tree.use(d)()
-	return d.lookup(ctx, name, out)
+	same := make(chan error, 1)
+	go func() { same <- d.checkSame() }()
+	found, errno := d.lookup(ctx, name, out)
+	if errno == 0 {
+		errno = d.m.errno(<-same)
+	}
+	return found, errno
 }
 
 func (d *folder) lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
@@ -102,7 +110,16 @@ func (d *folder) lookup(ctx context.Context, name string, out *fuse.EntryOut) (*
 	if !errors.Is(err, client.ErrNotFound) || len(key) == maxKeyBytes {
 		return nil, d.m.errno(err)
 	}
-	state, err := d.m.stateOf(key+"/", known)
+	return d.lookupFolder(name, key+"/", known, out)
+}
+
+// lookupFolder takes the one that the name last had, or nil.
+func (d *folder) lookupFolder(name, prefix string, known *folder, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	var markerID *string
+	if known != nil {
+		markerID = known.markerID.Load()
+	}
+	state, err := d.m.stateOf(prefix, known)
 	if err != nil {
 		return nil, d.m.errno(err)
 	}
@@ -115,6 +132,9 @@ func (d *folder) lookup(ctx context.Context, name string, out *fuse.EntryOut) (*
 	}
 	if !state.exists {
 		return nil, syscall.ENOENT
+	}
+	if state.succeeds(markerID) {
+		d.forget(name, known)
 	}
 	inner := d.innerFolder(name)
 	inner.remember(state)

@@ -77,6 +77,11 @@ func (d *folder) list() ([]fuse.DirEntry, syscall.Errno) {
 	if d.IsRoot() {
 		return entries, 0
 	}
+	if err := d.checkSame(); err != nil {
+		return nil, m.errno(err)
+	} else if d.markerID.Load() != nil {
+		return entries, 0
+	}
 	state, err := m.stateOf(prefix, nil)
 	switch {
 	case err != nil:

@@ -17,14 +17,16 @@ const rememberedFiles = 64
 // folderState is what the cluster says of a prefix.
 type folderState struct {
 	exists, marked bool
+	// markerID is empty if it is not known.
+	markerID string
 	// files has the first files below a folder without a marker.
 	files []client.Entry
 }
 
 // stateOf takes the folder that last had the prefix, or nil.
 func (m *Mount) stateOf(prefix string, known *folder) (folderState, error) {
-	if _, err := m.file(prefix).Stat(m.ctx); !errors.Is(err, client.ErrNotFound) {
-		return folderState{exists: err == nil, marked: err == nil}, err
+	if marker, err := m.file(prefix).Stat(m.ctx); !errors.Is(err, client.ErrNotFound) {
+		return folderState{exists: err == nil, marked: err == nil, markerID: marker.FileID}, err
 	}
 	if known != nil {
 		if last := known.lastSeen.Load(); last != nil && m.stillHasOneOf(last.files) {
@@ -60,6 +62,9 @@ func (d *folder) remember(state folderState) {
 	if d.marked.Store(state.marked); state.exists {
 		d.lastSeen.Store(&state)
 	}
+	if state.markerID != "" {
+		d.markerID.CompareAndSwap(nil, &state.markerID)
+	}
 }
 
 // mark makes sure that the folder outlasts its files.
@@ -73,17 +78,18 @@ func (d *folder) mark() error {
 	if errno := d.checkPresent(); errno != 0 {
 		return errno
 	}
-	if err := d.m.createMarker(marker); err != nil && !isTaken(err) {
+	state, err := d.m.createMarker(marker)
+	if err != nil && !isTaken(err) {
 		return err
 	}
-	d.remember(folderState{exists: true, marked: true})
+	d.remember(state)
 	return nil
 }
 
 // createMarker makes one that no rule expires, or programs could write no more logs once the last had gone.
-func (m *Mount) createMarker(prefix string) error {
-	_, err := m.create(prefix, client.WithExpiry(client.Never()), client.WithMtime(time.Now()))
-	return err
+func (m *Mount) createMarker(prefix string) (folderState, error) {
+	marker, err := m.create(prefix, client.WithExpiry(client.Never()), client.WithMtime(time.Now()))
+	return folderState{exists: true, marked: true, markerID: marker.FileID}, err
 }
 
 func (d *folder) setTime(moment time.Time) error {
@@ -95,8 +101,12 @@ func (d *folder) setTime(moment time.Time) error {
 	if marker == "" {
 		return nil
 	}
-	_, err := d.m.file(marker).SetMtime(d.m.ctx, moment)
-	if !isRefusal(err, client.ErrNotFound) {
+	var conditions []client.WriteOption
+	if id := d.markerID.Load(); id != nil {
+		conditions = append(conditions, client.IfFileID(*id))
+	}
+	_, err := d.m.file(marker).SetMtime(d.m.ctx, moment, conditions...)
+	if !isElsewhere(err) {
 		return err
 	} else if d.IsRoot() { // It is given no marker, but one that it has is shown by the mounts above it.
 		return nil

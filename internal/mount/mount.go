@@ -63,6 +63,8 @@ type Mount struct {
 	streams atomic.Int64
 	// renames is shared by those in progress, so that an open file can wait for them.
 	renames sync.RWMutex
+	// halfMoved has the targets of the folders whose last rename has failed on its way, by their prefixes.
+	halfMoved sync.Map
 }
 
 // Start mounts at a folder. Requests to the cluster fail once ctx has ended.

@@ -77,14 +77,15 @@ func (d *folder) Mkdir(ctx context.Context, name string, _ uint32, out *fuse.Ent
 	if errno != 0 {
 		return nil, errno
 	}
-	if err := d.m.createMarker(marker); err != nil {
+	state, err := d.m.createMarker(marker)
+	if err != nil {
 		return nil, d.m.errno(err)
 	}
 	d.noteChange()
 	known, _ := d.knownFolder(name)
 	d.forget(name, known) // The kernel refuses an inode that it knows, as it may if another host has removed the folder.
 	inner := d.innerFolder(name)
-	inner.remember(folderState{exists: true, marked: true})
+	inner.remember(state)
 	inner.describe(&out.Attr)
 	return &inner.Inode, 0
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"path"
 	"strings"
 	"sync"
 	"syscall"
@@ -32,6 +33,10 @@ func (m *Mount) renameFolder(from, to string, conditions ...client.WriteOption) 
 	if len(from+claimName) > maxKeyBytes || len(to+claimName) > maxKeyBytes {
 		return syscall.ENAMETOOLONG
 	}
+	// After any failure, mv looks whether the target is a folder, and if so moves what is left into it.
+	if target, failed := m.halfMoved.LoadAndDelete(from); failed && to == target.(string)+path.Base(from)+"/" {
+		return syscall.EBUSY
+	}
 	claimed, release, err := m.awaitClaim(from + claimName)
 	if err != nil {
 		return m.errno(err)
@@ -47,7 +52,10 @@ func (m *Mount) renameFolder(from, to string, conditions ...client.WriteOption) 
 	if errno := m.checkEmpty(to, to+claimName); errno != 0 {
 		return errno
 	}
-	return m.errno(m.moveFolder(claimed, from, to, conditions))
+	if err = m.moveFolder(claimed, from, to, conditions); err != nil && !isTaken(err) {
+		m.halfMoved.Store(from, to)
+	}
+	return m.errno(err)
 }
 
 // moveFolder leaves behind a file that another host makes under a name that has moved, as if that had come after the rename.
@@ -66,7 +74,7 @@ func (m *Mount) moveFolder(claimed context.Context, from, to string, conditions 
 			}
 		}
 		if err := m.moveAll(claimed, from, to, names); isTaken(err) {
-			return syscall.EBUSY // After EEXIST, mv takes it that nothing has moved, and puts the rest inside the target.
+			return syscall.EBUSY // EEXIST would say that nothing has moved.
 		} else if err != nil {
 			return err
 		}
@@ -96,7 +104,7 @@ func (m *Mount) namesToMove(from, to string, moved map[string]bool) (names []str
 func (m *Mount) moveMarker(from, to string, names []string, conditions []client.WriteOption) ([]string, error) {
 	if names[0] == "" {
 		names = names[1:]
-	} else if err := m.createMarker(from); err != nil && !isTaken(err) {
+	} else if _, err := m.createMarker(from); err != nil && !isTaken(err) {
 		return nil, err
 	}
 	if err := m.noteDeparture(from); err != nil {

@@ -1,0 +1,44 @@
+//go:build tools
+
+package mount_test
+
+import (
+	"fmt"
+	"testing"
+
+	"fernhill.example/quarry/test/knownbug"
+)
+
+// wantNoWayIntoSuccessor has a shell stay in a folder below "current" while another host rotates that.
+func wantNoWayIntoSuccessor(t *testing.T, b host, folder string) {
+	t.Helper()
+	a := mount(t, shared.Get(t))
+	a.want(fmt.Sprintf(`cd %[1]s; (cd %[2]s; mv current previous; mkdir -p %[1]s; echo new >%[1]s/log)
+		for round in 1 2; do
+			for call in ls 'cat log' 'truncate -s0 log' 'mv log x' 'rm log' 'touch x' 'mkdir y'; do
+				if $call 2>/dev/null; then echo "$call succeeds"; fi
+			done
+			cat %[3]s/log
+		done`, folder, b.dir, a.path(folder)), "new\nnew\n")
+}
+
+func TestAProgramDoesNotGetIntoItsFoldersSuccessor(t *testing.T) {
+	t.Parallel()
+	b := mount(t, shared.Get(t))
+	b.shell("mkdir current")
+	wantNoWayIntoSuccessor(t, b, "current")
+}
+
+func TestAProgramDoesNotGetIntoTheSuccessorOfAFolderAboveIt(t *testing.T) {
+	t.Parallel()
+	b := mount(t, shared.Get(t))
+	b.shell("mkdir current")
+	shared.Get(t).File(t, t.Name()+"/current/inner/f").Put(nil)
+	wantNoWayIntoSuccessor(t, b, "current/inner")
+}
+
+func TestAProgramDoesNotGetIntoTheSuccessorOfAFolderWithoutAMarker(t *testing.T) {
+	knownbug.Open(t, "mount-puts-a-program-into-its-folders-successor")
+	shared.Get(t).File(t, t.Name()+"/current/f").Put(nil)
+	wantNoWayIntoSuccessor(t, mount(t, shared.Get(t)), "current")
+}
