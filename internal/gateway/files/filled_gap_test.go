@@ -66,3 +66,24 @@ func TestAWriteIntoARestoredGapAtTheEndGetsItsOwnTime(t *testing.T) {
 		f.writeIntoTheGap(5)
 	})
 }
+
+func TestAPeriodDoesNotBeginWithARestoredGapThatWasRepacked(t *testing.T) {
+	for _, length := range []int{50, 20 << 20} { // The second fills chunks of its own.
+		rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+			f := &datedFile{Cluster: c}
+			f.write(catalog.Verb_VERB_PUT, 0, []byte{})
+			f.write(catalog.Verb_VERB_OVERWRITE, length, []byte("line\n"))
+			then := c.Stat(datedLog).ModifiedAt
+			gap := timeindex.Between(int64(length), then, then)
+			gap.Hole = true
+			_, err := c.Files.Change(t.Context(), &files.Request{
+				Verb: catalog.Verb_VERB_PUT, Name: datedLog, Body: bytes.NewReader(f.content), Length: int64(len(f.content)),
+				Past: &entry.Past{CreatedAt: then, ModifiedAt: then}, Times: timeindex.Of(gap, timeindex.Between(5, then, then)),
+			})
+			c.Must(err)
+			f.checkEachSecond("after the restore")
+			f.repack()
+			f.checkEachSecond("after the repack")
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -85,7 +86,7 @@ func (f *fetcher) narrow(ctx context.Context, v *version, p *catalog.Period, abo
 		return hull.First < p.FirstSecond && p.FirstSecond <= hull.Last || hull.First <= p.LastSecond && p.LastSecond < hull.Last
 	}
 	exact := Range{about.To, about.From}
-	err := f.eachDated(ctx, v, hasAnEnd, func(x *entry.Extent, indexes entry.TimeIndexes) {
+	widen := func(x *entry.Extent, indexes entry.TimeIndexes) {
 		offset := x.Offset
 		for r := range indexes.Runs(x) {
 			if !r.Hole && r.Last >= p.FirstSecond {
@@ -95,7 +96,17 @@ func (f *fetcher) narrow(ctx context.Context, v *version, p *catalog.Period, abo
 				exact.To = offset
 			}
 		}
+	}
+	var gapErr error
+	err := f.eachDated(ctx, v, hasAnEnd, func(x *entry.Extent, indexes entry.TimeIndexes) {
+		mayBeFirst := p.FirstSecond > 0 && x.Offset < exact.From && x.Hull().First >= p.FirstSecond
+		if !mayBeFirst || !x.HasTimeIndex() || hasAnEnd(x) {
+			widen(x, indexes)
+		} else if gapErr == nil { // Only its index shows whether it begins with the zeros of a gap.
+			gapErr = f.withIndexes(ctx, v, []*entry.Extent{x}, int64(x.Chunk.Times.IndexLength), func(own entry.TimeIndexes) { widen(x, own) })
+		}
 	})
+	err = cmp.Or(err, gapErr)
 	if p.FirstSecond == 0 { // A hole at either end belongs to no second.
 		exact.From = 0
 	}
