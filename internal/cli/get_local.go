@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/localtree"
 )
 
@@ -74,7 +73,7 @@ func replaceLocal(path string, content io.Reader) error {
 // createDraft makes a locked file beside path, in place of one that a killed command has left for the same key.
 func createDraft(path, key string, mode os.FileMode) (*os.File, error) {
 	dir, _ := filepath.Split(path)
-	name := dir + copying.LocalDraft("/"+filepath.Base(key)) // No key of a folder's download begins so.
+	name := dir + localtree.DraftsIn(dir+".").Name("/"+filepath.Base(key)) // No key of a folder's download begins so.
 	localtree.DiscardDraft(name)
 	draft, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {

@@ -245,7 +245,7 @@ func (t *Tree) Link(key, newKey string, existing Existing) error {
 }
 
 // place makes a file under a name of its own, and then moves it. That name depends
-// only on the key, so the next attempt removes what one that was killed has left.
+// only on the key and the mount, so the next attempt removes what one that was killed has left.
 func (t *Tree) place(key string, existing Existing, create func(partial string) error) error {
 	if err := Check(key); err != nil {
 		return err
@@ -253,7 +253,7 @@ func (t *Tree) place(key string, existing Existing, create func(partial string) 
 	if err := t.makeFolder(path.Dir(key)); err != nil {
 		return err
 	}
-	partial := path.Join(path.Dir(key), copying.LocalDraft(key))
+	partial := path.Join(path.Dir(key), DraftsIn(t.root.Name()+"/"+path.Dir(key)).Name(key))
 	err := create(partial)
 	if errors.Is(err, fs.ErrExist) {
 		if err = t.root.Remove(partial); err == nil {
