@@ -9,6 +9,7 @@
 package copying
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -34,6 +35,18 @@ func EndsRun(err error) bool {
 
 // LostRace reports whether a file is no longer the version that was judged, so that it must be looked at again.
 func LostRace(err error) bool { return IsAny(err, client.ErrChanged, client.ErrPreconditionFailed) }
+
+// RefusedInDoubt returns the code with which the repeat of a write was refused after an attempt had got no answer, or nil.
+// The cluster is up then. The first attempt may still arrive, so only a write that has conditions, or concerns a draft, may be tried anew.
+func RefusedInDoubt(err error) error {
+	if refusal, refused := errors.AsType[*client.Error](err); refused && errors.Is(err, client.ErrUnknownOutcome) && !client.Temporary(err) {
+		return refusal.Code
+	}
+	return nil
+}
+
+// IsGone reports whether a deletion has found nothing, be it because an attempt without an answer has done the work.
+func IsGone(err error) bool { return errors.Is(cmp.Or(RefusedInDoubt(err), err), client.ErrNotFound) }
 
 // IsAny is [errors.Is] for several targets.
 func IsAny(err error, targets ...error) bool {

@@ -57,7 +57,7 @@ func ThroughDraft(ctx context.Context, c *client.Client, name string, place func
 
 // DiscardDraft removes what a killed run has left for a name, if anything.
 func DiscardDraft(ctx context.Context, c *client.Client, name string) error {
-	if err := DraftOf(c, name).Delete(ctx); !errors.Is(err, client.ErrNotFound) {
+	if err := DraftOf(c, name).Delete(ctx); !IsGone(err) {
 		return err
 	}
 	return nil

@@ -1,6 +1,7 @@
 package copying
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -94,7 +95,7 @@ func Delete(ctx context.Context, file client.File, judged client.Content) error 
 	case errors.Is(err, client.ErrChanged) && version.FileID == "":
 		return client.ErrNotFound
 	}
-	if LostRace(err) {
+	if err = cmp.Or(RefusedInDoubt(err), err); LostRace(err) {
 		return ErrSpared
 	}
 	return err

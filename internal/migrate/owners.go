@@ -72,7 +72,7 @@ func (e *earlierRelease) revokeLeftovers(ctx context.Context) error {
 }
 
 func (e *earlierRelease) revoke(ctx context.Context, id string) error {
-	if err := e.client.RevokeKey(ctx, id); !errors.Is(err, client.ErrNotFound) {
+	if err := e.client.RevokeKey(ctx, id); !copying.IsGone(err) {
 		return err
 	}
 	return nil

@@ -144,7 +144,8 @@ func (r *run) do(ctx context.Context, s step) error {
 	var outcome Outcome
 	var err error
 	for attempt := range copying.Attempts {
-		if outcome, err = r.attempt(ctx, &s, attempt); !errors.Is(err, errRewritten) && !copying.LostRace(err) {
+		outcome, err = r.attempt(ctx, &s, attempt)
+		if inDoubt := s.action == copyFile && copying.RefusedInDoubt(err) != nil; !inDoubt && !errors.Is(err, errRewritten) && !copying.LostRace(err) {
 			break
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fernhill.example/quarry/internal/mirror"
+	"fernhill.example/quarry/test/testcluster"
 )
 
 func TestAFoldersMarkerIsNoFileOfTheSource(t *testing.T) {
@@ -194,5 +195,24 @@ func TestAnUploadWorksThroughAGatewayThatLacksItsConditions(t *testing.T) {
 		return nil
 	}
 	p.sync(mirror.PlanUpload, results{"grown": mirror.Extended, "retimed": mirror.Retimed, "rewritten": mirror.Replaced, "linked": mirror.Replaced})
+	p.want(p.there(), "kept", []byte("linked"))
+}
+
+func TestAnUploadGoesOnWhenTheAnswerToARefusedWriteIsLost(t *testing.T) {
+	p := begin(t)
+	p.writeAll(p.there(), "linked")
+	_, err := p.file("linked").Link(t.Context(), p.file("kept"))
+	p.must(err)
+	p.here().write("linked", tail)
+	p.here().write("raced", make([]byte, 1<<20))
+	p.before = func(r *http.Request) error {
+		if _, err := p.there().read("raced"); err != nil && r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/raced") {
+			p.writeAll(p.there(), "raced")
+		}
+		return nil
+	}
+	p.wire = new(testcluster.LosingRefusals).RoundTrip
+	p.sync(mirror.PlanUpload, results{"linked": mirror.Replaced, "raced": mirror.Replaced})
+	p.want(p.there(), "linked", tail)
 	p.want(p.there(), "kept", []byte("linked"))
 }

@@ -20,7 +20,7 @@ func (c *cluster) settle(ctx context.Context, attempt func(pinner) (placement, e
 	for range copying.Attempts {
 		if p, err = attempt(pin); err == nil {
 			return p, nil
-		} else if !copying.LostRace(err) || errors.As(err, new(unreadable)) {
+		} else if !copying.LostRace(err) && copying.RefusedInDoubt(err) == nil || errors.As(err, new(unreadable)) {
 			break
 		} else if c.ReplaceGrowing {
 			pin = copying.PinGrowing
