@@ -3,6 +3,7 @@ package copying
 import (
 	"errors"
 	"hash/crc32"
+	"io"
 )
 
 var (
@@ -24,18 +25,26 @@ func (s *Sum) Write(data []byte) (int, error) {
 
 // ReadBack fails with [ErrMiswritten] unless so many stored bytes lead from this sum to the one that was written.
 func (s *Sum) ReadBack(stored Bytes, size int64, written Sum) error {
-	buffer := make([]byte, min(size, compareBytes))
-	for offset := int64(0); offset < size; {
-		end, _ := stored.stretchAt(offset, size)
-		piece := buffer[:min(end-offset, compareBytes)]
-		if err := stored.readAt(piece, offset); err != nil {
-			return err
-		}
-		_, _ = s.Write(piece)
-		offset += int64(len(piece))
+	if err := stored.Hash(s, size); err != nil {
+		return err
 	}
 	if *s != written {
 		return ErrMiswritten
+	}
+	return nil
+}
+
+// Hash gives the first so many bytes to a hash, with the zeros of the holes.
+func (b *Bytes) Hash(hash io.Writer, size int64) error {
+	buffer := make([]byte, min(size, compareBytes))
+	for offset := int64(0); offset < size; {
+		end, _ := b.stretchAt(offset, size)
+		piece := buffer[:min(end-offset, compareBytes)]
+		if err := b.readAt(piece, offset); err != nil {
+			return err
+		}
+		_, _ = hash.Write(piece)
+		offset += int64(len(piece))
 	}
 	return nil
 }

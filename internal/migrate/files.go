@@ -95,6 +95,9 @@ func (c *copier) conclude(a *attempt) {
 		a.end(restore.Failed, a.flaw)
 	}
 	for _, outcome := range a.outcomes {
+		if outcome.Result == restore.Present && slices.Contains(a.written, a.file.CopyOf) { // An earlier try has put it there.
+			outcome.Result = restore.Restored
+		}
 		c.report.Outcome(outcome)
 		c.buckets.Note(outcome)
 		c.sourceHasFiles, c.incomplete = true, c.incomplete || !isPlaced(outcome) && outcome.Result != restore.Expired

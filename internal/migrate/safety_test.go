@@ -3,8 +3,10 @@ package migrate_test
 import (
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/migrate"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -96,5 +98,29 @@ func TestReplacedFilesReachATrashThatTheRunEnds(t *testing.T) {
 	}
 	if document := must(m.to.BucketDocument(t.Context(), "default")); !restore.IsBare(document) || !slices.Equal(sizes, []int64{7}) {
 		t.Fatalf("the bucket has %s, and its trash files of %v bytes", document, sizes)
+	}
+}
+
+// tally counts all results, and takes no omission.
+type tally map[restore.Result]int
+
+func (t tally) Outcome(o restore.Outcome)       { t[o.Result]++ }
+func (tally) Omission(migrate.Omission, string) {}
+
+func TestAFileThatEndsInALongGapIsVerifiedAtOnce(t *testing.T) {
+	m, got := begin(t), tally{}
+	m.from.put("default/sparse", "head")
+	must(m.from.file("default/sparse").Truncate(t.Context(), 5<<20))
+	var reads atomic.Int64
+	m.before.Store(new(func(r *http.Request) error {
+		if r.Method == http.MethodGet && r.URL.Path == "/v1/files/default/sparse" {
+			reads.Add(1)
+		}
+		return nil
+	}))
+	source := must(migrate.Open(t.Context(), m.from.cluster, client.Options{Transport: m}))
+	defer source.Close()
+	if m.to.must(migrate.Run(t.Context(), source, m.to.Client, migrate.Options{}, got)); got[restore.Restored] != 1 || reads.Load() != 2 {
+		t.Errorf("got %v after %d reads of the source, where one copies and one verifies", got, reads.Load())
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/restore"
 )
 
@@ -44,7 +45,7 @@ func (c *copier) verify(ctx context.Context, a *attempt) error {
 	}()
 	err := c.to.Export(ctx, []client.Wanted{wanted}, func(file *client.Exported, content io.Reader) (err error) {
 		if copied = *file; !wanted.SkipBytes {
-			copySum, err = sum(content)
+			copySum, err = sum(copying.Bytes{Reader: content, Holes: file.Holes}, file.Size)
 		}
 		return err
 	})
@@ -88,11 +89,11 @@ func (s *Source) sum(ctx context.Context, file *original) ([]byte, error) {
 		return nil, err
 	}
 	defer content.Close()
-	return sum(content)
+	return sum(copying.Bytes{Reader: content}, file.size)
 }
 
-func sum(content io.Reader) ([]byte, error) {
+func sum(content copying.Bytes, size int64) ([]byte, error) {
 	hash := sha256.New()
-	_, err := io.Copy(hash, content)
+	err := content.Hash(hash, size)
 	return hash.Sum(nil), err
 }
