@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -227,6 +228,18 @@ func (t *Tree) RemoveFolder(key string) error {
 		delete(t.changed, key)
 	}
 	return err
+}
+
+// Relate reports whether two keys have the same file, and whether theirs are alike in kind, size, time, mode and owners.
+func (t *Tree) Relate(key, otherKey string) (same, alike bool) {
+	a, err := t.root.Lstat(key)
+	b, otherErr := t.root.Lstat(otherKey)
+	if err != nil || otherErr != nil {
+		return false, false
+	}
+	ours, _ := a.Sys().(*syscall.Stat_t)
+	theirs, _ := b.Sys().(*syscall.Stat_t)
+	return os.SameFile(a, b), a.Mode() == b.Mode() && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime()) && ours.Uid == theirs.Uid && ours.Gid == theirs.Gid
 }
 
 // Link gives a file a further name, unless it has that already.

@@ -36,6 +36,12 @@ func (f *File) sameAttributes(found *client.Description) bool {
 	return f.CheckCopy(found) == nil && f.Cold == found.Cold && sameSpans(f.Lifetime, found.Lifetime) && f.sameTrash(found)
 }
 
+// hasPart reports whether a copy has only names of the file's, and nobody has changed its description.
+func (f *File) hasPart(found *client.Exported) bool {
+	isOther := func(name string) bool { return !slices.Contains(f.AllNames(), name) }
+	return f.CheckCopy(&found.Description) == nil && found.TierSet.Equal(f.TierSet) && !slices.ContainsFunc(found.AllNames(), isOther)
+}
+
 // sameOwner reports whether none of the file's own names is a guest in a copy, nor the other way round.
 func (f *File) sameOwner(found *client.Description) bool {
 	overlap := func(a, b []string) bool {

@@ -30,7 +30,7 @@ func (f folder) put(ctx context.Context, files []File, report func(Outcome)) err
 		file := &files[i]
 		return file.placeNames(report,
 			func(_ int, name string) (Outcome, error) { return f.write(ctx, file, name) },
-			func(placed, name string) (Outcome, error) { return f.link(placed, name) })
+			func(placed, name string) (Outcome, error) { return f.link(ctx, file, placed, name) })
 	})
 }
 
@@ -70,12 +70,21 @@ func (f folder) compare(ctx context.Context, file *File, name string) (bool, err
 	return file.equals(ctx, copying.Bytes{Reader: local})
 }
 
-func (f folder) link(placed, name string) (Outcome, error) {
+// link also replaces an equal file, which a run that had only some of the names has made.
+func (f folder) link(ctx context.Context, file *File, placed, name string) (Outcome, error) {
 	found, _, err := f.tree.Look(name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return outcomeOf(err)
 	}
-	return outcomeOf(f.tree.Link(placed, name, f.over(found)))
+	existing := f.over(found)
+	if same, alike := f.tree.Relate(placed, name); same {
+		return Outcome{Result: Present}, nil
+	} else if alike && found.Names < int64(len(file.AllNames())) {
+		if equal, _ := f.compare(ctx, file, name); equal { // One that cannot be read stays.
+			existing = localtree.Only(found)
+		}
+	}
+	return outcomeOf(f.tree.Link(placed, name, existing))
 }
 
 // over takes the zero stamp for a place that was free.

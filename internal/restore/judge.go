@@ -67,6 +67,18 @@ func (c *cluster) judge(ctx context.Context, file *File, name string, found *cli
 	return spared, nil // A file that cannot be read may have lost bytes. If it has not, it is only replaced by its equal.
 }
 
+// judgeLink is judge for a further name. A run that had only some of the file's names has given those a file of
+// their own. If nobody has changed that, a link can take its place, and no name has anything else afterwards.
+func (c *cluster) judgeLink(ctx context.Context, file *File, name string, found *client.Exported) (Result, error) {
+	spared := c.Spare(file, found)
+	if spared != Taken || !file.hasPart(found) {
+		return spared, nil
+	} else if result, err := c.judge(ctx, file, name, found); result != Present {
+		return result, err
+	}
+	return "", nil
+}
+
 // compareExported skips the holes, and fails at once if some bytes are out of reach.
 func (c *cluster) compareExported(ctx context.Context, file *File, name string, judged client.Content) (equal bool, _ error) {
 	err := c.client.Export(ctx, []client.Wanted{{Name: name}}, func(found *client.Exported, bytes io.Reader) (err error) {

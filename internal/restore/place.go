@@ -129,8 +129,8 @@ func (c *cluster) link(ctx context.Context, file *File, placed, fileID, name str
 			return p, cmp.Or(err, exposure, client.ErrChanged)
 		} else if strconv.FormatUint(there.FileID, 10) == fileID {
 			return placement{Outcome: Outcome{Result: Present}}, nil
-		} else if spared := c.Spare(file, there); spared != "" {
-			return placement{Outcome: Outcome{Result: spared}}, nil
+		} else if spared, err := c.judgeLink(ctx, file, name, there); spared != "" || err != nil {
+			return placement{Outcome: Outcome{Result: spared}}, err
 		} else if exposure != nil {
 			return p, exposure
 		}

@@ -1,10 +1,14 @@
 package backup_test
 
 import (
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/localtree"
 	"fernhill.example/quarry/internal/restore"
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -18,5 +22,30 @@ func TestARestoreGoesOnWhenTheAnswerToARefusedLinkIsLost(t *testing.T) {
 	a, b := bucket+"/a", bucket+"/b"
 	for _, result := range []restore.Result{restore.Restored, restore.Present} {
 		wantRestore(t, restore.IntoCluster(c, restore.Keep), map[string]restore.Result{a: result, b: result}, oldFile([]byte("content"), a, b))
+	}
+}
+
+func TestAFullRestoreLinksTheNamesThatAPartialOneHasBrought(t *testing.T) {
+	c, bucket := begin(t)
+	folder, ctx := t.TempDir(), t.Context()
+	tree, err := localtree.Open(folder)
+	must(t, err)
+	defer func() { must(t, tree.Close()) }()
+	own, guest, other, changed := bucket+"/own", "default/"+bucket, bucket+"/other", bucket+"/changed"
+	whole, part := oldFile([]byte("content"), own, other, changed), oldFile([]byte("content"))
+	whole.GuestNames, part.GuestNames = []string{guest}, []string{guest}
+	for target, change := range map[restore.Target]func(){
+		restore.IntoCluster(c, restore.Keep):   func() { wrote(t)(c.File(bucket, "changed").SetExpiry(ctx, client.AfterCreation(100*time.Hour))) },
+		restore.IntoFolder(tree, restore.Keep): func() { must(t, os.Chmod(filepath.Join(folder, changed), 0o400)) },
+	} {
+		wantRestore(t, target, map[string]restore.Result{guest: restore.Restored, other: restore.Restored, changed: restore.Restored},
+			part, oldFile([]byte("CONTENT"), other), oldFile([]byte("content"), changed))
+		change()
+		for _, result := range []restore.Result{restore.Restored, restore.Present} {
+			wantRestore(t, target, map[string]restore.Result{own: result, guest: result, other: restore.Taken, changed: restore.Taken}, whole)
+		}
+	}
+	if found, _ := export(t, c, guest); !slices.Equal(found.AllNames(), []string{own, guest}) {
+		t.Errorf("the link's file has the names %v", found.AllNames())
 	}
 }
