@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"os"
 	"testing"
 
 	"fernhill.example/quarry/internal/mirror"
@@ -46,4 +47,37 @@ func TestAPutWhoseRepeatIsAnsweredAtOnceNotesItsWholeSum(t *testing.T) {
 	p.wire = http.DefaultTransport.RoundTrip
 	p.here().extend("log", []byte("more"))
 	p.sync(mirror.PlanUpload, results{"log": mirror.Extended})
+}
+
+// happening is an empty reader that does something when its turn comes.
+type happening func()
+
+func (h happening) Read([]byte) (int, error) {
+	h()
+	return 0, io.EOF
+}
+
+func TestATailThatItsDiskHasSpoiltFails(t *testing.T) {
+	p, first, rest := begin(t), []byte("first"), make([]byte, 2<<20)
+	p.there().write("log", first)
+	p.sync(mirror.PlanDownload, results{"log": mirror.Created})
+	p.there().extend("log", rest)
+	disk, err := os.OpenFile(p.path("log"), os.O_WRONLY, 0)
+	p.must(err)
+	defer disk.Close()
+	p.wire = func(r *http.Request) (*http.Response, error) {
+		response, err := http.DefaultTransport.RoundTrip(r)
+		if err == nil && response.ContentLength == int64(len(rest)) {
+			spoil := happening(func() { _, _ = disk.WriteAt([]byte("x"), int64(len(first))) })
+			response.Body = struct {
+				io.Reader
+				io.Closer
+			}{io.MultiReader(io.LimitReader(response.Body, 1<<20), spoil, response.Body), response.Body}
+		}
+		return response, err
+	}
+	p.sync(mirror.PlanDownload, results{"log": mirror.Failed})
+	p.wire = http.DefaultTransport.RoundTrip
+	p.sync(mirror.PlanDownload, results{"log": mirror.Replaced})
+	p.want(p.here(), "log", first, rest)
 }
