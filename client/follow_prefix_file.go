@@ -38,6 +38,8 @@ type followedFile struct {
 	partial []byte
 	// start is set until it has moved read back.
 	start func(File, Info) (int64, error)
+	// wanted is the offset that start gave. No line that ends before it is sent.
+	wanted int64
 	// cutOff says that a stream has lost the file, and leftOut that the version cannot be followed under its name.
 	cutOff, leftOut bool
 	// startChecked says that the version is known to have no byte order mark of UTF-16.
@@ -116,7 +118,7 @@ func (f *followedFile) open(ctx context.Context, out lineSender) (*Follower, err
 			out.report(errRewritten)
 		}
 		f.read.RewriteVersion, f.read.Size, f.start, f.leftOut = version.RewriteVersion, 0, nil, false
-		f.startChecked = false
+		f.startChecked, f.wanted = false, 0
 	}
 	if version.ContentEncoding != "" || compressedName.MatchString(file.key) {
 		return nil, errCompressed
@@ -142,7 +144,8 @@ func (f *followedFile) open(ctx context.Context, out lineSender) (*Follower, err
 func (f *followedFile) firstOffset(ctx context.Context, out lineSender, file File, version Info) (int64, error) {
 	offset, err := f.start(file, version)
 	if err == nil {
-		offset, err = file.startOfLine(ctx, version, offset)
+		f.wanted = offset
+		offset, err = file.startOfLine(ctx, version, min(offset, version.Size))
 	}
 	if !errors.Is(err, ErrDataLost) {
 		return offset, err
@@ -206,7 +209,8 @@ func (s lineSender) Write(data []byte) (int, error) {
 }
 
 func (s lineSender) flush() {
-	if len(s.partial) == 0 {
+	if len(s.partial) == 0 || s.read.Size < s.wanted || s.read.Size == s.wanted && bytes.HasSuffix(s.partial, []byte("\n")) {
+		s.partial = nil
 		return
 	}
 	text, whole := strings.CutSuffix(string(s.partial), "\n")

@@ -11,6 +11,22 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
+func TestAFollowedPrefixBeginsWithAWholeLineBeyondTheEnd(t *testing.T) {
+	c := connect(t, sharedCluster(t), client.Options{})
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	bucket := freshBucket(t, c)
+	must(c.File(bucket, "a").Append(ctx, []byte("old\n")))
+	next, stop := iter.Pull2(c.FollowPrefix(ctx, bucket, "", func(file client.File, version client.Info) (int64, error) {
+		must(file.Append(ctx, []byte("early\ntwo halves\n")))
+		return version.Size + int64(len("early\ntwo")), nil
+	}))
+	defer stop()
+	if line, err, _ := next(); line.Text != "two halves" {
+		t.Errorf("followed %q, and %v", line.Text, err)
+	}
+}
+
 func TestAFollowedPrefixBeginsWithAWholeLine(t *testing.T) {
 	c := connect(t, sharedCluster(t), client.Options{})
 	bucket, long := freshBucket(t, c), strings.Repeat("x", 100_000)

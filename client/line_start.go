@@ -3,8 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
-	"io"
 )
 
 // startOfLine moves an offset of a version back to where its line begins.
@@ -15,9 +13,7 @@ func (f File) startOfLine(ctx context.Context, version Info, offset int64) (int6
 	for length := int64(1); from > 0; length = min(length*growth, mostBytes) {
 		window := make([]byte, min(length, from))
 		from -= int64(len(window))
-		if _, err := (&Reader{ctx: ctx, file: f, info: version}).ReadAt(window, from); errors.Is(err, io.EOF) {
-			return offset, nil // It lies beyond the end.
-		} else if err != nil {
+		if _, err := (&Reader{ctx: ctx, file: f, info: version}).ReadAt(window, from); err != nil {
 			return 0, err
 		}
 		if newline := bytes.LastIndexByte(window, '\n'); newline >= 0 {

@@ -17,5 +17,5 @@ Outside tests of 2bcc5d75 had seen these once, or only read them.
 | One wrong attribute of an OTLP resource fails the whole request | True, and no loss in silence: the answer is 400 and names the value |
 | A duration in a field `time` files a record under 1977 | True by reading, and left. The record is stored, and the documents give the order of the fields. No size tells nanoseconds of duration from seconds since 1970 |
 | A panic in the goroutine of a stream or a copy ends the gateway | Not tried: no trigger is known |
-| A coarse clock with fine digits, plus nanoseconds that are counted up, makes equal batches look like retries | True by reading, and left. It takes two equal batches of several records within one tick, and no such sender is known |
+| A coarse clock with fine digits, plus nanoseconds that are counted up, makes equal batches look like retries | [Fixed](../bugs/counted-nanoseconds-pass-for-a-retry.md) |
 | A request for a public prefix that lay in a paused gateway lands after `PutPublicAccessBlock` | Seen once. That call stores nothing, so it is no later write that the request could undo |

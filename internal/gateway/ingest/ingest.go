@@ -99,7 +99,7 @@ func (a *attempt) run(ctx context.Context) error {
 		}
 	}
 	a.AwaitTurn(len(a.batch.files), func(i int) string { return a.Bucket + "/" + a.batch.files[i].key })
-	if len(a.batch.files) > 0 && (a.IdempotencyKey != "" || a.batch.fineTimes.several && !a.batch.undated) {
+	if len(a.batch.files) > 0 && (a.IdempotencyKey != "" || a.batch.fineTimes.ruleOutChance() && !a.batch.undated) {
 		return a.followFirstAttempt(ctx, ours)
 	}
 	return a.store(ctx, a.by)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 )
 
@@ -40,6 +41,8 @@ func decodeLines(b *batch, body []byte, mediaType string) error {
 			b.addJSON(in.value())
 		}
 		return nil
+	case mustBeJSON && len(trimSpace(rest)) == 0 && checkJSON(first) != nil && joinsObjects(bytes.TrimSpace(first)):
+		return errors.New("the body's only line is malformed JSON, and its records cannot be told apart")
 	}
 	if mustBeJSON {
 		return decodeValues(b, text)
@@ -55,12 +58,20 @@ func decodeLines(b *batch, body []byte, mediaType string) error {
 
 // isArray judges a text that begins with a bracket. Plain lines often do too, and one such as [42] is even JSON.
 func isArray(text []byte, mediaType string) bool {
-	if first, rest := cutLine(text); mediaType == jsonType {
+	first, rest := cutLine(text)
+	if mediaType == jsonType {
 		return len(trimSpace(rest)) == 0 || checkJSON(first) != nil
 	}
-	inside := trimSpace(text[1:])
-	return checkJSON(text) == nil && (inside[0] == '{' || inside[0] == ']')
+	inside := bytes.TrimSpace(text[1:])
+	if !bytes.HasSuffix(inside, []byte("]")) || inside[0] != '{' && inside[0] != ']' {
+		return false
+	}
+	return checkJSON(text) == nil || strings.Contains(mediaType, "json") && checkJSON(first) != nil
 }
+
+var objectsBorder = regexp.MustCompile(`\}[\s,]*\{`)
+
+func joinsObjects(line []byte) bool { return objectsBorder.Match(line) && mayBeSeveral(line) }
 
 // isSequence reports whether a text is nothing but JSON values.
 func isSequence(text []byte) bool {

@@ -15,7 +15,9 @@ func (d *lokiDecoder) decodeJSON(text []byte) error {
 	in, hasOthers, hasStreams := readJSON(text), false, false
 	for name := range in.members {
 		if string(name) != "streams" {
-			in.value()
+			if mayHoldEntries(in.value()) {
+				return fmt.Errorf(`the list %.40q stands outside of "streams"`, name)
+			}
 			hasOthers = true
 			continue
 		}
@@ -36,7 +38,7 @@ func (d *lokiDecoder) decodeJSON(text []byte) error {
 func (d *lokiDecoder) decodeJSONStream(stream []byte) {
 	labels, in := []byte("null"), readJSON(stream)
 	var entries, labelsName []byte
-	lists, hasOthers, repeatsLabels := 0, false, false
+	lists, hasOthers, hasStrays, repeatsLabels := 0, false, false, false
 	for name := range in.members {
 		switch value := in.value(); string(name) {
 		case "stream", "labels":
@@ -48,17 +50,20 @@ func (d *lokiDecoder) decodeJSONStream(stream []byte) {
 			}
 		default:
 			hasOthers = hasOthers || !isEmptyList(value) // Without entries, this may be where its lines are.
+			hasStrays = hasStrays || mayHoldEntries(value)
 		}
 	}
 	switch {
 	case lists > 1, repeatsLabels: // Streams have run together.
 		d.err = errLokiLists
 		return
-	case in.end() != nil, lists == 0 && hasOthers, lists == 1 && entries[0] != '[':
+	case in.end() != nil, lists == 0 && (hasOthers || hidesEntries(labels)), lists == 1 && entries[0] != '[':
 		d.reject(errLokiStream)
 		return
 	case lists == 0:
 		return
+	case hasStrays:
+		d.reject(errLokiStream)
 	}
 	if labels[0] == '"' {
 		d.beginStream(labels, d.appendQuotedSelector)
@@ -71,6 +76,21 @@ func (d *lokiDecoder) decodeJSONStream(stream []byte) {
 			return
 		}
 	}
+}
+
+// mayHoldEntries reports whether a JSON value, which may be nil, is a list of lists or of objects.
+func mayHoldEntries(value []byte) bool {
+	inside, isList := bytes.CutPrefix(value, []byte("["))
+	return isList && bytes.ContainsAny(trimSpace(inside)[:1], "[{")
+}
+
+// hidesEntries is true of labels whose closing brace has slipped behind the entries.
+func hidesEntries(labels []byte) (found bool) {
+	in := readJSON(labels)
+	for range in.members {
+		found = mayHoldEntries(in.value()) || found
+	}
+	return found
 }
 
 var (

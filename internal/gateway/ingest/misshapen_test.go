@@ -92,3 +92,29 @@ func TestNestingDoesNotGrowTheStack(t *testing.T) {
 		t.Errorf("stacks grew from %d to %d bytes", before.StackInuse, after.StackInuse)
 	}
 }
+
+func TestAMalformedRecordTakesNoOtherOfItsLineAlong(t *testing.T) {
+	const malformed = `{"n":NaN}`
+	checkExamples(t, Lines, []example{
+		{"array as NDJSON", ndjsonType, "[" + web1 + "," + malformed + "," + web2 + "]\n", bothOfWeb, []int{1}},
+		{"array of lines", "application/cloudevents-batch+json", "[" + web1 + ",\n" + malformed + ",\n" + web2 + "]", bothOfWeb, []int{1}},
+		{"joined", jsonType, web1 + malformed + web2, nil, nil},
+		{"parted by commas", ndjsonType, web1 + "," + web2, nil, nil},
+		{"alone", jsonType, `{"all":[{"a":1},{"a":NaN}]}`, map[string]string{}, []int{0}},
+	})
+}
+
+func TestRecordsAtTheWrongDepthDoNotVanish(t *testing.T) {
+	const values, records = `"values":[["1","x"]]`, `"logRecords":[{"body":{"stringValue":"x"}}]`
+	checkExamples(t, Loki, []example{
+		{"in the labels", jsonType, `{"streams":[{"stream":{"app":"a",` + values + `}},` + lokiStream + `]}`, lokiLines, []int{0}},
+		{"beside the streams", jsonType, `{"streams":[{"stream":{"app":"a"}}],` + values + `}`, nil, nil},
+		{"beside the values", jsonType, `{"streams":[{"value":[["1","x"]],` + lokiStream[1:] + `]}`, lokiLines, []int{0}},
+	})
+	checkExamples(t, OTLP, []example{
+		{"in the scope", jsonType, `{"resourceLogs":[{"scopeLogs":[{"scope":{"name":"s",` + records + `}}]}]}`, nil, nil},
+		{"in the resource", jsonType, `{"resourceLogs":[{"resource":{"scopeLogs":[{` + records + `}]}}]}`, nil, nil},
+		{"beside the scopes", jsonType, `{"resourceLogs":[{"scopeLogs":[{"scope":{}}],` + records + `}]}`, nil, nil},
+		{"beside the resources", jsonType, `{"resourceLogs":[{"resource":{}}],"scopeLogs":[{` + records + `}]}`, nil, nil},
+	})
+}

@@ -94,7 +94,9 @@ func (t *transcoder) member(m *openMessage) (more bool) {
 	switch f := m.field(name); {
 	case f == nil:
 		if value := t.in.value(); value != nil && !isEmptyList(value) {
-			m.unknownName = name
+			if m.unknownName = name; t.flaw == nil && slices.Contains(recordLists, string(name)) {
+				t.flaw = fmt.Errorf("%s stands at the wrong depth", name)
+			}
 		}
 	case t.in.peek() == 'n' || t.flaw != nil || t.batch.err != nil:
 		t.in.value()

@@ -29,6 +29,9 @@ type schemaField struct {
 // field and none of these may be misspelt, and to ignore that field, as OTLP asks, would lose its text.
 var contentFields = []protoreflect.Name{"resource_logs", "scope_logs", "log_records", "body", "value", "values"}
 
+// recordLists hold records. Where one is unknown, a brace is misplaced.
+var recordLists = []string{"resourceLogs", "resource_logs", "scopeLogs", "scope_logs", "logRecords", "log_records"}
+
 // requestSchema is that of LogsData, which is the same as the request's. The request's own package needs gRPC.
 var requestSchema = schemaOf((*logs.LogsData)(nil).ProtoReflect().Descriptor(), map[protoreflect.FullName]*schema{})
 

@@ -136,6 +136,8 @@ func TestEqualBodiesAreNewLinesUnlessTheirTimesRuleOutChance(t *testing.T) {
 			{"milliseconds-from-a-fine-start", []int{123456789, 125456789}, 2},
 			{"rounded-floats", []int{123000064, 123999936}, 2},
 			{"counted-up", []int{1, 2, 3}, 2},
+			{"counted-far-up", []int{999, 1000, 1001, 1002}, 2},
+			{"counted-up-from-a-fine-start", []int{123456789, 123456790, 123456791}, 2},
 			{"microseconds", []int{123456000, 123457000}, 1},
 			{"nanoseconds", []int{123e6, 123456789, 123456801}, 1},
 		} {
