@@ -82,7 +82,7 @@ func (o *openFiles) settle(id string) bool {
 func (o *openFiles) finish() (err error) {
 	o.finishing.Store(true)
 	for _, f := range o.all() {
-		f.writes.settle()
+		f.writes.drain()
 		if failure := f.writes.failure.Load(); failure != nil {
 			err = errors.Join(err, *failure)
 		}

@@ -101,7 +101,7 @@ func (q *writeQueue) add(w *writer, piece run, from call) error {
 		q.release(int64(len(data)))
 		return w.failure
 	}
-	if q.file.m.open.finishing.Load() {
+	if q.file.m.open.finishing.Load() && q.ready == q.taken { // A call that has begun may end, or it would be torn.
 		q.release(int64(len(data)))
 		return errors.New("a write came while the folder was being unmounted")
 	}
@@ -190,6 +190,15 @@ func (q *writeQueue) settleAll() int64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.await(q.taken)
+}
+
+// drain also waits for the pieces that come meanwhile.
+func (q *writeQueue) drain() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for q.done < q.taken {
+		q.await(q.taken)
+	}
 }
 
 // settleWithin waits for the writes taken so far, but no longer than the limit.
