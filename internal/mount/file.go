@@ -25,6 +25,8 @@ type file struct {
 	id string
 	// seen is what the kernel was last told of it.
 	seen atomic.Pointer[client.Info]
+	// leastTold is the least size in all answers, so the kernel's is no less. formerSize is the most that it may have from before a rewrite.
+	leastTold, formerSize atomic.Int64
 	// cuts counts this mount's truncations. It changes only under sizing, so that no older size reaches the kernel behind one.
 	cuts   atomic.Int64
 	sizing sync.Mutex
@@ -43,8 +45,9 @@ func (d *folder) newFile(name string, info client.Info, out *fuse.EntryOut) *fs.
 	describe(info, &out.Attr)
 	f := &file{m: d.m, id: info.FileID}
 	f.seen.Store(&info)
+	f.leastTold.Store(info.Size)
 	if known := d.childFile(name); known != nil && known.id == f.id {
-		known.seen.Store(&info)
+		known.tell(&info)
 	}
 	return d.NewInode(d.m.ctx, f, identityOf(info.FileID))
 }
@@ -137,29 +140,33 @@ func (f *file) reopen() (found opening, err error) {
 }
 
 func (f *file) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
-	told := f.seen.Load()
-	errno := f.stat(out)
-	f.dropRewritten(f.seen.Load(), told)
+	told, cuts := f.seen.Load(), f.cuts.Load()
+	found, errno := f.stat(out)
+	if found != nil {
+		f.dropRewritten(found, told)
+		f.assureSize(*found, cuts)
+	}
 	return errno
 }
 
-// stat describes a file that has gone as it was last seen. The kernel asks between a lookup and its use, and would repeat those only once.
-func (f *file) stat(out *fuse.AttrOut) syscall.Errno {
+// stat describes a file that has gone as it was last seen, and then returns no version. The kernel asks between a lookup and its use, and would repeat those only once.
+func (f *file) stat(out *fuse.AttrOut) (found *client.Info, _ syscall.Errno) {
 	err := f.request(func(name client.File) error {
 		told := f.m.open.watchSize(f.id)
 		info, err := f.m.statOf(name, f.id)
 		if err == nil {
 			told(info)
-			f.seen.Store(&info)
+			found = &info
+			f.tell(found)
 			describe(info, &out.Attr)
 		}
 		return err
 	})
 	if errors.Is(err, errGone) {
 		describe(*f.seen.Load(), &out.Attr)
-		return 0
+		return nil, 0
 	}
-	return f.m.errno(err)
+	return found, f.m.errno(err)
 }
 
 // Setattr passes over modes and owners, which are not kept: "cp -p", rsync, tar and logrotate would fail otherwise.
@@ -186,7 +193,8 @@ func (f *file) Setattr(ctx context.Context, h fs.FileHandle, in *fuse.SetAttrIn,
 	if err != nil {
 		return f.m.errno(err)
 	}
-	return f.stat(out)
+	_, errno := f.stat(out)
+	return errno
 }
 
 func (f *file) truncate(size int64) error {

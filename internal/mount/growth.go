@@ -5,25 +5,30 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"fernhill.example/quarry/client"
 )
 
-// sendfile ends at the size that the kernel has, and asks nothing. The kernel also discards a size whose request has crossed a write.
-// So the mount raises that size itself: as a file is opened, and then whenever it finds that another host has appended.
+// sendfile ends at the size that the kernel has, and asks nothing. The kernel also discards a size whose request has crossed a write or another answer.
+// So the mount raises that size itself: at an open, at a stat of an open file, and whenever it finds that another host has appended.
 
 const (
 	// growthPause lies between two rounds through the open files, and growthStep between two files.
 	growthPause, growthStep = time.Second, 10 * time.Millisecond
 	// growthWait keeps a stopped shard from holding up the other files for long.
 	growthWait = 2 * time.Second
+	// assureWait bounds how long a stat waits for the file's last byte.
+	assureWait = 10 * time.Second
 )
 
 // growth is an open file's part in that.
 type growth struct {
 	inode atomic.Pointer[file]
 	// reliant counts the handles under which the size must not move: those that may write at it, or whose appends lie in the cache behind it.
-	readers, reliant atomic.Int64
-	// pushed is the ETag of the last version that watchGrowth has told.
-	pushed string
+	// synced counts the latter.
+	readers, reliant, synced atomic.Int64
+	// raised is the last version to whose size the kernel's was raised, or nil.
+	raised atomic.Pointer[client.Info]
 }
 
 // count takes the flags of a handle that comes or goes.
@@ -34,6 +39,14 @@ func (g *growth) count(flags uint32, change int64) {
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY && flags&(syscall.O_APPEND|syscall.O_DSYNC) != syscall.O_APPEND {
 		g.reliant.Add(change)
 	}
+	if syncedByKernel(flags) {
+		g.synced.Add(change)
+	}
+}
+
+func (g *growth) wasRaisedTo(info client.Info) bool {
+	raised := g.raised.Load()
+	return raised != nil && raised.Extends(info)
 }
 
 // exceedsKernels reports whether a size may be above the kernel's, which was last told another.
@@ -58,17 +71,52 @@ func (f *file) prepareCache(opened *handle, found opening, told, cuts int64) sys
 
 // raiseSize stores a version's last byte in the kernel's cache, unless the file has had more cuts than when that was asked for.
 func (f *file) raiseSize(open *openFile, found opening, cuts int64) error {
+	if open.growth.synced.Load() > 0 { // The kernel keeps the size still during their calls, but not against a notification.
+		return nil
+	}
 	end := cursor{file: open, version: found.info, kept: found.content}
 	defer end.closeStream()
 	last := reading{into: make([]byte, 1), offset: found.info.Size - 1}
 	n, err := end.read(last)
 	f.sizing.Lock()
 	defer f.sizing.Unlock()
-	if n > 0 && f.cuts.Load() == cuts {
+	if n > 0 && f.cuts.Load() == cuts && open.growth.synced.Load() == 0 {
 		_ = f.NotifyContent(0, 0) // The last page ends in zeros. Both fail only if the kernel has dropped the file.
 		_ = f.WriteCache(last.offset, last.into)
+		open.growth.raised.Store(&found.info)
 	}
 	return err
+}
+
+// assureSize is for a stat, whose caller gets the size even if the kernel discards it for having crossed another answer.
+func (f *file) assureSize(info client.Info, cuts int64) {
+	open := f.m.open.find(f.id)
+	if open == nil || open.growth.readers.Load() == 0 {
+		return
+	}
+	hasIt := info.Size <= f.leastTold.Load() || open.growth.wasRaisedTo(info) || open.writes.hasTaken() && info.Size <= open.writes.ownSize.Load()
+	if hasIt || info.Size < f.formerSize.Load() { // Only the answer can lower the size, and the kernel would discard it.
+		return
+	}
+	raised := make(chan error, 1)
+	go func() { raised <- f.raiseSize(open, opening{info: info}, cuts) }()
+	select {
+	case <-raised: // A stat does not fail with the stores.
+	case <-time.After(assureWait):
+	}
+}
+
+// tell precedes each answer that has the file's attributes.
+func (f *file) tell(info *client.Info) {
+	for least := f.leastTold.Load(); info.Size < least && !f.leastTold.CompareAndSwap(least, info.Size); {
+		least = f.leastTold.Load()
+	}
+	if last := f.seen.Swap(info); last.RewriteVersion != info.RewriteVersion {
+		raise(&f.formerSize, last.Size)
+		if open := f.m.open.find(f.id); open != nil {
+			raise(&f.formerSize, open.writes.size.Load())
+		}
+	}
 }
 
 func (m *Mount) watchGrowth(ctx context.Context) {
@@ -93,11 +141,10 @@ func (f *file) followGrowth(ctx context.Context, open *openFile) {
 	ctx, cancel := context.WithTimeout(ctx, growthWait)
 	defer cancel()
 	info, err := f.m.client.File(at.bucket, at.key).Stat(ctx)
-	if err != nil || !info.Extends(*told) || info.ETag == open.growth.pushed || !open.exceedsKernels(info.Size, told.Size) {
+	if err != nil || !info.Extends(*told) || open.growth.wasRaisedTo(info) || !open.exceedsKernels(info.Size, told.Size) {
 		return
 	}
 	if f.raiseSize(open, opening{info: info}, cuts) == nil {
-		open.growth.pushed = info.ETag
 		f.seen.CompareAndSwap(told, &info)
 	}
 }

@@ -46,9 +46,11 @@ func (m *Mount) newHandle(found opening, flags uint32, size int64) *handle {
 
 // syncedByKernel reports whether the handle only appends, and durably. Its writes pass through the page cache, because only then does the
 // kernel end each call with an fsync. That shows the last piece without any right to trace the writer.
-func (h *handle) syncedByKernel() bool {
+func (h *handle) syncedByKernel() bool { return syncedByKernel(h.flags) }
+
+func syncedByKernel(flags uint32) bool {
 	const wanted = syscall.O_WRONLY | syscall.O_APPEND | syscall.O_DSYNC
-	return h.flags&(wanted|syscall.O_ACCMODE) == wanted
+	return flags&(wanted|syscall.O_ACCMODE) == wanted
 }
 
 func (h *handle) kernelFlags() uint32 {

@@ -13,3 +13,4 @@
 | A gzip-encoded file that is rewritten with plain text keeps its encoding | [fixed](../bugs/encoding-outlives-a-mounts-rewrite.md) |
 | `du` and `rm -r` refuse a key its own folder | [fixed](../bugs/key-is-refused-its-own-folder.md) |
 | `rm -r` stops at a missing name | [fixed](../bugs/rm-stops-at-a-missing-name.md) |
+| logrotate's `create` loses lines that other hosts append by name | it showed, and is logrotate's doing: version 3.21 renames each log that a writer has made first to the same `.backup`. In eight seconds, two writers lost 23 of 832 lines on mounts, and 3,246 of 3,065,331 on a local disk. With `nocreate` neither lost any. The manual now says so |

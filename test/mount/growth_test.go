@@ -4,9 +4,12 @@ package mount_test
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -48,4 +51,39 @@ func TestSendfileOfANewOpeningHasAnotherHostsAppendWhileThisOneWrites(t *testing
 		_, err := log.WriteString("\n")
 		return err
 	})
+}
+
+func TestSendfileReachesTheSizeOfAnFstatThatOthersHaveCrossed(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	h, stored := mount(t, cluster), cluster.File(t, t.Name()+"/log")
+	stored.Put([]byte("line\n"))
+	file, sink := h.open("log", os.O_RDONLY), host{t: t}.open(os.DevNull, os.O_WRONLY)
+	repeatDuring(t, func() {
+		for range 100 {
+			stored.Append([]byte("line\n"))
+		}
+	}, func() error {
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		sent, err := unix.Sendfile(int(sink.Fd()), int(file.Fd()), new(info.Size()-1), 1)
+		if sent == 0 {
+			return fmt.Errorf("sendfile ends before %d", info.Size())
+		}
+		return err
+	})
+}
+
+func TestASeekFindsTheEndOfAFileThatGrowsAndIsShortened(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	file := mount(t, cluster).open("log", os.O_RDONLY|os.O_CREATE)
+	for _, size := range []int64{100, 50, 70, 200, 1} {
+		cluster.File(t, t.Name()+"/log").Put(make([]byte, size))
+		if end, err := file.Seek(0, io.SeekEnd); end != size {
+			t.Errorf("the end is at %d, want %d: %v", end, size, err)
+		}
+	}
 }
