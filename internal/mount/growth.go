@@ -98,10 +98,13 @@ func (f *file) assureSize(info client.Info, cuts int64) {
 	if hasIt || info.Size < f.formerSize.Load() { // Only the answer can lower the size, and the kernel would discard it.
 		return
 	}
-	raised := make(chan error, 1)
-	go func() { raised <- f.raiseSize(open, opening{info: info}, cuts) }()
+	raised := make(chan struct{})
+	go func() {
+		defer close(raised)
+		_ = f.raiseSize(open, opening{info: info}, cuts) // A stat does not fail with the stores.
+	}()
 	select {
-	case <-raised: // A stat does not fail with the stores.
+	case <-raised:
 	case <-time.After(assureWait):
 	}
 }
