@@ -13,6 +13,7 @@ func TestACopyOntoItselfInPartsUndoesNoTagsOrMetadata(t *testing.T) {
 	b := newBucket(t)
 	for _, meanwhile := range []func(){
 		func() { b.native("POST", "a?mtime", nil, "Quarry-Mtime: 2001-02-03T00:00:00Z").Want(t, http.StatusOK) },
+		func() { b.native("POST", "a?tier=cold", nil).Want(t, http.StatusOK) },
 		func() { b.tag("a", "state", "approved") },
 	} {
 		b.put("a", []byte("0123456789"))

@@ -51,10 +51,10 @@ func (a *Attributes) Amended(by *Attributes) *Attributes {
 	return amended
 }
 
-// LabelsDigest stands for the fields and the tags, which can change while the ETag stays. It is never zero.
-func (a *Attributes) LabelsDigest() uint64 {
+// LabelsDigest stands for the fields, the tags and the file's tier, which can change while the ETag stays. It is never zero.
+func (a *Attributes) LabelsDigest(tier Tier) uint64 {
 	encoded, _ := (&Attributes{Fields: a.GetFields(), ObjectTags: a.GetObjectTags()}).MarshalVT() // It cannot fail.
-	sum := sha256.Sum256(encoded)
+	sum := sha256.Sum256(append(encoded, byte(tier)))
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 

@@ -128,7 +128,7 @@ func (x *exchange) noteSource(from *source, part files.Range) ([]*entry.Field, e
 	if err := x.Files.NeedSafeguards(x.ctx, "a copy in parts onto itself"); err != nil {
 		return nil, err
 	}
-	fields = append(fields, &entry.Field{Name: labelsField, Value: strconv.FormatUint(from.info.Attributes.LabelsDigest(), 10)})
+	fields = append(fields, &entry.Field{Name: labelsField, Value: strconv.FormatUint(from.info.Attributes.LabelsDigest(from.info.Tier), 10)})
 	if part.To >= from.info.Size || named {
 		fields = append(fields, &entry.Field{Name: endField, Value: "yes"})
 	}

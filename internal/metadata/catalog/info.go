@@ -83,7 +83,7 @@ func (c *Conditions) Met(info *Info) bool {
 
 // labelsMet checks the condition that an Info cannot answer.
 func (c *Conditions) labelsMet(e *entry.Entry) bool {
-	return c.GetLabels() == 0 || c.Labels == e.GetAttributes().LabelsDigest()
+	return c.GetLabels() == 0 || c.Labels == e.GetAttributes().LabelsDigest(e.GetTier())
 }
 
 // Any reports whether there is a condition.
