@@ -9,7 +9,7 @@
 | Truncations through a link fill the trash of a full bucket | [Fixed](../bugs/guests-move-bytes-into-a-quota.md) |
 | A rename of a file's oldest link charges it to a third bucket | [Fixed](../bugs/guests-move-bytes-into-a-quota.md) |
 | `existing` ends the trash's copy of a file whose other name said never | [Fixed](../bugs/existing-ends-the-trash-copy-of-a-permanent-file.md) |
-| A repacked chunk of one second keeps no holes | [Fixed](../bugs/write-into-a-repacked-gap-gets-an-old-time.md). In the chunks of earlier releases nothing tells such zeros from written ones |
+| A repacked chunk of one second keeps no holes | [Fixed](../bugs/write-into-a-repacked-gap-gets-an-old-time.md). For the chunks of earlier releases it is [open, with a test](../bugs/old-filled-gap-keeps-its-time.md) |
 | A file escapes the trash once a link in another bucket is its last name | [Fixed](../bugs/linked-file-escapes-the-trash.md), [also for files that lost their own name in an earlier release](../bugs/files-renamed-before-the-finish-expire-early.md) |
 | A put through a leftover name keeps no copy of a moved file | [Fixed](../bugs/leftover-name-gets-round-the-trash.md) |
 | A `write` key gets round the trash by shortening an expiry | True, and no promise is broken: a file's own expiry ends it in the trash too, and that key may as well overwrite it |
