@@ -1494,8 +1494,13 @@ Nobody else has checked these yet.
 
 `TestADeleteWaitsForItsPutInAnotherConnectionsPipeline` failed in CI on af84c429 with a missing delete. On starved cores it did so 88 times, and each time that it was paused on purpose.
 Every refused delete had met a pause of the process. In the eleven that were read, the put had reached the gateway after the delete. The first of [the guarantees' three rules](../docs/guarantees.md#requests-without-an-answer) demands that refusal.
-The test now takes it for a delete that has waited. A delete that goes first, or is refused without a pause, still fails it. It then passed 411 starved runs.
-Its first form shows [an open bug](bugs/write-on-an-answered-connection-is-passed.md) only now and then, so that bug has a marked test which always does.
+Taking such a refusal for a delete that has waited, with a client that began with two writes in one packet, was judged **weaker** by a second reader.
+
+The test has its first workload again, and passes only on a round that meets its first check for all 60 files. One cause of its failures was [a bug](bugs/write-on-an-answered-connection-is-passed.md).
+With that fixed, the first form still failed 13 of 150 starved runs, from about the sixth file on, and 4 of 4 if the client paused after the first file.
+Those puts had not left the client's kernel when their deletes were sent, and their connection had carried an answer. The same bytes reach the gateway at the same times from a client
+that reads its answers and sent the delete first, whose acknowledged put must stay. The test now asks the client's kernel whether each put has begun to leave.
+It repeats a round only for such a put, or for a refusal after a pause. Any other fault fails it at once, also in a round that is repeated. Nobody else has checked this form yet.
 
 ## A seed whose check takes minutes
 

@@ -25,15 +25,10 @@ func DateArrivals(listener syscall.Conn) {
 	}
 }
 
-// FirstArrival returns when the first unread bytes of such a connection came, by the wall clock. Without any, that is now.
-func FirstArrival(conn syscall.Conn) time.Time {
+func firstArrival(descriptor uintptr) time.Time {
 	var stamp unix.Timespec
-	notes, length := make([]byte, unix.CmsgSpace(binary.Size(stamp))), 0
-	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { // A broken socket has no bytes.
-			_, length, _, _, _ = unix.Recvmsg(int(descriptor), make([]byte, 1), notes, unix.MSG_PEEK)
-		})
-	}
+	notes := make([]byte, unix.CmsgSpace(binary.Size(stamp)))
+	_, length, _, _, _ := unix.Recvmsg(int(descriptor), make([]byte, 1), notes, unix.MSG_PEEK) // A broken socket has no bytes.
 	if _, err := binary.Decode(notes[min(unix.CmsgLen(0), length):length], binary.NativeEndian, &stamp); err != nil {
 		return time.Now().Round(0)
 	}

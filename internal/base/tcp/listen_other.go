@@ -13,5 +13,5 @@ func DeferAccept(string, string, syscall.RawConn) error { return nil }
 // DateArrivals does nothing on this system.
 func DateArrivals(syscall.Conn) {}
 
-// FirstArrival cannot tell on this system, so it is the same for all connections.
-func FirstArrival(syscall.Conn) time.Time { return time.Time{} }
+// firstArrival cannot tell on this system, so it is the same for all connections.
+func firstArrival(uintptr) time.Time { return time.Time{} }

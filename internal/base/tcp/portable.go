@@ -5,6 +5,7 @@ package tcp
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // Only Linux keeps the numbers of its system calls stable. And the race detector
@@ -12,6 +13,12 @@ import (
 
 func read(descriptor uintptr, buffer []byte) (int, error) {
 	return call(syscall.Read, descriptor, buffer)
+}
+
+func readDated(descriptor uintptr, buffer []byte) (int, time.Time, error) {
+	came := firstArrival(descriptor)
+	count, err := read(descriptor, buffer)
+	return count, came, err
 }
 
 func write(descriptor uintptr, data []byte) (int, error) {

@@ -86,7 +86,7 @@ func (t *turn) callIn() {
 	l, unawaited := t.session.line, t.unawaited
 	l.unlock(t.session)
 	others := t.bystanders(t.Write)
-	if len(others) > 0 && !unawaited && !t.session.conn.age.Left() {
+	if len(others) > 0 && !unawaited && !t.heedsKept && !t.session.conn.age.Left() {
 		others = slices.DeleteFunc(others[:min(len(others), mostLooks)], func(other bystander) bool { return !other.turn.session.conn.age.Left() })
 	}
 	l.lock(t.session)

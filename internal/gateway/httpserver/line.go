@@ -54,6 +54,8 @@ type line struct {
 	yielding int
 	// pipelines are the sessions that have been sent a write without waiting for an answer, each with its key.
 	pipelines map[*session]flow.Key
+	// kept has the sessions of each key that may be sent another request, the newest first.
+	kept map[flow.Key]*list.List
 }
 
 // turn is a place in a line. A connection has one from the start, for its first request.
@@ -77,6 +79,9 @@ type turn struct {
 	key                        flow.Key
 	offset                     int64
 	role                       role
+	arrived                    time.Time
+	// heedsKept is set if it lets the earlier writes of kept connections go first, though its client may be one that waits.
+	heedsKept bool
 	// unawaited is set once its client is known not to wait for the answer, and left once it has closed the connection.
 	unawaited, left bool
 	// hidesClose is set if its client's close may wait behind its body, on that client's machine.
@@ -99,7 +104,7 @@ type turn struct {
 func (all *lines) join(s *session) {
 	all.mu.Lock()
 	if s.line = all.byAddress[s.conn.address]; s.line == nil {
-		s.line = &line{pipelines: map[*session]flow.Key{}}
+		s.line = &line{pipelines: map[*session]flow.Key{}, kept: map[flow.Key]*list.List{}}
 		all.byAddress[s.conn.address] = s.line
 	}
 	s.line.sessions++
@@ -113,6 +118,7 @@ func (all *lines) leave(s *session) {
 	s.endTurn(http.StatusBadRequest)
 	s.line.lock(s)
 	delete(s.line.pipelines, s)
+	s.line.forget(s)
 	s.line.unlock(s)
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -170,7 +176,12 @@ func (l *line) unlock(s *session) {
 func (l *line) update(t *turn, change func(*turn)) {
 	l.lock(t.session)
 	defer l.unlock(t.session)
-	if change(t); t.changed != nil {
+	change(t)
+	t.wake()
+}
+
+func (t *turn) wake() {
+	if t.changed != nil {
 		close(t.changed)
 		t.changed = nil
 	}
@@ -205,6 +216,9 @@ func (s *session) endBody() {
 // endTurn follows a request, and is told the status of its answer, or zero for a 200 that is yet to be sent.
 func (s *session) endTurn(status int) {
 	t, a := s.turn, s.conn.age
+	s.keep()
+	s.answering.Store(true)
+	defer s.write.Store(nil)
 	if t == nil || t.leaveAside() {
 		s.turn = nil
 		return

@@ -29,6 +29,10 @@ type shard struct {
 	// listsStalled has written also show, in its place, a write that is refused for a later one after the gateway has stood still.
 	// The guarantees demand that refusal, and a busy machine makes such pauses.
 	listsStalled atomic.Bool
+	// stalled counts those writes.
+	stalled atomic.Int64
+	// afterAnswer has the names that were put on a connection which had carried an answer.
+	afterAnswer sync.Map
 	// asked counts the calls of AwaitTurn.
 	asked atomic.Int64
 
@@ -40,6 +44,7 @@ type shard struct {
 func serveShard(t *testing.T, turnWait time.Duration, commit func(query string) int) *shard {
 	l, unused := listen(t)
 	_ = unused.Close()
+	dateArrivals(t, l)
 	l.check, l.admission = check, NewAdmission(task.System(), 1024)
 	l.admission.turnWait = turnWait
 	s := &shard{site: &site{t: t, address: l.Addr().String()}, lines: &l.admission.lines, commit: commit, stamps: map[string]time.Time{}, written: map[string][]string{}}
@@ -53,6 +58,9 @@ func (s *shard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(delay)
 	}
 	_ = Admit(r, flow.Key("key"+r.Header.Get("Key")), nil)
+	if r.Method == http.MethodPut && sessionOf(r).conn.holding.answered.Load() {
+		s.afterAnswer.Store(name, true)
+	}
 	s.asked.Add(1)
 	AwaitTurn(r, Write{Names: []string{name}, Partial: isPost, Append: isPost && name != "/batch", Batch: name == "/batch"})
 	if delay, err := time.ParseDuration(r.Header.Get("Slow-Body")); err == nil {
@@ -82,6 +90,7 @@ func (s *shard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		sender.NoteRefused(r.Context())
 		status = http.StatusServiceUnavailable
 		if s.listsStalled.Load() && from.Progress() > 0 {
+			s.stalled.Add(1)
 			s.written[name] = append(s.written[name], r.URL.RawQuery)
 		}
 	}
@@ -96,15 +105,18 @@ func (s *shard) send(text string) visitor {
 	return client
 }
 
-func (s *shard) wantWritten(name string, want ...string) {
-	s.t.Helper()
-	var got []string
-	for deadline := time.Now().Add(30 * time.Second); len(got) < len(want) && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+func (s *shard) awaitWritten(name string, writes int) (got []string) {
+	for deadline := time.Now().Add(30 * time.Second); len(got) < writes && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		s.mu.Lock()
 		got = s.written[name]
 		s.mu.Unlock()
 	}
-	if !slices.Equal(got, want) {
+	return got
+}
+
+func (s *shard) wantWritten(name string, want ...string) {
+	s.t.Helper()
+	if got := s.awaitWritten(name, len(want)); !slices.Equal(got, want) {
 		s.t.Fatalf("%s was written by %v, want %v", name, got, want)
 	}
 }
@@ -192,31 +204,6 @@ func TestWritesKeepTheirOrderOnTheOpenConnectionsOfAProxy(t *testing.T) {
 	s.send(writeWithLength("PUT", "name?first", 1000))
 	s.send(writeWithLength("DELETE", "name?second", 0))
 	s.wantWritten("/name", "first", "second")
-}
-
-// Most of the puts are still in their client's kernel when their deletes arrive.
-func TestADeleteWaitsForItsPutInAnotherConnectionsPipeline(t *testing.T) {
-	const files = 60
-	for _, pipelined := range []bool{false, true} {
-		s := serveShard(t, turnWait, slowerAtFirst)
-		s.listsStalled.Store(true)
-		puts, deletes := s.dial(), s.dial()
-		// A connection whose every answer has left before its next request came looks like that of a client that waits.
-		for _, pipeline := range []visitor{puts, deletes} {
-			_, _ = io.WriteString(pipeline, strings.Repeat(writeWithLength("POST", "other", 1), 2))
-		}
-		for i := range files {
-			_, _ = io.WriteString(puts, writeWithLength("PUT", fmt.Sprint(i, "?first"), 30_000))
-			if request := strings.Replace(chunkedPut(fmt.Sprint(i, "?second"), ""), "PUT", "DELETE", 1); pipelined {
-				_, _ = io.WriteString(deletes, request)
-			} else {
-				_ = s.send(request).Close()
-			}
-		}
-		for i := range files {
-			s.wantWritten(fmt.Sprint("/", i), "first", "second")
-		}
-	}
 }
 
 // Each first write stays at its commit until the second has been answered.

@@ -48,7 +48,6 @@ func (all *ports) serve(ctx context.Context, l listener, s *server) error {
 		defer all.mu.Unlock()
 		all.serving = slices.DeleteFunc(all.serving, func(p *port) bool { return p == own })
 	}()
-	tcp.DateArrivals(own.socket)
 	return tcp.WatchBacklog(ctx, own.socket, all.start)
 }
 

@@ -1,0 +1,126 @@
+package httpserver
+
+import (
+	"container/list"
+	"time"
+)
+
+// A kept connection has no place in the line between two requests. So a write that has come on it can still be unknown when
+// its client's next one, on another connection, asks for its turn. That one therefore looks at the kept connections
+// of its key, and lets the writes go first that the kernel dates before it. The kept connections pay nothing for that.
+
+// keep notes a connection that may be sent another request. It takes the line only for a connection's first, or for another key.
+func (s *session) keep() {
+	if s.keptKey == s.conn.key {
+		return
+	}
+	l := s.line
+	l.lock(s)
+	defer l.unlock(s)
+	if l.forget(s); l.kept[s.conn.key] == nil {
+		l.kept[s.conn.key] = list.New()
+	}
+	s.kept, s.keptKey = l.kept[s.conn.key].PushFront(s), s.conn.key
+}
+
+// forget undoes keep. The caller holds the line.
+func (l *line) forget(s *session) {
+	if s.kept == nil {
+		return
+	}
+	if l.kept[s.keptKey].Remove(s.kept); l.kept[s.keptKey].Len() == 0 {
+		delete(l.kept, s.keptKey)
+	}
+}
+
+// keptBeside returns up to so many other kept connections of this turn's client, and some that will be kept once their first write has ended.
+func (t *turn) keptBeside(most int) (others, opening []*session) {
+	l := t.session.line
+	l.lock(t.session)
+	defer l.unlock(t.session)
+	if kept := l.kept[t.key]; kept != nil {
+		for place := kept.Front(); place != nil && len(others) < most; place = place.Next() {
+			if other := place.Value.(*session); other != t.session {
+				others = append(others, other)
+			}
+		}
+	}
+	for _, other := range t.nearest(mostLooks, func(other *turn) bool { return other.first && other.whole && !other.unawaited && other.key == t.key }) {
+		opening = append(opening, other.session)
+	}
+	return others, opening
+}
+
+// awaitKept waits until the kept connections have said what the bytes that they hold are for, and puts their earlier writes
+// before this one. It returns the connections of some of those, as more may lie behind them.
+func (t *turn) awaitKept(unawaited bool) []*session {
+	most, patience := mostLooks, shortWait
+	if unawaited || t.session.conn.age.Left() {
+		if patience = turnWait; t.first {
+			most = mostTurns
+		}
+	} else if !t.first && !t.heedsKept {
+		return nil
+	}
+	others, earlier := t.keptBeside(most)
+	for _, other := range others {
+		write := t.awaitWriteOf(other, patience)
+		if write == nil || !write.arrived.Before(t.arrived) {
+			continue
+		}
+		if write.rank > t.rank {
+			t.letIn(write)
+		}
+		if len(earlier) < 2*mostLooks {
+			earlier = append(earlier, other)
+		}
+	}
+	return earlier
+}
+
+// awaitWriteOf returns the write that another connection is busy with, or is about to be.
+func (t *turn) awaitWriteOf(other *session, patience time.Duration) (write *turn) {
+	own, end := t.session.conn.age, int64(-1)
+	t.poll(other, own.came.To.Add(turnWait), func() bool {
+		if write = other.write.Load(); write != nil {
+			return true
+		}
+		used, received, quiet := other.conn.age.inbox.Backlog()
+		if end < 0 {
+			end = received
+		}
+		if write = other.write.Load(); write != nil || used >= end || quiet > 0 {
+			return true
+		}
+		waited := time.Since(own.came.To)
+		return waited > patience && !own.Left() || waited > headWait && other.answering.Load() // An answer may never end.
+	})
+	return write
+}
+
+// letIn moves another write before this one, unless it is over.
+func (t *turn) letIn(other *turn) {
+	l := t.session.line
+	l.update(t, func(t *turn) {
+		l.seat(bystander{rank: other.rank, turn: other})
+		for count, place := 0, t.place.Next(); count < mostTurns && place != nil; count, place = count+1, place.Next() {
+			if place == other.place {
+				l.turns.MoveBefore(place, t.place)
+				return
+			}
+			place.Value.(*turn).wake() // The other may be waiting for it.
+		}
+	})
+}
+
+// patienceWithKept is for two writes that both look awaited. This one's client may be just about to leave.
+func (t *turn) patienceWithKept(other *turn, asked time.Time) time.Time {
+	switch {
+	case !t.heedsKept || !other.arrived.Before(t.arrived):
+		return asked
+	case other.Partial || other.Batch || other.arriving():
+		return asked.Add(shortWait)
+	default:
+		return asked.Add(headWait)
+	}
+}
