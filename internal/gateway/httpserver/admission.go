@@ -5,7 +5,6 @@ import (
 	"hash/maphash"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
@@ -55,7 +54,6 @@ type Admission struct {
 	turnWait       time.Duration
 	watcher        tcp.Watcher
 	lines          lines
-	listeners      atomic.Int32
 	ports          ports
 }
 

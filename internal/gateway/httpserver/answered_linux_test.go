@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/tcp"
 )
 
@@ -122,4 +123,24 @@ func TestAWriteDoesNotWaitForALaterOneOnAKeptConnection(t *testing.T) {
 	_ = s.send(withHeader(writeWithLength("DELETE", "name?first", 0), "Slow-Key", shortWait/4)).Close()
 	_, _ = io.WriteString(kept, withHeader(writeWithLength("PUT", "name?second", 1), "Slow-Key", time.Second))
 	s.wantWritten("/name", "first", "second")
+}
+
+// The first write's connection has not even been accepted when the second is read.
+func TestAWriteOnAKeptConnectionWaitsForAnEarlierOneWhoseClientHasLeft(t *testing.T) {
+	for _, first := range []string{"PUT", "POST", "DELETE"} {
+		for _, second := range []string{"PUT", "POST", "DELETE"} {
+			t.Run(first+second, func(t *testing.T) {
+				t.Parallel()
+				s := serveShard(t, turnWait, slowerAtFirst)
+				s.listsStalled.Store(true)
+				kept := s.answeredConnection()
+				s.ports.mu.Lock()
+				_ = s.send(writeWithLength(first, "name?first", 1)).Close()
+				_, _ = io.WriteString(kept, writeWithLength(second, "name?second", 1))
+				time.Sleep(sender.Simultaneous)
+				s.ports.mu.Unlock()
+				s.wantWritten("/name", "first", "second")
+			})
+		}
+	}
 }

@@ -8,7 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 )
 
-// An awaited append on a kept connection waits for no other write, and so must not wait for the line's mutex either. The first
+// An awaited append on a kept connection as a rule waits for no write, and so must not wait for the line's mutex. The first
 // requests of new connections hold that for long, and clients open connections just when their appends are slow: any
 // short delay would feed itself (journal/the-stall-of-new-connections.md). So such an append stands aside, with
 // only its rank. It is called into the line if a later write may have to wait for it, which takes a client that does not wait.

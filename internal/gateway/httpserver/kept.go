@@ -3,11 +3,13 @@ package httpserver
 import (
 	"container/list"
 	"time"
+
+	"fernhill.example/quarry/internal/base/sender"
 )
 
 // A kept connection has no place in the line between two requests. So a write that has come on it can still be unknown when
 // its client's next one, on another connection, asks for its turn. That one therefore looks at the kept connections
-// of its key, and lets the writes go first that the kernel dates before it. The kept connections pay nothing for that.
+// of its key, and lets the writes go first that the kernel dates before it.
 
 // keep notes a connection that may be sent another request. It takes the line only for a connection's first, or for another key.
 func (s *session) keep() {
@@ -63,6 +65,7 @@ func (t *turn) awaitKept(unawaited bool) []*session {
 		return nil
 	}
 	others, earlier := t.keptBeside(most)
+	asked := time.Now()
 	for _, other := range others {
 		write := t.awaitWriteOf(other, patience)
 		if write == nil || !write.arrived.Before(t.arrived) {
@@ -70,6 +73,9 @@ func (t *turn) awaitKept(unawaited bool) []*session {
 		}
 		if write.rank > t.rank {
 			t.letIn(write)
+		}
+		if t.Partial && write.declaredName == t.declaredName { // Its client may be just about to leave.
+			t.poll(other, asked.Add(sender.Simultaneous), func() bool { return other.write.Load() != write })
 		}
 		if len(earlier) < 2*mostLooks {
 			earlier = append(earlier, other)
@@ -123,4 +129,42 @@ func (t *turn) patienceWithKept(other *turn, asked time.Time) time.Time {
 	default:
 		return asked.Add(headWait)
 	}
+}
+
+// followsHangUp reports whether an append on a kept connection may have to wait for the first write of
+// another, whose client has left. It takes no mutex, and asks the kernel about few connections that are still open.
+func (t *turn) followsHangUp() bool {
+	const mostOpen = 4
+	l, open := t.session.line, 0
+	for back, last := uint64(0), l.joined.Load(); back < mostLooks && open < mostOpen; back++ {
+		other := l.newest[(last-back)%mostLooks].Load()
+		if other == nil || other.rank > t.rank || !t.mayConcern(other) {
+			continue
+		}
+		if !other.session.conn.age.mayHaveLeft() {
+			open++
+			continue
+		}
+		t.poll(other.session, t.session.conn.age.came.To.Add(headWait), func() bool { return other.known.Load() || !t.mayConcern(other) })
+		if other.known.Load() && other.newest.Load() != nil && t.mayConcern(other) {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitHangUps gives such an append its turn.
+func (t *turn) awaitHangUps() {
+	l, a := t.session.line, t.session.conn.age
+	l.update(t, func(t *turn) { l.seat(bystander{rank: t.rank, turn: t}) })
+	a.step()
+	a.resume(t.awaitObstacles(time.Now()))
+}
+
+// mayConcern goes by what is known of a first turn without the line.
+func (t *turn) mayConcern(other *turn) bool {
+	if key := other.applicant.Load(); key != nil && *key != t.key {
+		return false
+	}
+	return other.session.write.Load() != other || other.declaredName == t.declaredName || other.declaredName == 0 || t.declaredName == 0
 }

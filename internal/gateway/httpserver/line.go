@@ -47,6 +47,9 @@ type line struct {
 	// ranks numbers the turns, also those that stand aside.
 	ranks  atomic.Uint64
 	asides [asideParts]aside
+	// newest are the first turns of the last connections, until they are over. joined counts the connections.
+	newest [mostLooks]atomic.Pointer[turn]
+	joined atomic.Uint64
 
 	mu    sync.Mutex
 	turns list.List
@@ -66,6 +69,10 @@ type turn struct {
 	rank    uint64
 	// onlyName is a hash of its name if it is declared with just one, and else zero. It spares a search most looks at the names.
 	onlyName uint64
+	// declaredName is onlyName as it was at first, and may be read without the line.
+	declaredName uint64
+	// newest is where a first turn was put among its line's newest.
+	newest *atomic.Pointer[turn]
 	// aside is where it has stood aside, if it has. asideAt is its index there, or negative once it has left.
 	aside   *aside
 	asideAt int
@@ -112,6 +119,8 @@ func (all *lines) join(s *session) {
 	s.number, s.turn, s.firstBodyRead = all.connections, &turn{session: s, first: true}, make(chan struct{})
 	all.mu.Unlock()
 	s.line.update(s.turn, s.line.enter)
+	s.turn.newest = &s.line.newest[s.line.joined.Add(1)%mostLooks]
+	s.turn.newest.Store(s.turn)
 }
 
 func (all *lines) leave(s *session) {
@@ -237,7 +246,9 @@ func (s *session) endTurn(status int) {
 			s.pipelined, s.line.pipelines[s] = true, t.key
 		}
 		s.line.turns.Remove(t.place)
-		t.known.Store(true)
+		if t.known.Store(true); t.first {
+			t.newest.CompareAndSwap(t, nil)
+		}
 		t.place, t.stalled = nil, t.changed != nil && a.Progress() > sender.LongestStep
 	})
 	s.turn = nil

@@ -22,6 +22,7 @@ const oneOff, lastChunk = "Connection: close\r\n", "0\r\n\r\n"
 type shard struct {
 	*site
 	lines *lines
+	ports *ports
 	// commit, if set, is called before a write is judged. It may refuse it with a status.
 	commit func(query string) (status int)
 	// lastQueued has a channel for each name, which is closed when its last queued append has been decided.
@@ -47,7 +48,7 @@ func serveShard(t *testing.T, turnWait time.Duration, commit func(query string) 
 	dateArrivals(t, l)
 	l.check, l.admission = check, NewAdmission(task.System(), 1024)
 	l.admission.turnWait = turnWait
-	s := &shard{site: &site{t: t, address: l.Addr().String()}, lines: &l.admission.lines, commit: commit, stamps: map[string]time.Time{}, written: map[string][]string{}}
+	s := &shard{site: &site{t: t, address: l.Addr().String()}, lines: &l.admission.lines, ports: &l.admission.ports, commit: commit, stamps: map[string]time.Time{}, written: map[string][]string{}}
 	serve(t, l, s)
 	return s
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/tcp"
@@ -18,10 +19,40 @@ import (
 // mostAccepted is how many connections wait to be put in order, so that a flood does not keep them all waiting.
 const mostAccepted = 1024
 
-// ports are the listeners without TLS of a process that has several.
+// crowd is how many connections in one round make a flood. No write waits for those to be accepted, as anybody may have made them.
+const crowd = 256
+
+// ports are the listeners without TLS of a process.
 type ports struct {
+	// mu is held for a round of accepting, and to replace serving.
 	mu      sync.Mutex
-	serving []*port
+	serving atomic.Pointer[[]*port]
+	// steps counts the beginnings and the ends of rounds, so it is odd during one.
+	steps atomic.Uint64
+	// crowdedAt is when a round last met a crowd, or failed.
+	crowdedAt atomic.Pointer[time.Time]
+}
+
+func (all *ports) list() []*port {
+	if serving := all.serving.Load(); serving != nil {
+		return *serving
+	}
+	return nil
+}
+
+// awaitAccepted returns once the connections that have been made so far have their places in the lines.
+func (t *turn) awaitAccepted() {
+	all := &t.session.conn.admission.ports
+	const twoRounds = 4
+	enough := all.steps.Load() + twoRounds
+	t.poll(t.session, time.Now().Add(headWait), func() bool {
+		if at := all.crowdedAt.Load(); at != nil && time.Since(*at) < shortWait {
+			return true
+		}
+		hasBacklog := slices.ContainsFunc(all.list(), func(p *port) bool { return tcp.HasBacklog(p.socket) })
+		steps := all.steps.Load()
+		return steps >= enough || !hasBacklog && steps%2 == 0
+	})
 }
 
 type port struct {
@@ -41,12 +72,12 @@ type newcomer struct {
 func (all *ports) serve(ctx context.Context, l listener, s *server) error {
 	own := &port{l, l.Listener.(*net.TCPListener), s}
 	all.mu.Lock()
-	all.serving = append(all.serving, own)
+	all.serving.Store(new(append(slices.Clone(all.list()), own)))
 	all.mu.Unlock()
 	defer func() {
 		all.mu.Lock()
 		defer all.mu.Unlock()
-		all.serving = slices.DeleteFunc(all.serving, func(p *port) bool { return p == own })
+		all.serving.Store(new(slices.DeleteFunc(slices.Clone(all.list()), func(p *port) bool { return p == own })))
 	}()
 	return tcp.WatchBacklog(ctx, own.socket, all.start)
 }
@@ -55,6 +86,8 @@ func (all *ports) serve(ctx context.Context, l listener, s *server) error {
 func (all *ports) start() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	all.steps.Add(1)
+	defer all.steps.Add(1)
 	newcomers := all.accept()
 	if slices.ContainsFunc(newcomers, func(n newcomer) bool { return n.port != newcomers[0].port }) {
 		sortByArrival(newcomers)
@@ -68,13 +101,17 @@ func (all *ports) start() {
 func (all *ports) accept() (newcomers []newcomer) {
 	for before := -1; before < len(newcomers) && len(newcomers) < mostAccepted; {
 		before = len(newcomers)
-		for _, p := range all.serving {
+		if before > crowd {
+			all.crowdedAt.Store(new(time.Now()))
+		}
+		for _, p := range all.list() {
 			if !tcp.HasBacklog(p.socket) {
 				continue
 			}
 			if accepted, err := p.Accept(); err == nil {
 				newcomers = append(newcomers, newcomer{conn: accepted.(*conn), port: p})
 			} else if !errors.Is(err, net.ErrClosed) {
+				all.crowdedAt.Store(new(time.Now()))
 				p.server.outlast(err)
 			}
 		}

@@ -33,7 +33,7 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, logger *sl
 	s.running, s.endRequests = context.WithCancelCause(context.Background())
 	defer s.stop()
 	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
-	if plain, ok := l.(listener); ok && plain.admission.listeners.Load() > 1 {
+	if plain, ok := l.(listener); ok && plain.isTCP() {
 		return plain.admission.ports.serve(ctx, plain, s)
 	}
 	for {
