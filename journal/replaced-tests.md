@@ -1483,7 +1483,8 @@ Nobody else has checked these yet.
 | test | now |
 |---|---|
 | The HLS player's | It fails on any 404 again |
-| `TestAClientThatKeepsItsPipelineFullIsAnswered`, `TestAPipelineOfExpiringPutsKeepsItsTailAcrossAnExpiry` | As before c9be3ec2, and they pass |
+| `TestAPipelineOfExpiringPutsKeepsItsTailAcrossAnExpiry` | As before c9be3ec2, and it passes |
+| `TestAClientThatKeepsItsPipelineFullIsAnswered` | As before c9be3ec2, and marked: [its fix lost writes](bugs/deep-pipeline-gets-no-answers.md). The client that waits once has a test of its own |
 | `TestAPipelineBehindAnAnsweredWriteKeepsItsTail` | As before c9be3ec2, and marked. The client that closes one half has a test of its own |
 | `TestASlowWayBackDropsNoAbandonedPutForAnEarlierOne` | Not put back: [no system can pass both it and its mirror image](bugs/slow-round-trips-blur-the-order.md) |
 | `pulse_test.go` | Its fields are gone. `TestNoBytesOfAPauseAreDatedByTheirClientsLeaving` again allows no late date, for three lengths of pause |

@@ -13,10 +13,9 @@ makes its own machine drop the writes that it has not sent. So a rule that answe
 That was tried. With a limit of two seconds on the wait, the test below passed, and `TestAPipelineOfWritesWithLengthsKeepsItsTail` stored 967 of 1,000 files. Lost writes are worse than late answers,
 so the limit was taken out again. Reading the backlog ahead into a file was not tried. It would end the wait only for a pipeline that ends, and each request in that file would need [its own age](frozen-gateway-replays-old-writes.md).
 
-**Fix.** The hold hurt correct clients without limit to protect incorrect ones, so it is now bounded by both time and count. Once over 1,024 answers are held and five seconds have passed, they leave every quarter of a second.
-A time alone would make a slow disk cost a short pipeline its tail. Simply ending the hold would deadlock a client that reads only after it has sent all, so what the socket does not take stays held.
-Uploads in chunks, as ffmpeg sends them, are held as before.
+**A fix that was undone.** 67088dce sent the answers in instalments once over 1,024 had been held for five seconds. That brought the loss back for longer pipelines:
+of 12,000 appends of 1 KB from a client that closed without reading, 9,485 were stored, where 2bcc5d75 stores all. Late answers do less harm.
 
-**Cost.** A client that pipelines more than that, never reads, and closes both halves now [loses its unsent writes](unread-answers-cost-unsent-writes.md).
+**Open.** No rule serves both clients, for the reason above. One that waits for its first answer has none held.
 
-**Tests.** `TestAClientThatKeepsItsPipelineFullIsAnswered`, in its first form again, and `TestAClientThatReadsOnlyAtTheEndOfALongPipelineGetsAllItsAnswers`.
+**Tests.** `TestAClientThatKeepsItsPipelineFullIsAnswered`, which is expected to fail. `TestALongSlowPipelineOfAClientThatNeverReadsKeepsItsTail` fails with the instalments.

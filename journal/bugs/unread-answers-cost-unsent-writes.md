@@ -41,4 +41,4 @@ The wait for a first answer was measured with appends on a busy machine. A reade
 without a limit, it got none in 12 s. So a client with a deep pipeline and a timeout can fail where it did not before, unless it waits for its first answer. While its socket is full it looks just
 like a client that never reads, so any limit on the wait brings the loss back; the wait was kept. Clients that do not pipeline, among them awscli, boto3, rclone and curl, were not affected.
 
-**Open,** with its strict test marked again, though the lost bytes reach no server. It also befalls a first pipeline whose answers [become overdue](deep-pipeline-gets-no-answers.md).
+**Open,** with its strict test marked again, though the lost bytes reach no server. For a while it also befell a long first pipeline, through [a fix that is now undone](deep-pipeline-gets-no-answers.md). What remains is as in 2bcc5d75.

@@ -193,7 +193,7 @@ func (c *conn) endHead() {
 // beginRequest charges for a head that has been parsed, and notes how to send its answer.
 func (c *conn) beginRequest(r *http.Request, headBytes int) {
 	c.answerOptional.Store(isWrite(r))
-	c.holding.prepare(r)
+	c.holding.wanted.Store(c.holding.mayHold(r))
 	c.weigh(headFactor * int64(headBytes))
 }
 

@@ -23,7 +23,6 @@ import (
 //
 // Other writes are also pipelined by clients that do read, and that would stall at each pause. But for a client
 // that never reads, the first answer does all the harm. So those are held only until the connection has carried one.
-// A client that reads may never pause, though. So the answers of a pipeline that goes on for long leave in instalments.
 
 const (
 	// pause is how long a client must send nothing to get the answers that were held back.
@@ -36,10 +35,6 @@ const (
 	trialUploads = 4
 	// refusalWait is how long an answer that is ready before its request has ended is held at most.
 	refusalWait = time.Second
-	// A connection's first answers are overdue once over manyHeld have been held for longHold, unless they are to uploads in chunks.
-	manyHeld, longHold = 1024, 5 * time.Second
-	// instalmentWait is how long a client that takes no more may hold up its session at each instalment.
-	instalmentWait = 10 * time.Millisecond
 )
 
 func mayBePipelined(r *http.Request) bool {
@@ -48,17 +43,7 @@ func mayBePipelined(r *http.Request) bool {
 
 // mayHold reports whether the answer to a request is held back if more input waits behind it.
 func (s *holdingSocket) mayHold(r *http.Request) bool {
-	return mayBePipelined(r) || s.isOpening() && isWrite(r) && !r.Close && !expectsContinue(r)
-}
-
-// isOpening reports whether the client has never waited for an answer.
-func (s *holdingSocket) isOpening() bool { return !s.answered.Load() || s.overdue.Load() }
-
-// prepare notes how the answer to a request is to be sent.
-func (s *holdingSocket) prepare(r *http.Request) {
-	if s.wanted.Store(s.mayHold(r)); s.holds() && !mayBePipelined(r) {
-		s.queuedWrites.Add(1)
-	}
+	return mayBePipelined(r) || !s.answered.Load() && isWrite(r) && !r.Close && !expectsContinue(r)
 }
 
 func isWrite(r *http.Request) bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
@@ -175,10 +160,6 @@ type holdingSocket struct {
 	wanted atomic.Bool
 	// answered is set once a byte of an answer has been sent.
 	answered atomic.Bool
-	// queuedWrites counts the requests, other than uploads in chunks, that began while answers were held.
-	queuedWrites atomic.Int64
-	// overdue is set from the first instalment to the client's first pause. What it does not take stays held, as it may read only at the end.
-	overdue atomic.Bool
 	// idle is for how long the session has waited for requests other than uploads in chunks, since the last call of lookForPause.
 	idle atomic.Int64
 	// insisted is set while writes are to be held even if no input waits, and muted once they are dropped.
@@ -195,9 +176,8 @@ type holdingSocket struct {
 	memory flow.Claim
 	// overflow has the bytes that follow those in held.
 	overflow overflow
-	// looking is set while a call of lookForPause is due, as it has been since heldSince.
-	looking   bool
-	heldSince time.Time
+	// looking is set while a call of lookForPause is due.
+	looking bool
 }
 
 func (s *holdingSocket) Read(buffer []byte) (int, error) {
@@ -211,7 +191,7 @@ func (s *holdingSocket) Read(buffer []byte) (int, error) {
 func (s *holdingSocket) holds() bool { return s.heldBytes.Load() > 0 }
 
 // isHeard reports whether its client gets answers.
-func (s *holdingSocket) isHeard() bool { return !s.isOpening() && !s.muted.Load() }
+func (s *holdingSocket) isHeard() bool { return s.answered.Load() && !s.muted.Load() }
 
 func (s *holdingSocket) Write(data []byte) (int, error) {
 	if s.muted.Load() {
@@ -225,7 +205,7 @@ func (s *holdingSocket) Write(data []byte) (int, error) {
 	defer s.mu.Unlock()
 	if (insisted || wanted && (s.holds() || s.hasInput())) && s.keep(data) {
 		if !s.looking {
-			s.looking, s.heldSince = true, time.Now()
+			s.looking = true
 			time.AfterFunc(pause, s.lookForPause)
 		}
 		return len(data), nil
@@ -328,9 +308,9 @@ func (s *holdingSocket) flush() error {
 	return nil
 }
 
-// flushWithin is for callers that must not wait long for a client.
-func (s *holdingSocket) flushWithin(wait time.Duration) {
-	if s.holds() && s.SetWriteDeadline(time.Now().Add(wait)) == nil {
+// flushBriefly is for callers that must not wait long for a client.
+func (s *holdingSocket) flushBriefly() {
+	if s.holds() && s.SetWriteDeadline(time.Now().Add(pause)) == nil {
 		_ = s.flush() // If the connection is broken, its next read says so.
 	}
 }
@@ -339,7 +319,7 @@ func (s *holdingSocket) flushWithin(wait time.Duration) {
 func (s *holdingSocket) send() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.flushWithin(pause)
+	s.flushBriefly()
 }
 
 // lookForPause takes many short pauses for one, or a client that sends a steady trickle would never be answered.
@@ -347,11 +327,7 @@ func (s *holdingSocket) lookForPause() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if heard, idle := s.heard.Swap(false), time.Duration(s.idle.Swap(0)); (!heard || idle > pause/2) && !s.hasInput() {
-		s.overdue.Store(false)
-		s.flushWithin(pause)
-	} else if s.isOpening() && s.queuedWrites.Load() > manyHeld && (s.overdue.Load() || time.Since(s.heldSince) > longHold) {
-		s.overdue.Store(true)
-		s.flushWithin(instalmentWait)
+		s.flushBriefly()
 	}
 	if s.looking = s.holds(); s.looking {
 		time.AfterFunc(pause, s.lookForPause)
@@ -365,7 +341,7 @@ func (s *holdingSocket) finish() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.flushWithin(pause)
+	s.flushBriefly()
 	s.drop()
 }
 
