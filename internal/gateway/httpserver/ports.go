@@ -79,6 +79,7 @@ func (all *ports) serve(ctx context.Context, l listener, s *server) error {
 		defer all.mu.Unlock()
 		all.serving.Store(new(slices.DeleteFunc(slices.Clone(all.list()), func(p *port) bool { return p == own })))
 	}()
+	defer all.start() // The backlog may hold writes whose clients have left.
 	return tcp.WatchBacklog(ctx, own.socket, all.start)
 }
 

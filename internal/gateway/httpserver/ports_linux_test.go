@@ -1,6 +1,8 @@
 package httpserver
 
 import (
+	"context"
+	"log/slog"
 	"math/bits"
 	"net"
 	"net/http"
@@ -58,4 +60,30 @@ func awaitDatedArrivals(t *testing.T) {
 		}
 	}
 	t.Fatal("the kernel dates no packet")
+}
+
+func TestAServerThatStopsCarriesOutTheWritesInItsBacklogWhoseClientsHaveLeft(t *testing.T) {
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	for range 10 {
+		l, err := NewAdmission(task.System(), 1024).Listen("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := &shard{site: &site{t: t, address: l.Addr().String()}, stamps: map[string]time.Time{}, written: map[string][]string{}}
+		sent := make([]string, 64)
+		for i := range sent {
+			sent[i] = strconv.Itoa(i)
+			_ = s.send(writeWithLength("POST", "name?"+sent[i], 1)).Close()
+		}
+		began := time.Now()
+		if err := Serve(stopped, l, s, slog.New(slog.DiscardHandler)); err != nil {
+			t.Fatal(err)
+		}
+		if time.Since(began) < stopGrace/2 {
+			s.wantWritten("/name", sent...)
+			return
+		}
+	}
+	t.Fatal("each stop used up its grace")
 }

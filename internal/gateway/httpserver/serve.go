@@ -32,10 +32,11 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, logger *sl
 	}
 	s.running, s.endRequests = context.WithCancelCause(context.Background())
 	defer s.stop()
-	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
 	if plain, ok := l.(listener); ok && plain.isTCP() {
+		defer l.Close()
 		return plain.admission.ports.serve(ctx, plain, s)
 	}
+	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
 	for {
 		stream, err := l.Accept()
 		switch {
@@ -59,7 +60,7 @@ type server struct {
 	overflows    *flow.Limit
 	handshakeLog handshakeLog
 
-	// stopping is set once only pipelined requests are still begun, and running ends when those in progress are to give up.
+	// stopping is set once only pipelined or abandoned requests are still begun, and running ends when those in progress are to give up.
 	stopping    atomic.Bool
 	running     context.Context
 	endRequests context.CancelCauseFunc
@@ -92,7 +93,7 @@ func (s *server) start(stream net.Conn) {
 func (s *server) stop() {
 	s.stopping.Store(true)
 	s.forEachSession(func(each *session) {
-		if !each.busy.Load() {
+		if !each.hasRequestLeftBehind() && !each.busy.Load() {
 			go each.conn.Close() // It may wait for its client to take the answers that were held back.
 		}
 	})
