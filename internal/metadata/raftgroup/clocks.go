@@ -89,6 +89,8 @@ type peerClock struct {
 	roundTrip
 	leapWitness
 	comparison
+	// trip is as far behind the local clock as a round trip takes.
+	trip reading
 	// This node has been sending it envelopes from askedSince to askedAt, without an answer or a long pause.
 	askedSince, askedAt time.Duration
 	// settingNanos is its wall clock less its monotonic one. It changes only when the former is set.
@@ -174,6 +176,7 @@ func (c *clocks) hear(e *Envelope) {
 		return
 	}
 	c.measureParting(p, e, monotonic)
+	c.measureTrip(p, e, monotonic)
 	elapsed, before, setting := monotonic+c.stoodStill, p.reading, e.ClockUnixNanos-e.ElapsedNanos
 	p.offsetNanos -= max(p.settingNanos-setting, 0) // A clock that was set back has not just been slow to arrive.
 	// Nor has one that is behind even by a round trip.
@@ -207,7 +210,7 @@ func (c *clocks) timeOf(p *peerClock, agreed reading, elapsed time.Duration) int
 // tell returns the time by the voters' clocks, in Unix nanoseconds: the latest that a
 // majority has reached, or the local one if that is close to it. If it cannot tell,
 // now is zero and latest is as late as it may be. Otherwise the two are the same,
-// unless the nodes' monotonic clocks have parted (see parting.go).
+// unless the nodes' monotonic clocks have parted (see parting.go), or a slow link hides which is right (see slowlink.go).
 func (c *clocks) tell(group uint32, voters []uint64) (now, latest int64) {
 	times := make([]int64, 0, 8)
 	c.mu.Lock()
@@ -251,7 +254,8 @@ func (c *clocks) tell(group uint32, voters []uint64) (now, latest int64) {
 	// A node that has started, and has not been told the time, does not know what happened meanwhile.
 	told := reached - int64(elapsed)
 	c.groups[group] = groupTime{reading: c.agreed, passOnUntil: elapsed + clockMemory, toldNanos: told, setBack: !agreed.known || c.groups[group].fellTo(told)}
-	if earliest, latest := c.widen(voters, own, reached, elapsed); time.Duration(latest-earliest) > clockTolerance {
+	earliest, latest := c.widen(voters, own, reached, elapsed)
+	if latest = max(latest, c.allowForDelays(voters, own, reached, elapsed)); time.Duration(latest-earliest) > clockTolerance {
 		return earliest, latest
 	}
 	if time.Duration(own-reached).Abs() <= clockTolerance {

@@ -36,6 +36,9 @@ type cluster struct {
 	serial  int
 	// delayed holds, by the addresses of a link, what is kept back on it.
 	delayed map[[2]string][]func()
+	// slowSender is the address of a node whose envelopes take slowBy.
+	slowSender string
+	slowBy     time.Duration
 
 	segmentBytes, catchUpBytes int64
 	// overhear, if set, sees each envelope that is sent, and says whether it is lost.

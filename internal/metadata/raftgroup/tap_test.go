@@ -17,6 +17,10 @@ func (t tapped) Send(to string, route rpc.Route, message rpc.Message) error {
 	if c.overhear != nil && c.overhear(to, message.(*raftgroup.Envelope)) {
 		return nil
 	}
+	if t.from == c.slowSender {
+		c.director.AfterFunc(c.slowBy, func() { _ = c.network.From(c.director, t.from).Send(to, route, message) }) // Like any, it may be lost.
+		return nil
+	}
 	if c.delayed[link] == nil {
 		return t.Network.Send(to, route, message)
 	}
