@@ -26,6 +26,9 @@ type folderState struct {
 // stateOf takes the folder that last had the prefix, or nil.
 func (m *Mount) stateOf(prefix string, known *folder) (folderState, error) {
 	if marker, err := m.file(prefix).Stat(m.ctx); !errors.Is(err, client.ErrNotFound) {
+		if !marker.Expires.IsZero() { // Its folder may outlast it.
+			marker.FileID = ""
+		}
 		return folderState{exists: err == nil, marked: err == nil, markerID: marker.FileID}, err
 	}
 	if known != nil {

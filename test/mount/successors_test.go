@@ -4,6 +4,7 @@ package mount_test
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"fernhill.example/quarry/test/knownbug"
@@ -41,4 +42,15 @@ func TestAProgramDoesNotGetIntoTheSuccessorOfAFolderWithoutAMarker(t *testing.T)
 	knownbug.Open(t, "mount-puts-a-program-into-its-folders-successor")
 	shared.Get(t).File(t, t.Name()+"/current/f").Put(nil)
 	wantNoWayIntoSuccessor(t, mount(t, shared.Get(t)), "current")
+}
+
+func TestAProgramStaysInAFolderThatOutlastsAMarkerWithAnExpiry(t *testing.T) {
+	t.Parallel()
+	marker := shared.Get(t).File(t, t.Name()+"/d/")
+	marker.Put(nil, "Quarry-TTL: 3600")
+	marker.Beside("log").Put(nil)
+	h := mount(t, shared.Get(t))
+	folder := h.open("d", os.O_RDONLY)
+	marker.Delete()
+	h.want(fmt.Sprintf("cd /proc/%d/fd/%d; echo line >>log; : >new; ls", os.Getpid(), folder.Fd()), "log\nnew\n")
 }
