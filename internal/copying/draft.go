@@ -14,6 +14,8 @@ const (
 	// DraftMark comes before the digits that end the name of a draft.
 	DraftMark   = ".quarry-partial-"
 	draftDigits = 32
+	// draftSeparator follows the key in a cluster. It is a character that nobody's prefix has, unlike the dot of a rule for "app.log.".
+	draftSeparator = "\u241f"
 )
 
 // ErrReserved says why a file with a draft's name is not copied.
@@ -27,9 +29,9 @@ func LocalDraft(key string) string {
 
 // DraftOf is the draft of a name in a cluster. It begins like that name, so that the same rules and rights hold for it.
 func DraftOf(c *client.Client, name string) client.File {
-	const room = 1024 - len(DraftMark) - draftDigits
+	const room = 1024 - len(draftSeparator) - len(DraftMark) - draftDigits
 	bucket, key, _ := strings.Cut(name, "/")
-	return c.File(bucket, strings.ToValidUTF8(key[:min(len(key), room)], "")+LocalDraft(name))
+	return c.File(bucket, strings.ToValidUTF8(key[:min(len(key), room)], "")+draftSeparator+LocalDraft(name))
 }
 
 // IsLocalDraft reports whether the last part of a path has the form of a [LocalDraft].
