@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"fernhill.example/quarry/client"
 )
 
@@ -130,6 +128,10 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	} else if err := c.adopt(ctx, version); err != nil {
 		return Summary{}, err
 	}
+	buckets, err := r.buckets(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
 	cursor, err := r.Client.ChangesCursor(ctx)
 	if err != nil {
 		return Summary{}, err
@@ -174,7 +176,7 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 		return Summary{}, err
 	}
 	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Unread: r.unreadNames(listed), Cursor: cursor}
-	if h.Buckets, err = r.buckets(ctx); err == nil {
+	if h.Buckets, err = r.bucketsSince(ctx, buckets); err == nil {
 		err = r.checkCluster(ctx)
 	}
 	if err == nil {
@@ -300,19 +302,6 @@ func (r *round) unreadNames(listed map[string]uint64) (names []string) {
 	}
 	slices.Sort(names)
 	return names
-}
-
-func (r *round) buckets(ctx context.Context) (map[string]jsontext.Value, error) {
-	names, err := r.Client.Buckets(ctx)
-	documents := map[string]jsontext.Value{}
-	for _, name := range names {
-		if document, err := r.Client.BucketDocument(ctx, name); err == nil {
-			documents[name] = jsontext.Value(document)
-		} else if !errors.Is(err, client.ErrNoSuchBucket) {
-			return nil, fmt.Errorf("bucket %s: %w", name, err)
-		}
-	}
-	return documents, err
 }
 
 // owners gives each name to the file that was last seen with it. It also returns all files that share a name.

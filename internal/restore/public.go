@@ -33,8 +33,8 @@ func (p prefixes) within(others prefixes) prefixes {
 	return slices.DeleteFunc(slices.Clone(p), func(prefix string) bool { return !others.cover(prefix) })
 }
 
-// withoutOpenings leaves public only what is so in both documents.
-func withoutOpenings(document, current json.RawMessage) json.RawMessage {
+// WithoutOpenings leaves public only what is so in both documents.
+func WithoutOpenings(document, current json.RawMessage) json.RawMessage {
 	wanted, open := publicPrefixes(document), publicPrefixes(current)
 	both := wanted.within(open)
 	if len(both) == len(wanted) {
