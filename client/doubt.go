@@ -38,7 +38,8 @@ func (d doubt) qualify(err error) error {
 		return err
 	}
 	// A malformed request is refused every time. Any other refusal says nothing of the earlier attempts.
-	if refusal, refused := errors.AsType[*Error](err); refused && !Temporary(err) && refusal.Code != ErrBadRequest {
+	_, isOfBody := errors.AsType[*sourceError](err) // That may have been read from a cluster, whose refusal is none of this write.
+	if refusal, refused := errors.AsType[*Error](err); refused && !isOfBody && !Temporary(err) && refusal.Code != ErrBadRequest {
 		last := *refusal
 		last.inconclusive = true
 		err = &last
