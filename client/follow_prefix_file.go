@@ -18,6 +18,7 @@ var compressedName = regexp.MustCompile(`(?i)\.(t?gz|gzip|t?zst|zstd)([._-]\d+)*
 
 var (
 	errCompressed = errors.New("it is compressed, and is not followed")
+	errUndecided  = errors.New("it has an encoding and no bytes")
 	errUTF16      = errors.New("it is in UTF-16, and is not followed")
 	errRewritten  = fmt.Errorf("%w other than by an append, and is followed from its start", ErrChanged)
 )
@@ -66,7 +67,7 @@ func (f *followedFile) begin(ctx context.Context, read func(context.Context, lin
 		defer stop()
 		out := lineSender{ctx, f}
 		switch err := read(requests, out); {
-		case errors.Is(err, ErrNotFound):
+		case errors.Is(err, ErrNotFound), errors.Is(err, errUndecided):
 		case errors.Is(err, errCompressed) || errors.Is(err, errUTF16) || !resumable(err):
 			f.leftOut, f.start = true, nil
 			out.report(err)
@@ -119,6 +120,9 @@ func (f *followedFile) open(ctx context.Context, out lineSender) (*Follower, err
 		}
 		f.read.RewriteVersion, f.read.Size, f.start, f.leftOut = version.RewriteVersion, 0, nil, false
 		f.startChecked, f.wanted = false, 0
+	}
+	if version.ContentEncoding != "" && version.Size == 0 { // Its first bytes may drop the encoding.
+		return nil, errUndecided
 	}
 	if version.ContentEncoding != "" || compressedName.MatchString(file.key) {
 		return nil, errCompressed

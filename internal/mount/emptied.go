@@ -19,7 +19,7 @@ func (d *folder) checkPresent() syscall.Errno {
 	if errno != 0 || d.IsRoot() {
 		return errno
 	}
-	if err := d.checkSame(); err != nil || d.markerID.Load() != nil {
+	if err := d.checkSame(d.m.ctx); err != nil || d.markerID.Load() != nil {
 		d.marked.Store(err == nil)
 		return d.m.errno(err)
 	}

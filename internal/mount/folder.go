@@ -71,13 +71,24 @@ func (d *folder) keyFor(name string) (string, syscall.Errno) {
 
 func (d *folder) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	defer d.m.tree.use(d)()
-	same := make(chan error, 1)
-	go func() { same <- d.checkSame() }()
+	checking, stop := context.WithCancel(d.m.ctx)
+	defer stop()
+	same, known := make(chan error, 1), d.childFile(name)
+	go func() { same <- d.checkSame(checking) }()
 	found, errno := d.lookup(ctx, name, out)
-	if errno == 0 {
-		errno = d.m.errno(<-same)
+	if errno != 0 {
+		return nil, errno
 	}
-	return found, errno
+	var enough <-chan time.Time
+	if f, isFile := found.Operations().(*file); isFile && known != nil && known.id == f.id {
+		enough = time.After(markerWait)
+	}
+	select {
+	case err := <-same:
+		return found, d.m.errno(err)
+	case <-enough:
+		return found, 0
+	}
 }
 
 func (d *folder) lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {

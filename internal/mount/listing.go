@@ -77,7 +77,7 @@ func (d *folder) list() ([]fuse.DirEntry, syscall.Errno) {
 	if d.IsRoot() {
 		return entries, 0
 	}
-	if err := d.checkSame(); err != nil {
+	if err := d.checkSame(m.ctx); err != nil {
 		return nil, m.errno(err)
 	} else if d.markerID.Load() != nil {
 		return entries, 0

@@ -1,9 +1,16 @@
 package mount
 
-import "syscall"
+import (
+	"context"
+	"syscall"
+	"time"
+)
 
 // A folder is its marker, as a file is its id. Once that has left the prefix, whatever has the
 // prefix is another folder, and a program that is still in the first must not reach its files.
+
+// markerWait is how long a file that the folder is known to have had waits for the marker, whose shard may be down.
+const markerWait = time.Second
 
 // succeeds takes the id of a folder's marker, or nil, as of before the state was asked for.
 func (s folderState) succeeds(markerID *string) bool {
@@ -23,7 +30,7 @@ func (d *folder) nearestMarked() *folder {
 }
 
 // checkSame fails if the folder's prefix is known to be another's by now.
-func (d *folder) checkSame() error {
+func (d *folder) checkSame(ctx context.Context) error {
 	marked := d.nearestMarked()
 	if marked == nil {
 		return nil
@@ -32,8 +39,8 @@ func (d *folder) checkSame() error {
 	if !placed {
 		return syscall.ESTALE
 	}
-	_, err := d.m.statOf(d.m.file(prefix), *marked.markerID.Load())
-	if isElsewhere(err) {
+	marker, err := d.m.file(prefix).Stat(ctx)
+	if isElsewhere(err) || err == nil && marker.FileID != *marked.markerID.Load() {
 		return syscall.ESTALE
 	}
 	return err

@@ -7,6 +7,8 @@
 **Cause.** Each `stat` listed the whole folder. A path through a folder does not: that takes only a lookup.
 
 **Fix.** Listings of folders with 1,000 names or more share a budget, and a failure is followed by a pause. A folder that is not listed shows the present. Nothing is cached, so no time of modification is too early.
+Twenty times `mkdir -p` and `test -d` of a folder with 100,000 files took 0.2 s in the last release, 24 s before the fix and 1.3 s after it, in one run each on a very busy machine.
+`ls -l` of 10,000 files took 0.3, 88 and 68 s. That grows only with the number of files, and [stays slow](../mount.md#why-ls--l-stays-slow).
 
 **Rejected.** Reusing the last listing for a while, or listing only the first page: a cleanup by age could delete a folder that has just got a file. A budget for each folder would not bound `ls -l` of their parent.
 

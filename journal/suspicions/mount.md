@@ -6,7 +6,7 @@
 | A deletion or rename that fails makes the marker of a removed folder again | [the same fix](../bugs/mount-brings-back-a-folder-that-has-gone.md) guards each new marker. That race was not provoked |
 | One stopped shard stops a whole mount | [fixed in part, and open with a test](../bugs/stopped-shard-holds-up-a-mounts-new-names.md) |
 | Very many half-read files use up their key's memory for reads | [fixed](../bugs/half-read-files-block-their-reader.md), by reading |
-| A nearly full cluster refuses a long write and takes the short one behind it | [fixed earlier](../bugs/mount-sends-a-write-from-behind-a-failed-one.md). Not tried on a full cluster |
+| A nearly full cluster refuses a long write and takes the short one behind it | [fixed earlier](../bugs/mount-sends-a-write-from-behind-a-failed-one.md). It did not show as four stores of 200 MB filled up under writes of 5 MB and 20 bytes in turn: each of four files was a prefix of what was written, and all later calls got `ENOSPC` |
 | Folders swap their numbers at a remount | [fixed](../bugs/remount-swaps-folders-numbers.md) |
 | A shell's append succeeds in a full bucket | [fixed](../bugs/mount-lets-a-shell-miss-a-refusal.md) |
 | A link too many has the wrong errno | [fixed](../bugs/mount-gives-a-link-too-many-einval.md) |

@@ -4,7 +4,13 @@ package mount_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"fernhill.example/quarry/test/knownbug"
@@ -53,4 +59,25 @@ func TestAProgramStaysInAFolderThatOutlastsAMarkerWithAnExpiry(t *testing.T) {
 	folder := h.open("d", os.O_RDONLY)
 	marker.Delete()
 	h.want(fmt.Sprintf("cd /proc/%d/fd/%d; echo line >>log; : >new; ls", os.Getpid(), folder.Fd()), "log\nnew\n")
+}
+
+func TestAProgramReopensItsLogWhileTheMarkersShardIsDown(t *testing.T) {
+	t.Parallel()
+	var stopped atomic.Bool
+	cluster := shared.Get(t)
+	address, err := url.Parse(cluster.Gateways[0])
+	check(t, err)
+	gateway := httputil.NewSingleHostReverseProxy(address)
+	h := mountBehind(t, cluster, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if stopped.Load() && strings.HasSuffix(r.URL.Path, "/d/") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		gateway.ServeHTTP(w, r)
+	})), "--retry-for", "30s")
+	h.shell("mkdir d")
+	h.appender("d/log")
+	folder := h.open("d", os.O_RDONLY)
+	stopped.Store(true)
+	h.want(fmt.Sprintf("log=/proc/%d/fd/%d/log; echo line >>$log; cat $log", os.Getpid(), folder.Fd()), "line\n")
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"testing"
@@ -38,4 +39,26 @@ func TestACopyOntoItselfInPartsHasNoLineFollowedAgain(t *testing.T) {
 		b.copyInParts("log", *b.name+"/log", "bytes=0-3")
 		b.grow("new\n")
 	})
+}
+
+func TestAnEmptyFileIsFollowedOncePlainLinesHaveDroppedItsEncoding(t *testing.T) {
+	b := newBucket(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	c := must(client.New(client.Cluster{Gateways: b.cluster.Gateways, Token: b.cluster.Token}, client.Options{}))(t)
+	must(c.File(*b.name, "log").Put(ctx, new(bytes.Buffer), client.WithContentEncoding("gzip")))(t)
+	b.put("1", []byte("first listing\n"))
+	for line, err := range c.FollowPrefix(ctx, *b.name, "", func(client.File, client.Info) (int64, error) { return 0, nil }) {
+		if t.Log("followed", line.Text, err); ctx.Err() != nil {
+			t.Fatal("the line is not followed")
+		}
+		switch line.Text {
+		case "first listing":
+			b.put("2", []byte("later listing\n"))
+		case "later listing":
+			b.grow("new\n")
+		case "new":
+			return
+		}
+	}
 }
