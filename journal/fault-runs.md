@@ -1434,3 +1434,34 @@ They ran on four starved cores. No acknowledged byte was lost.
 
 With 32 cores, all 11 parts of the main job held on seed 14165. That points to starvation as the cause of the failures above, but does not prove it: the code had changed too.
 Of the 95 cases, 93 were right. `copy-that-lacks-two-writes-stops` was wrong, and the one that needs OpenTelemetry's Python exporter did not run.
+
+## An outside record on b18f060b
+
+Sixteen runs on five cores lost no acknowledged byte. Their new checks were not shown planted bugs.
+
+| seeds | faults | result |
+|---|---|---|
+| 31001, 31002 | all meta nodes away for 11 minutes; a node of each role paused for 12 | Held. `tail` was not tested, as it was given a wrong flag |
+| 31003 | clocks off by up to 20 years | **FAILED**: [a slow gateway refused S3](bugs/gateways-clock-dates-lines-and-shares.md) |
+| 31004, 31005, 31010, 31011, 31014 | none; torn power cuts; snapshots and checkpoints under 2.2 million appends; five replicas and cells with wrong clocks, delay and TLS | Held, through 871 faults |
+| 31006 | clocks, delay, suspensions | **FAILED** once: a given-up deletion of tags undid a later put. The imitated suspension stopped a process's clock while its kernel took packets, which no real one does. That was not traced |
+| 31007 | gateways paused for 16 minutes | **FAILED**: [a piece of a stream twice](bugs/paused-gateway-stores-a-piece-of-a-stream-twice.md) |
+| 31008 | a restart, a slow clock and a slow link | **FAILED**: [expiry was off by 0.9 s](bugs/slow-link-sides-with-a-slow-clock.md) |
+| 31009, 31013 | restores | **FAILED**: [a gap's time](bugs/restored-gap-keeps-an-old-time.md) |
+| 31012 | storms, old disks, mounts | The check blamed `ENOSPC` while all stores were full, which is promised. The rest held |
+
+## The history check, with equal bodies told apart
+
+The check demanded that no keyless OTLP or Loki body is stored twice, though [one that chance could repeat must be](bugs/equal-events-taken-for-retries.md).
+Its replacement notes for each body whether its times rule out chance, and lets only the others be stored as often as they were sent. Workload, timing and limits are the same.
+A second reader found three places where it was looser around doubled lines, which were then mended.
+
+| commit | the part "everything", strict | result |
+|---|---|---|
+| b18f060b | seed 27004 | **FAILED** once, in the check of backups, which did not know the rule yet |
+| b18f060b | seed 27004, with the rule there too | Held: 60 faults, and 27 lines stored again |
+| 15a6f4e7 | seed 37001, after the second reading | Held: 54 faults |
+
+The earlier breaches of reads by time were the check's own: it gave both copies of a line the time of one request. With the repeat's own time, none of 28 remained.
+The case that needs OpenTelemetry's Python exporter was right on b18f060b.
+There, `test/api`, `s3`, `monitoring`, `backup`, `lifecycle`, `faults` and `upgrade` also passed once on four cores of a busy machine.

@@ -19,3 +19,6 @@ Outside tests of 2bcc5d75 had seen these once, or only read them.
 | A panic in the goroutine of a stream or a copy ends the gateway | Not tried: no trigger is known |
 | A coarse clock with fine digits, plus nanoseconds that are counted up, makes equal batches look like retries | [Fixed](../bugs/counted-nanoseconds-pass-for-a-retry.md) |
 | A request for a public prefix that lay in a paused gateway lands after `PutPublicAccessBlock` | Seen once. That call stores nothing, so it is no later write that the request could undo |
+| An S3 invocation id that is reused with another destination or verb is carried out | Seen once, and left: a repeat is promised only for the same request |
+| A search finds nothing in UTF-32, or in UTF-16 without a byte order mark | Seen once, and left: such a file is searched as binary, as by grep |
+| rclone cannot list a folder with a control character in a name | Seen, with `provider=Other`. It asks for no encoding, and gets the documented 400 |

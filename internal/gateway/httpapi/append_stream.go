@@ -22,9 +22,6 @@ import (
 // A streamed append is a series of ordinary ones. The request's goroutine gathers the body,
 // and another commits what has gathered, so that a source that pauses holds back nothing.
 
-// streamPatience is how long a piece is repeated. Its sender cannot do that, and its receipt lasts twice as long.
-const streamPatience = 5 * time.Minute
-
 // appendStream commits the pieces of one request, in order.
 type appendStream struct {
 	ctx   context.Context
@@ -87,7 +84,7 @@ func (x *exchange) beginStream() (s *appendStream, err error) {
 	case x.encoding() != "":
 		return nil, fmt.Errorf("%w: a stream takes the bytes as they are to be stored", files.ErrUnsupportedEncoding)
 	}
-	s = &appendStream{ctx: sender.With(x.ctx, streamSender{sender.From(x.ctx)}), files: x.Files}
+	s = &appendStream{ctx: x.ctx, files: x.Files}
 	s.next = files.Request{Verb: catalog.Verb_VERB_APPEND, Name: x.name}
 	if s.next.Conditions, err = x.conditions(); err != nil {
 		return nil, err
@@ -103,10 +100,10 @@ func (x *exchange) beginStream() (s *appendStream, err error) {
 func (s *appendStream) commit(piece []byte) error {
 	key, backoff := rand.Text(), task.Backoff{First: 50 * time.Millisecond, Longest: 2 * time.Second}
 	var doubt error
-	for began := time.Now(); ; backoff.Sleep(s.ctx, task.System()) {
+	for attempts := s.files.NewPiece(s.ctx); ; backoff.Sleep(s.ctx, task.System()) {
 		request := s.next
 		request.IdempotencyKey, request.Body, request.Length = key, bytes.NewReader(piece), int64(len(piece))
-		info, err := s.files.Serve(s.ctx, &request)
+		info, err := s.files.Serve(sender.With(s.ctx, attempts), &request)
 		if err == nil {
 			s.advance(info, len(piece))
 			return nil
@@ -115,7 +112,7 @@ func (s *appendStream) commit(piece []byte) error {
 		if status == http.StatusServiceUnavailable {
 			doubt = err
 		}
-		if status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests || time.Since(began) > streamPatience {
+		if status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests || attempts.Overdue() > 0 {
 			if doubt != nil {
 				return fmt.Errorf("%w: %s", files.ErrUncertain, err.Error())
 			}
@@ -138,11 +135,3 @@ func (s *appendStream) advance(info *catalog.Info, bytes int) {
 		s.next.Conditions = &catalog.Conditions{File: new(info.File)}
 	}
 }
-
-// streamSender gives each piece a term of its own. Among the writes to its name, a piece still counts
-// as having come with its request, so that none makes a later request of the same client look late.
-type streamSender struct{ request sender.Sender }
-
-func (s streamSender) Ages() sender.Ages     { return sender.Ages{Least: s.request.Ages().Least} }
-func (streamSender) Left() bool              { return false }
-func (streamSender) Progress() time.Duration { return 0 }
