@@ -38,10 +38,10 @@ func (s *cursors) read(r reading, of call) (int, error) {
 	}
 	defer s.mu.Unlock()
 	s.shared = s.shared || !alone
-	if own := s.interrupted[of]; own != nil {
+	if own := s.interrupted[of]; own != nil && s.resumes(own, r) {
 		return own.read(r)
 	}
-	s.turnTo(of, r.thread)
+	s.turnTo(of, r)
 	n, err := s.current.read(r)
 	if err == nil && of == (call{}) && !r.paged && s.mayMix(r.offset, n, came) {
 		return 0, client.ErrChanged
@@ -49,21 +49,33 @@ func (s *cursors) read(r reading, of call) (int, error) {
 	return n, err
 }
 
-func (s *cursors) turnTo(next call, thread uint32) {
+// resumes tells an interrupted call from its thread's next, which has the same count after a call such as io_submit.
+func (s *cursors) resumes(own *cursor, r reading) bool {
+	if r.offset != own.next || r.offset != s.current.next {
+		return r.offset == own.next
+	}
+	asked := own.file.m.threads.argumentsOf(r.thread)
+	return asked.thread == 0 || asked.form != unknownForm
+}
+
+func (s *cursors) turnTo(next call, r reading) {
 	threads := &s.current.file.m.threads
 	maps.DeleteFunc(s.interrupted, func(owner call, c *cursor) bool {
-		returned := threads.presentRead(owner.thread) != owner
+		returned := owner == next || threads.presentRead(owner.thread) != owner
 		if returned {
 			c.closeStream()
 		}
 		return returned
 	})
-	if last := s.call; last.thread != 0 && last.thread != thread && threads.presentRead(last.thread) == last {
+	if last := s.call; last.thread != 0 && last.thread != r.thread && threads.presentRead(last.thread) == last {
 		if s.interrupted == nil {
 			s.interrupted = map[call]*cursor{}
 		}
-		s.interrupted[last] = new(s.current)
-		s.current.stream = nil
+		if s.interrupted[last] = new(s.current); r.offset == s.current.next { // The stream goes to the first that reads on.
+			s.interrupted[last].stream = nil
+		} else {
+			s.current.stream = nil
+		}
 	}
 	s.call = next
 }

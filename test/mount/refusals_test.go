@@ -27,6 +27,12 @@ import (
 // submitWrite writes through io_submit, and waits for the result.
 func submitWrite(t *testing.T, file *os.File, data []byte) error {
 	t.Helper()
+	const writeCommand = 1
+	return submit(t, writeCommand, file, data, 0)
+}
+
+func submit(t *testing.T, command uint64, file *os.File, data []byte, offset uint64) error {
+	t.Helper()
 	var queue uintptr
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&queue)), 0); errno != 0 {
 		t.Fatal(errno)
@@ -35,8 +41,7 @@ func submitWrite(t *testing.T, file *os.File, data []byte) error {
 	var pins runtime.Pinner
 	defer pins.Unpin()
 	pins.Pin(&data[0])
-	const writeCommand = 1
-	request := &[8]uint64{2: writeCommand | uint64(file.Fd())<<32, 3: uint64(uintptr(unsafe.Pointer(&data[0]))), 4: uint64(len(data))}
+	request := &[8]uint64{2: command | uint64(file.Fd())<<32, 3: uint64(uintptr(unsafe.Pointer(&data[0]))), 4: uint64(len(data)), 5: offset}
 	pins.Pin(request)
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, queue, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
 		t.Fatal(errno)

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
 )
@@ -28,4 +29,33 @@ func TestThreadsThatShareADescriptorEachReadOneVersion(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// The kernel does not count these calls, so none of them seems to return.
+func TestThreadsThatSubmitReadsInTurnKeepOneVersion(t *testing.T) {
+	t.Parallel()
+	const readCommand, steps, step = 0, 16, 64 << 10
+	stored := shared.Get(t).File(t, t.Name()+"/f")
+	stored.Put(bytes.Repeat([]byte("a"), steps*step))
+	file, got := mount(t, shared.Get(t)).open("f", os.O_RDONLY), make([]byte, step)
+	turns, results := []chan uint64{make(chan uint64), make(chan uint64)}, make(chan error)
+	for _, offsets := range turns {
+		t.Cleanup(func() { close(offsets) })
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			for offset := range offsets {
+				results <- submit(t, readCommand, file, got, offset)
+			}
+		}()
+	}
+	for i := range uint64(steps) {
+		if i == steps/2 {
+			stored.Put(bytes.Repeat([]byte("b"), steps*step))
+		}
+		turns[i%2] <- i * step
+		if err := <-results; err != nil || got[0] != 'a' {
+			t.Fatalf("read %d begins with %q: %v", i, got[0], err)
+		}
+	}
 }
