@@ -140,10 +140,10 @@ func (f *file) reopen() (found opening, err error) {
 }
 
 func (f *file) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
-	told, cuts := f.seen.Load(), f.cuts.Load()
+	size, cuts := f.presumedSize(), f.cuts.Load()
 	found, errno := f.stat(out)
 	if found != nil {
-		f.dropRewritten(found, told)
+		f.dropRewritten(found, size)
 		f.assureSize(*found, cuts)
 	}
 	return errno

@@ -144,8 +144,12 @@ func (d *folder) lookupFolder(name, prefix string, known *folder, out *fuse.Entr
 	if !state.exists {
 		return nil, syscall.ENOENT
 	}
-	if state.succeeds(markerID) {
-		d.forget(name, known)
+	if markerID != nil && *markerID != state.markerID {
+		if err := known.checkMarker(d.m.ctx, prefix); errors.Is(err, syscall.ESTALE) {
+			d.forget(name, known)
+		} else if err != nil {
+			return nil, d.m.errno(err)
+		}
 	}
 	inner := d.innerFolder(name)
 	inner.remember(state)

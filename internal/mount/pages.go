@@ -47,18 +47,23 @@ func (p *cachedPages) dropAll(node *fs.Inode) {
 	_ = node.NotifyContent(0, 0) // It fails only if the kernel has dropped the file.
 }
 
+// presumedSize is the kernel's, as of before a stat.
+func (f *file) presumedSize() int64 {
+	size := f.seen.Load().Size
+	if open := f.m.open.find(f.id); open != nil && open.writes.settle() > 0 {
+		return max(size, open.writes.ownSize.Load())
+	}
+	return size
+}
+
 // dropRewritten is for a stat that has found a version. The kernel drops the pages itself if the size is new to it, but a time may be the same.
 // Dropping them in either case would make it discard that size.
-func (f *file) dropRewritten(found, told *client.Info) {
+func (f *file) dropRewritten(found *client.Info, size int64) {
 	open := f.m.open.find(f.id)
 	if open == nil || found.RewriteVersion <= open.pages.rewriteVersion.Load() {
 		return
 	}
 	open.pages.noteVersion(*found)
-	size := told.Size
-	if open.writes.hasTaken() {
-		size = max(size, open.writes.ownSize.Load())
-	}
 	if found.Size == size && open.pages.end.Load() > 0 {
 		_ = f.NotifyContent(0, 0) // It fails only if the kernel has dropped the file.
 	}

@@ -8,4 +8,4 @@
 
 **Fix.** A `stat` that finds a new rewrite version at the same size has the pages dropped. At another size it leaves that to the kernel, which would discard the answer after a drop.
 
-**Tests.** `TestAnFstatShowsSendfileARewriteOfTheSameSizeAndTime`.
+**Tests.** `TestAnFstatShowsSendfileARewriteOfTheSameSizeAndTime`. An outside test found that the first fix misjudged the kernel's size after a local append, which `TestASeekFindsTheEndAfterAnAppendToAFileThatAnotherHostHasEmptied` now guards.

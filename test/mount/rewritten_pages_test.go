@@ -70,3 +70,17 @@ func TestOnlyASeekFreesSendfileOfItsVersion(t *testing.T) {
 	}
 	wantPage(t, file, next+int64(os.Getpagesize()), "d")
 }
+
+func TestASeekFindsTheEndAfterAnAppendToAFileThatAnotherHostHasEmptied(t *testing.T) {
+	t.Parallel()
+	stored := shared.Get(t).File(t, t.Name()+"/log")
+	stored.Put([]byte("old line\n"))
+	log := mount(t, shared.Get(t)).appender("log")
+	_, err := sendRest(t, log)
+	check(t, err)
+	stored.Put(nil)
+	write(t, log, "new\n")
+	if end, err := log.Seek(0, io.SeekEnd); end != int64(len("new\n")) {
+		t.Errorf("the end is at %d: %v", end, err)
+	}
+}

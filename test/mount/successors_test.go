@@ -50,15 +50,21 @@ func TestAProgramDoesNotGetIntoTheSuccessorOfAFolderWithoutAMarker(t *testing.T)
 	wantNoWayIntoSuccessor(t, mount(t, shared.Get(t)), "current")
 }
 
-func TestAProgramStaysInAFolderThatOutlastsAMarkerWithAnExpiry(t *testing.T) {
+func TestAProgramStaysInAFolderThatOutlastsItsMarker(t *testing.T) {
 	t.Parallel()
-	marker := shared.Get(t).File(t, t.Name()+"/d/")
-	marker.Put(nil, "Quarry-TTL: 3600")
-	marker.Beside("log").Put(nil)
 	h := mount(t, shared.Get(t))
-	folder := h.open("d", os.O_RDONLY)
-	marker.Delete()
-	h.want(fmt.Sprintf("cd /proc/%d/fd/%d; echo line >>log; : >new; ls", os.Getpid(), folder.Fd()), "log\nnew\n")
+	for name, headers := range map[string][]string{"expiring": {"Quarry-TTL: 3600"}, "permanent": nil, "ruled": nil} {
+		marker := shared.Get(t).File(t, t.Name()+"/"+name+"/")
+		marker.Put(nil, headers...)
+		marker.Beside("log").Put(nil)
+		inside := fmt.Sprintf("cd /proc/%d/fd/%d; echo line >>log", os.Getpid(), h.open(name, os.O_RDONLY).Fd())
+		if name == "ruled" {
+			marker.Post("?expiry", "Quarry-TTL: 3600")
+			h.shell("ls " + name + "; " + inside)
+		}
+		marker.Delete()
+		h.want(inside+"; : >new; ls", "log\nnew\n")
+	}
 }
 
 func TestAProgramReopensItsLogWhileTheMarkersShardIsDown(t *testing.T) {
