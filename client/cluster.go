@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -72,6 +73,10 @@ func LoadCluster(path string) (Cluster, error) {
 	var cluster Cluster
 	// It reads on past a field of another type. Of two tokens, neither may win silently.
 	err = json.Unmarshal(content, &cluster, jsonv1.DefaultOptionsV1(), jsontext.AllowDuplicateNames(false), jsonv1.MatchCaseSensitiveDelimiter(false))
+	if broken, ok := errors.AsType[*jsonv1.SyntaxError](err); ok {
+		line := 1 + bytes.Count(content[:min(broken.Offset, int64(len(content)))], []byte("\n"))
+		err = fmt.Errorf("line %d: %w; it must be plain JSON, without comments or a comma after a last field", line, err)
+	}
 	if cluster.Format > ClusterFormat {
 		err = fmt.Errorf("it has format %d and this program knows %d; use a newer one", cluster.Format, ClusterFormat)
 	}

@@ -18,8 +18,10 @@ func TestAClusterFileAsPeopleSaveIt(t *testing.T) {
 		start + `"admin-token": "T", "of_a_later_release": 1}`:          "",
 		start + `"token": "weak", "token": "strong"}`:                   "duplicate",
 		start + `"token": "weak", "Token": "strong"}`:                   "duplicate",
-		plain + plain:                  "after top-level value",
-		`{"gateways": 1, "format": 2}`: "has format 2",
+		start + `"token": "T",}`:                                        "line 3: ",
+		"// ours\n" + plain:                                             "without comments",
+		plain + plain:                                                   "after top-level value",
+		`{"gateways": 1, "format": 2}`:                                  "has format 2",
 	} {
 		path := filepath.Join(t.TempDir(), "cluster.json")
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {

@@ -71,7 +71,7 @@ type Key struct {
 // ParseKey reads what age-keygen writes.
 func ParseKey(text []byte) (*Key, error) {
 	var trimmed []byte
-	for line := range bytes.Lines(text) {
+	for line := range bytes.Lines(bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))) {
 		trimmed = append(append(trimmed, bytes.TrimSpace(line)...), '\n')
 	}
 	identities, err := age.ParseIdentities(bytes.NewReader(trimmed))
