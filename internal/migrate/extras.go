@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"fernhill.example/quarry/client"
@@ -18,37 +19,66 @@ var (
 	errNoCopy     = errors.New("is only here, and stays, as it is no unchanged copy from this source")
 )
 
-// findExtras names or deletes what the source lacks.
-func (c *copier) findExtras(ctx context.Context) error {
+// extras are the names that the source lacks, by bucket. A bucket that it lacks is there even if it is empty.
+type extras map[string][]extra
+
+type extra struct {
+	key    string
+	judged client.Content
+}
+
+func (c *copier) findExtras(ctx context.Context) (extras, error) {
 	buckets, err := c.to.Buckets(ctx)
+	found := extras{}
 	for _, bucket := range buckets {
-		if err != nil {
-			break
-		} else if slices.Contains(c.from.buckets, bucket) {
-			err = c.findExtraNames(ctx, bucket)
-		} else {
-			err = c.clearBucket(ctx, bucket)
+		if err == nil {
+			found[bucket], err = c.findExtraNames(ctx, bucket)
 		}
 	}
-	return err
+	return found, err
 }
 
 // findExtraNames goes through both listings at once, as they have the same order.
-func (c *copier) findExtraNames(ctx context.Context, bucket string) error {
+func (c *copier) findExtraNames(ctx context.Context, bucket string) (found []extra, _ error) {
 	next, stop := iter.Pull2(c.from.client.List(ctx, bucket, ""))
 	defer stop()
+	if !slices.Contains(c.from.buckets, bucket) {
+		stop()
+	}
 	theirs, err, more := next()
 	for ours, ownErr := range c.to.List(ctx, bucket, "") {
 		for err == nil && more && theirs.Key < ours.Key {
 			theirs, err, more = next()
 		}
 		if err := cmp.Or(ownErr, fromSource(err)); err != nil {
+			return nil, err
+		}
+		if !more || theirs.Key != ours.Key {
+			found = append(found, extra{ours.Key, copying.ContentOf(&ours)})
+			c.account.vacate(bucket + "/" + ours.Key)
+		}
+	}
+	return found, nil
+}
+
+// settleExtras names or deletes them, but for those that the source has got again.
+func (c *copier) settleExtras(ctx context.Context, found extras) error {
+	for _, bucket := range slices.Sorted(maps.Keys(found)) {
+		settle := c.clearBucket
+		if slices.Contains(c.from.buckets, bucket) {
+			settle = c.clearNames
+		}
+		isBack := func(name extra) bool { return c.account.hasReported(bucket + "/" + name.key) }
+		if err := settle(ctx, bucket, slices.DeleteFunc(found[bucket], isBack)); err != nil {
 			return err
 		}
-		if more && theirs.Key == ours.Key {
-			continue
-		}
-		outcome, err := c.settleExtra(ctx, bucket, &ours)
+	}
+	return nil
+}
+
+func (c *copier) clearNames(ctx context.Context, bucket string, names []extra) error {
+	for _, name := range names {
+		outcome, err := c.settleExtra(ctx, bucket, name)
 		if err != nil {
 			return err
 		} else if copying.IsAny(outcome.Err, errNoCopy, copying.ErrSpared) {
@@ -60,13 +90,10 @@ func (c *copier) findExtraNames(ctx context.Context, bucket string) error {
 }
 
 // clearBucket is for a bucket that the source lacks. That may have deleted it, or never have had it. So it goes only if all that it had were copies.
-func (c *copier) clearBucket(ctx context.Context, bucket string) error {
+func (c *copier) clearBucket(ctx context.Context, bucket string, names []extra) error {
 	results := map[restore.Result]bool{}
-	for ours, err := range c.to.List(ctx, bucket, "") {
-		if err != nil {
-			return err
-		}
-		outcome, err := c.settleExtra(ctx, bucket, &ours)
+	for _, name := range names {
+		outcome, err := c.settleExtra(ctx, bucket, name)
 		if err != nil {
 			return err
 		}
@@ -85,8 +112,8 @@ func (c *copier) clearBucket(ctx context.Context, bucket string) error {
 	return nil
 }
 
-func (c *copier) settleExtra(ctx context.Context, bucket string, listed *client.Entry) (restore.Outcome, error) {
-	file := c.to.File(bucket, listed.Key)
+func (c *copier) settleExtra(ctx context.Context, bucket string, listed extra) (restore.Outcome, error) {
+	file := c.to.File(bucket, listed.key)
 	outcome := restore.Outcome{Name: file.String(), Result: Extra}
 	switch {
 	case !c.Delete:
@@ -101,7 +128,7 @@ func (c *copier) settleExtra(ctx context.Context, bucket string, listed *client.
 			return outcome, err
 		}
 	}
-	switch err := copying.Delete(ctx, file, copying.ContentOf(listed)); {
+	switch err := copying.Delete(ctx, file, listed.judged); {
 	case err == nil, errors.Is(err, client.ErrNotFound):
 		outcome.Result = Deleted
 	case errors.Is(err, copying.ErrSpared):

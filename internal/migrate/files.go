@@ -69,22 +69,12 @@ func (c *copier) copyFiles(ctx context.Context, files []*original) error {
 // describeAnew leaves out the files that have gone.
 func (c *copier) describeAnew(ctx context.Context, attempts []*attempt) (next []*attempt, _ error) {
 	for _, a := range attempts {
-		found, err := c.from.describe(ctx, a.listed)
+		files, err := c.filesOf(ctx, a.listed) // The names may lead to different files by now.
 		if err != nil {
-			return nil, fromSource(err)
+			return nil, err
 		}
-		// The names may lead to different files by now.
-		byID := map[string]*attempt{}
-		for _, file := range found {
-			if file == nil {
-				continue
-			} else if same := byID[file.id]; same != nil && file.err == nil {
-				file.join(same.original)
-				same.original = file
-				continue
-			}
-			byID[file.id] = &attempt{original: file, written: slices.Clip(a.written)}
-			next = append(next, byID[file.id])
+		for _, file := range files {
+			next = append(next, &attempt{original: file, written: slices.Clip(a.written)})
 		}
 	}
 	return next, nil
@@ -100,6 +90,7 @@ func (c *copier) conclude(a *attempt) {
 		}
 		c.report.Outcome(outcome)
 		c.buckets.Note(outcome)
+		c.account.settle(idOf(a.id), outcome)
 		c.sourceHasFiles, c.incomplete = true, c.incomplete || !isPlaced(outcome) && outcome.Result != restore.Expired
 	}
 	if !slices.ContainsFunc(a.outcomes, isPlaced) {

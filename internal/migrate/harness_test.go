@@ -92,6 +92,8 @@ func (s side) want(contents map[string]string) {
 
 type move struct {
 	from, to side
+	// toSource, if set, carries a run's requests to the source.
+	toSource http.RoundTripper
 	// before, if set, sees each of a run's requests to the target, and may fail it.
 	before atomic.Pointer[func(*http.Request) error]
 }
@@ -128,7 +130,7 @@ func (m *move) once(due func(*http.Request) bool, do func()) {
 func (m *move) try(options migrate.Options) (results, error) {
 	defer m.before.Store(nil)
 	ctx, got := m.to.t.Context(), results{}
-	source, target := must(migrate.Open(ctx, m.from.cluster, client.Options{})), must(client.New(m.to.cluster, client.Options{Transport: m}))
+	source, target := must(migrate.Open(ctx, m.from.cluster, client.Options{Transport: m.toSource})), must(client.New(m.to.cluster, client.Options{Transport: m}))
 	options.Target = m.to.cluster
 	defer source.Close()
 	defer target.Close()

@@ -72,8 +72,11 @@ type copier struct {
 	report Reporter
 	// partial holds, by their ids, the files of which the listing has yet to bring some names.
 	partial map[string]*original
-	buckets restore.Buckets
-	ledger  *ledger
+	// postponed are names that have left their files since they were listed.
+	postponed []string
+	account   *account
+	buckets   restore.Buckets
+	ledger    *ledger
 	// dropsNotes says that only the ledger will know this run's copies.
 	dropsNotes bool
 	// incomplete says that some file has not been copied.
@@ -90,6 +93,9 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 		return errors.New("the source is this very cluster: name the new one with --cluster")
 	}
 	c.ledger, c.dropsNotes = readLedger(options.Ledgers, own.ID), own.Version < protocol.Safeguards
+	if c.account, err = from.openAccount(ctx); err != nil {
+		return err
+	}
 	if err := c.nameOmissions(ctx); err != nil {
 		return err
 	}
@@ -97,20 +103,18 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 	if err := c.makeBuckets(ctx); err != nil {
 		return err
 	}
-	for _, bucket := range from.buckets {
-		if err := c.copyBucket(ctx, bucket); err != nil {
-			return err
-		}
-	}
-	// Their other names were made or removed behind the listing.
-	var rest []*original
-	for _, file := range c.partial {
-		rest = append(rest, file)
-	}
-	if err := c.copyFiles(ctx, rest); err != nil {
+	if err := c.copyListed(ctx); err != nil {
 		return err
 	}
-	if err := c.findExtras(ctx); err != nil {
+	// An extra name may be the former one of a file, so it goes only once that has been followed.
+	extras, err := c.findExtras(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.followRenames(ctx); err != nil {
+		return err
+	}
+	if err := c.settleExtras(ctx, extras); err != nil {
 		return err
 	}
 	if err := c.buckets.Reconsider(ctx, from.client); err != nil {
@@ -141,47 +145,24 @@ func (c *copier) nameOmissions(ctx context.Context) error {
 	return fromSource(err)
 }
 
-func (c *copier) copyBucket(ctx context.Context, bucket string) error {
-	for after := ""; ; {
-		page, err := c.from.client.ListPage(ctx, bucket, "", after, pageNames)
+func (c *copier) copyListed(ctx context.Context) error {
+	for names, err := range c.from.pages(ctx) {
 		if err != nil {
 			return fromSource(err)
-		}
-		names := make([]string, len(page.Files))
-		for i, file := range page.Files {
-			names[i] = bucket + "/" + file.Key
 		}
 		found, err := c.from.describe(ctx, names)
 		if err != nil {
 			return fromSource(err)
 		}
-		if err := c.copyFiles(ctx, c.gatherLinks(found)); err != nil {
+		whole, err := c.gatherLinks(ctx, found)
+		if err != nil {
 			return err
 		}
-		if after = page.Next; after == "" {
-			return nil
+		if err := c.copyFiles(ctx, whole); err != nil {
+			return err
 		}
 	}
-}
-
-// gatherLinks returns the files whose last name has now been listed.
-func (c *copier) gatherLinks(found []*original) (whole []*original) {
-	for _, file := range found {
-		if file == nil {
-			continue
-		}
-		if file.links > 1 {
-			if earlier := c.partial[file.id]; earlier != nil {
-				file.join(earlier)
-			}
-			if c.partial[file.id] = file; len(file.listed) < file.links {
-				continue
-			}
-			delete(c.partial, file.id)
-		}
-		whole = append(whole, file)
-	}
-	return whole
+	return nil
 }
 
 func each(ctx context.Context, count int, work func(ctx context.Context, i int) error) error {

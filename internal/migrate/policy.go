@@ -29,7 +29,7 @@ func (c *copier) spare(a *attempt, found *client.Exported) restore.Result {
 	switch {
 	case later && !c.isCopy(found):
 		return Newer
-	case c.Overwrite, slices.Contains(a.written, c.ledger.noteOf(found)):
+	case c.Overwrite, slices.Contains(a.written, c.ledger.noteOf(found)), c.isCopy(found) && slices.ContainsFunc(found.AllNames(), c.account.hasWritten):
 		return ""
 	}
 	return restore.Taken

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"slices"
 	"strconv"
@@ -106,6 +107,25 @@ func (s *Source) Close() {
 
 func (s *Source) exports() bool { return s.earlier == nil }
 
+// pages yields the names of all buckets.
+func (s *Source) pages(ctx context.Context) iter.Seq2[[]string, error] {
+	return func(yield func([]string, error) bool) {
+		for _, bucket := range s.buckets {
+			for after, more := "", true; more; more = after != "" {
+				page, err := s.client.ListPage(ctx, bucket, "", after, pageNames)
+				names := make([]string, len(page.Files))
+				for i, file := range page.Files {
+					names[i] = bucket + "/" + file.Key
+				}
+				if !yield(names, err) || err != nil {
+					return
+				}
+				after = page.Next
+			}
+		}
+	}
+}
+
 // describe returns what each name has now, which is nil if it has gone.
 func (s *Source) describe(ctx context.Context, names []string) ([]*original, error) {
 	found := make([]*original, len(names))
@@ -170,6 +190,11 @@ func (s *Source) open(ctx context.Context, file *original) (io.ReadCloser, error
 	}
 	if info := reader.Info(); info.FileID != file.id || info.Size < file.size || s.exports() && strconv.FormatInt(info.RewriteVersion, 10) != file.version {
 		return nil, errors.Join(client.ErrChanged, reader.Close())
+	}
+	if !s.exports() { // Another version's bytes must not get a name that was removed before they were written.
+		if lost, err := s.lostNames(ctx, file, file.listed[1:]); err != nil || len(lost) > 0 {
+			return nil, errors.Join(cmp.Or(err, client.ErrChanged), reader.Close())
+		}
 	}
 	return reader, nil
 }
