@@ -87,6 +87,7 @@ type Selection struct {
 
 	point     *Point
 	files     []selected
+	owners    map[string]uint64
 	gathering *gathering
 }
 
@@ -107,13 +108,13 @@ func (p *Point) Select(prefix string) *Selection {
 			s.Buckets[bucket] = json.RawMessage(document)
 		}
 	}
-	owners, _ := p.state.owners()
+	s.owners, _ = p.state.owners()
 	for _, id := range slices.SortedFunc(maps.Keys(p.state.files), censusOrder) {
 		f := selected{id: id, file: p.state.files[id]}
 		if f.Description == nil {
 			continue
 		}
-		lost := func(name string) bool { return owners[name] != id }
+		lost := func(name string) bool { return s.owners[name] != id }
 		f.names, f.guestNames = slices.DeleteFunc(slices.Clone(f.Description.Names), lost), slices.DeleteFunc(slices.Clone(f.Description.GuestNames), lost)
 		if len(f.names)+len(f.guestNames) == 0 && len(f.file.names()) > 0 { // It may have been renamed, and not replaced.
 			f.names = []string{fmt.Sprintf("%s.~%d~", f.file.names()[0], id)}
@@ -153,6 +154,14 @@ func (s *Selection) AddDecidingBuckets() {
 	}
 }
 
+// hasTwinAt is for [restore.File.HasTwinAt]. It also counts the names that are not selected.
+func (s *Selection) hasTwinAt(f *file, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		other := s.point.state.files[s.owners[name]]
+		return other != nil && other != f && other.Size == f.Size && other.Modified.Equal(f.Modified)
+	})
+}
+
 // censusOrder is that in which the files were packed.
 func censusOrder(a, b uint64) int {
 	return cmp.Or(cmp.Compare(entry.ShardOf(a), entry.ShardOf(b)), cmp.Compare(a, b))
@@ -175,6 +184,7 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 			file := restore.File{Description: *f.Description, Size: f.Size, Holes: f.holes, Open: func(context.Context) io.Reader {
 				return counting{f.open(blocks), progress}
 			}}
+			file.HasTwinAt = func(_ context.Context, names []string) (bool, error) { return s.hasTwinAt(f.file, names), nil }
 			file.Times = f.timesOf(f.Size, timeindex.Run{First: f.Description.Created.Unix(), Last: f.Modified.Unix()})
 			if file.Names, file.GuestNames, file.Modified = f.names, f.guestNames, f.Modified; !yield(file, nil) {
 				return

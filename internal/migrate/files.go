@@ -141,6 +141,9 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 			}
 			return content // The end of ctx closes it.
 		}
+		a.file.HasTwinAt = func(ctx context.Context, names []string) (bool, error) {
+			return c.from.hasTwinAt(ctx, a.original, names)
+		}
 		files = append(files, a.file)
 	}
 	if c.dropsNotes {

@@ -83,6 +83,17 @@ func (s *Source) lostNames(ctx context.Context, file *original, names []string) 
 	return lost, nil
 }
 
+// hasTwinAt is for restore.File.HasTwinAt.
+func (s *Source) hasTwinAt(ctx context.Context, file *original, names []string) (bool, error) {
+	if !s.exports() { // Each of its files is given a time of its own.
+		return false, nil
+	}
+	found, err := s.describe(ctx, names)
+	return slices.ContainsFunc(found, func(other *original) bool {
+		return other != nil && other.id != file.id && (other.err != nil || other.size == file.size && other.Modified.Equal(file.Modified))
+	}), fromSource(err)
+}
+
 // idAt returns nothing for a name that is free.
 func (s *Source) idAt(ctx context.Context, name string) (string, error) {
 	info, err := copying.FileOf(s.client, name).Stat(ctx)

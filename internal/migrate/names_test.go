@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/migrate"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -139,4 +141,32 @@ func TestAFileThatMovesIntoANewBucketKeepsItsCopy(t *testing.T) {
 		m.from.rename("work/log", "archive/log")
 	})
 	m.sync(lastStep, results{"archive/log": restore.Failed, "work/log": migrate.Extra})
+}
+
+func TestALinkThatPassesBetweenEqualFilesLeavesThemSeparate(t *testing.T) {
+	m, then := begin(t), time.Now().Add(-time.Hour)
+	m.from.bucket("other", `{}`)
+	for _, name := range []string{"default/a", "default/b"} {
+		twin := client.Import{Name: name, Size: 6, Description: client.Description{Created: then, Modified: then}}
+		must(m.from.ImportBatch(t.Context(), []client.Import{twin}, [][]byte{[]byte("header")}))
+	}
+	// An imported link has no time, so nothing but the names tells the two files apart.
+	m.from.must(m.from.ImportLink(t.Context(), "default/a", "default/_current"))
+	m.sync(migrate.Options{}, results{})
+	m.from.remove("default/_current")
+	m.from.must(m.from.ImportLink(t.Context(), "default/b", "default/_current"))
+	m.sync(migrate.Options{}, results{"default/_current": restore.Taken})
+	m.sync(lastStep, results{})
+	m.wantEqual()
+}
+
+func TestANewLinkThatSortsFirstJoinsTheCopy(t *testing.T) {
+	m := begin(t)
+	m.from.put("default/b", "content")
+	m.sync(migrate.Options{}, results{})
+	copied := m.to.id("default/b")
+	m.from.link("default/b", "default/a")
+	if m.sync(migrate.Options{}, results{}); m.to.id("default/a") != copied {
+		t.Error("the link has another file")
+	}
 }

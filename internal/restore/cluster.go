@@ -83,6 +83,9 @@ func (c *cluster) put(ctx context.Context, files []File, report func(Outcome)) (
 	if files = c.withoutRefused(files, report); len(files) == 0 {
 		return nil
 	}
+	if err := eachFile(ctx, len(files), func(ctx context.Context, i int) error { return c.leadWithPresentName(ctx, &files[i]) }); err != nil {
+		return err
+	}
 	first, found := make([]placement, len(files)), make([]*client.Exported, len(files))
 	if !c.namesAreFree.Load() {
 		names := make([]string, len(files))

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -18,11 +19,13 @@ import (
 type folder struct {
 	tree     *localtree.Tree
 	existing Existing
+	// claims has, for each local file with several names that was found equal, the first name of the file that it stands for.
+	claims *sync.Map
 }
 
 // IntoFolder writes each name as the path BUCKET/KEY. Of the attributes it keeps the links and the time of modification.
 func IntoFolder(tree *localtree.Tree, existing Existing) Target {
-	return folder{tree, existing}
+	return folder{tree, existing, new(sync.Map)}
 }
 
 func (f folder) put(ctx context.Context, files []File, report func(Outcome)) error {
@@ -45,7 +48,7 @@ func (f folder) write(ctx context.Context, file *File, name string) (Outcome, er
 	case err != nil:
 		return outcomeOf(err)
 	case kind.IsRegular() && found.Size == file.Size && sameTime(found.Modified.Time(), modified):
-		if equal, err := f.compare(ctx, file, name); equal {
+		if equal, err := f.compare(ctx, file, name); equal && f.claim(found, file) {
 			return Outcome{Result: Present}, nil
 		} else if errors.As(err, new(unreadable)) {
 			return outcomeOf(err)
@@ -59,6 +62,16 @@ func (f folder) write(ctx context.Context, file *File, name string) (Outcome, er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return outcomeOf(f.tree.WriteAround(name, copying.Bytes{Reader: file.content(ctx), Holes: file.Holes}, file.Size, modified, f.over(found)))
+}
+
+// claim lets a local file stand for only one of two equal files, as a write to one would otherwise change the other.
+func (f folder) claim(found localtree.Stamp, file *File) bool {
+	if found.Names == 1 {
+		return true
+	}
+	name := file.AllNames()[0]
+	holder, _ := f.claims.LoadOrStore(localtree.Stamp{Inode: found.Inode, Size: found.Size, Modified: found.Modified}, name)
+	return holder == name
 }
 
 func (f folder) compare(ctx context.Context, file *File, name string) (bool, error) {

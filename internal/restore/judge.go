@@ -48,10 +48,12 @@ func isFree(found *client.Exported) bool {
 
 // judge returns what becomes of a name that has a file, or nothing if that is to be replaced.
 func (c *cluster) judge(ctx context.Context, file *File, name string, found *client.Exported) (Result, error) {
-	spared, noted := c.Spare(file, found), file.CopyOf != "" && file.CopyOf == found.CopyOf
-	if found.Size != file.Size || !noted && !found.Modified.Equal(file.Modified) || spared == "" && !file.sameAttributes(&found.Description) {
+	spared := c.Spare(file, found)
+	if !file.resembles(found) || spared == "" && !file.sameAttributes(&found.Description) {
 		return spared, nil
-	} else if noted && c.TrustNotes {
+	} else if twins, err := file.mayBeTwins(ctx, found); twins || err != nil {
+		return spared, err
+	} else if file.isNotedIn(found) && c.TrustNotes {
 		return Present, nil
 	}
 	compare := c.compareExported

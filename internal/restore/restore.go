@@ -39,6 +39,8 @@ type File struct {
 	// Open returns the bytes. It may be called again, and its context ends when they are no longer needed.
 	// An error in reading them costs only this file.
 	Open func(context.Context) io.Reader
+	// HasTwinAt, if set, reports whether the source has another file of this size and time of modification under one of some names.
+	HasTwinAt func(ctx context.Context, names []string) (bool, error)
 
 	// sum is that of the bytes, once they have been read to their end.
 	sum *atomic.Pointer[copying.Sum]

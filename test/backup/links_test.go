@@ -49,3 +49,39 @@ func TestAFullRestoreLinksTheNamesThatAPartialOneHasBrought(t *testing.T) {
 		t.Errorf("the link's file has the names %v", found.AllNames())
 	}
 }
+
+func TestALostFirstNameComesBackAsALink(t *testing.T) {
+	c, bucket := begin(t)
+	a, b, target := bucket+"/a", bucket+"/b", restore.IntoCluster(c, restore.Keep)
+	wantRestore(t, target, map[string]restore.Result{a: restore.Restored, b: restore.Restored}, oldFile([]byte("content"), a, b))
+	wrote(t)(c.File(bucket, "a").Rename(t.Context(), c.File(bucket, "c")))
+	wantRestore(t, target, map[string]restore.Result{a: restore.Restored, b: restore.Present}, oldFile([]byte("content"), a, b))
+	if found, _ := export(t, c, a); len(found.Names) != 3 {
+		t.Errorf("the file has the names %v", found.Names)
+	}
+}
+
+func TestARestorePartsEqualFilesThatHaveBecomeLinks(t *testing.T) {
+	t.Parallel()
+	cluster, place, folder, ctx := testcluster.Start(t, small), t.TempDir(), t.TempDir(), t.Context()
+	c, a, b := connect(t, cluster), "default/a", "default/b"
+	wantRestore(t, restore.IntoCluster(c, restore.Keep), map[string]restore.Result{a: restore.Restored, b: restore.Restored},
+		oldFile([]byte("header"), a), oldFile([]byte("header"), b))
+	backUp(t, cluster, place)
+	must(t, c.File("default", "b").Delete(ctx))
+	wrote(t)(c.File("default", "a").Link(ctx, c.File("default", "b")))
+	wantExit(t, cluster, 4, "restore", place)
+	wantExit(t, cluster, 0, "restore", place, "--overwrite", "--prefix", b)
+	if found, _ := export(t, c, a); len(found.Names) != 1 {
+		t.Errorf("one file has the names %v", found.Names)
+	}
+
+	wantExit(t, cluster, 0, "restore", place, "--to", folder)
+	must(t, os.Remove(filepath.Join(folder, b)))
+	must(t, os.Link(filepath.Join(folder, a), filepath.Join(folder, b)))
+	wantExit(t, cluster, 0, "restore", place, "--to", folder, "--overwrite")
+	must(t, os.WriteFile(filepath.Join(folder, b), []byte("new"), 0o600))
+	if content, err := os.ReadFile(filepath.Join(folder, a)); string(content) != "header" {
+		t.Errorf("a write to one local file has left the other as %q, %v", content, err)
+	}
+}
