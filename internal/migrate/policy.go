@@ -3,6 +3,7 @@ package migrate
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -27,12 +28,23 @@ func (c *copier) isCopy(found *client.Exported) bool {
 func (c *copier) spare(a *attempt, found *client.Exported) restore.Result {
 	later := found.Modified.After(a.Modified) || found.Named.After(a.Modified) && found.Named.After(a.Named)
 	switch {
-	case later && !c.isCopy(found):
+	case (later || a.isRelabelledIn(found)) && !c.isCopy(found):
 		return Newer
 	case c.Overwrite, slices.Contains(a.written, c.ledger.noteOf(found)), c.isCopy(found) && slices.ContainsFunc(found.AllNames(), c.account.hasWritten):
 		return ""
 	}
 	return restore.Taken
+}
+
+// isRelabelledIn reports whether a file began as a copy of this one, and differs in what a request can change without moving its times.
+func (o *original) isRelabelledIn(found *client.Exported) bool {
+	sameVersion := found.Modified.Equal(o.Modified)
+	if !sameVersion && !found.Created.Equal(o.Created) {
+		return false
+	}
+	ours, theirs := o.Lifetime, found.Lifetime
+	ownExpiry := !theirs.Ruled && (!theirs.At.Equal(ours.At) || theirs.TTL != ours.TTL || theirs.Slides != ours.Slides || ours.Ruled)
+	return ownExpiry || !maps.Equal(found.Tags, o.Tags) || found.TierSet.After(o.TierSet) || sameVersion && !maps.Equal(found.Headers, o.Headers)
 }
 
 func (c *copier) makeBuckets(ctx context.Context) (err error) {
