@@ -59,7 +59,7 @@ gateways had failed, its repeats met only every other one. It takes one turn now
 
 ## Limits that showed
 
-- **Stores outside a panel hear of commits that were never acknowledged.** If the machines then go back and rightly go on with the panel, those stores object to both histories. `quarry recover` loses nothing then, and `TestCells` holds it to that.
+- **Stores outside a panel hear of commits that were never acknowledged.** If the machines then go back and rightly go on with the panel, those stores object to both histories. That is [fixed](bugs/stores-object-for-unwitnessed-entries.md).
 - **A cell that resumes from memory after its shards have left** answers nothing, but can make a store call its own folder foreign. That store serves again after a restart, as the status advises.
 - **A cell cannot vouch for another.** Suppose that all meta machines go back by seconds, and all stores that know better of one cell are away. The other cells then go on, so only that cell's folders can be put right. This was found by reading, and is [fixed](bugs/cell-starts-from-a-copy.md).
 - A resumed or restored cluster whose replicas had moved may count only some of its groups as outdated, though all of them stop. That no longer shows (`TestAllGroupsCountAsOutdatedWhereverTheyHaveMoved`).

@@ -21,3 +21,17 @@ round of each second tells the stores too, and it would have to ask first as wel
 
 **Considered again, and not built.** A leader could tell a store only tails and witnessed points, and ask a quorum before it tells any other point. A wrong tail on a minority stops nothing.
 That would pass the test, but adds a round to each new slab and each change of the root group, and an entry that was in flight at the snapshot would still mislead.
+
+## Built, and half of it kept
+
+Both halves were built and played in 48 stories each: five or fourteen stores, twelve moments, and with or without two stores that miss the last change.
+
+| | the newest folders stay stopped | calls to the panel, for 16 writers | an append |
+|---|--:|--:|--:|
+| before | 22 | 4,314 | 8.5 ms |
+| **the round of each second tells only what is witnessed** | 10 | 4,244 | 8.7 ms |
+| and a change asks a quorum before it tells any other point | 2 | 5,169 | 8.8 ms |
+
+[The first half](stores-object-for-unwitnessed-entries.md) is kept. In both stories that the second left, the root group had lost nothing, and committed with a majority of its panel before any shard had met an objection.
+No question about its own log can prevent that. So the second half costs every busy shard a fifth more calls and still does not close the bug, and it was left out.
+The marked test now tries every pair of stores, as its first pair no longer shows it.

@@ -2,6 +2,7 @@ package meta_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,11 +13,10 @@ import (
 
 // resumeAndPutBack has meta nodes resume from memory and refuse a write, of which they tell two
 // stores that have not heard of the last change. Then the newest folders are put back.
-func resumeAndPutBack(c *rig.Cluster) (found func() bool) {
+func resumeAndPutBack(c *rig.Cluster, uninformed ...string) (found func() bool) {
 	revert := snapshotAllMetas(c)
 	for _, meta := range allMetas {
-		c.Cut(meta, "store-4")
-		c.Cut(meta, "store-5")
+		forEachNode(uninformed, func(store string) { c.Cut(meta, store) })
 	}
 	c.Must(c.Write(catalog.Verb_VERB_PUT, "default/saved", 0, []byte("saved")))
 	newest := backUpMachines(c, allMetas)
@@ -31,17 +31,25 @@ func resumeAndPutBack(c *rig.Cluster) (found func() bool) {
 	}
 }
 
+// misleadEachPair plays that story for any two of five stores, as only those are misled that a leader tells first.
+func misleadEachPair(t *testing.T, then func(c *rig.Cluster, found func() bool)) {
+	for second := range 5 {
+		for first := range second {
+			rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 5}, func(c *rig.Cluster) {
+				then(c, resumeAndPutBack(c, fmt.Sprint("store-", first+1), fmt.Sprint("store-", second+1)))
+			})
+		}
+	}
+}
+
 func TestTheNewestFoldersStartAfterMetaNodesHaveResumedFromMemory(t *testing.T) {
 	knownbug.Open(t, "resumed-meta-nodes-mislead-stores")
-	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 5}, func(c *rig.Cluster) {
-		c.Until("the file", time.Minute, resumeAndPutBack(c))
-	})
+	misleadEachPair(t, func(c *rig.Cluster, found func() bool) { c.Until("the file", time.Minute, found) })
 }
 
 func TestARecoveryLosesNothingAfterResumedMetaNodesHaveMisledStores(t *testing.T) {
 	t.Parallel()
-	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 5}, func(c *rig.Cluster) {
-		found := resumeAndPutBack(c)
+	misleadEachPair(t, func(c *rig.Cluster, found func() bool) {
 		c.Sleep(10 * time.Second)
 		c.Must(c.Operator().AcceptLoss(context.Background()))
 		c.Until("the file", time.Minute, found)

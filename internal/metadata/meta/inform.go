@@ -51,17 +51,25 @@ func (s *Server) informWitnesses(ctx context.Context) {
 		}
 		latest := s.host.LatestPoints()
 		s.probePanels(latest)
-		chosen := s.chooseWitnesses(all, latest)
-		task.Each(s.rt, len(chosen), len(chosen), func(i int) {
-			w, began := chosen[i], s.rt.Elapsed()
-			w.failed = s.panels.Inform(ctx, &w.Contact, commit.UpdatesOf(latest)) != nil || w.Seen.GetUnsaved()
-			w.took = s.rt.Elapsed() - began
-		})
+		if chosen := s.chooseWitnesses(all, latest); len(chosen) > 0 {
+			s.inform(ctx, chosen, s.panels.Spreadable(ctx, latest))
+		}
 		now := s.rt.Elapsed()
 		noteFitness(all, now)
 		s.planPanels(ctx, known, now)
 		s.movePanels(ctx, latest)
 	}
+}
+
+func (s *Server) inform(ctx context.Context, stores []*informed, points []*timeline.Point) {
+	if len(points) == 0 {
+		return
+	}
+	task.Each(s.rt, len(stores), len(stores), func(i int) {
+		w, began := stores[i], s.rt.Elapsed()
+		w.failed = s.panels.Inform(ctx, &w.Contact, commit.UpdatesOf(points)) != nil || w.Seen.GetUnsaved()
+		w.took = s.rt.Elapsed() - began
+	})
 }
 
 func (s *Server) commitInIdleGroups(ctx context.Context) {

@@ -80,7 +80,7 @@ func (g *group) sendable() []tailEntry {
 // announceLogged has the panel told of the newest entry, if it may have that.
 func (g *group) announceLogged() {
 	if count := len(g.sendable()); count > 0 && count == len(g.lead.tail.entries) {
-		g.host.config.Logged(witness.QuorumOf(g.history.Panel), g.history.Point(g.id, g.known.lastIndex, g.lead.term))
+		g.host.config.Logged(witness.QuorumOf(g.history.Panel), g.point(g.known.lastIndex, g.lead.term))
 	}
 }
 
