@@ -1419,7 +1419,13 @@ Three **FAILED** while other work saturated the cores and the disk. None broke a
 
 ## New seeds after the fixes to rules and recovery
 
-Of 534 runs with new seeds, three **FAILED**, and none of those was traced. Two are [shards that stay stopped](bugs/old-meta-disk-and-lost-store-stop-shards.md). `TestUpgrading` 910022 had a storm of messages at version 9, amid one-way cuts.
+Of 534 runs with new seeds, three **FAILED**, and none of those was traced. Two are [shards that stay stopped](bugs/old-meta-disk-and-lost-store-stop-shards.md). `TestUpgrading` 910022 had a storm of messages, which came from [power cuts in a row](bugs/power-cuts-in-a-row-exceed-the-budget.md).
+
+## The command that gave up at a load of 450
+
+The history and the logs of that run were read later. All nodes had been killed, and came back to copy twelve replicas within 20 s on the one saturated disk. The median append, which had taken 2 s before, took 4 to 8 s in the last 18 s.
+Appends kept succeeding. But no change of a key or a bucket, which takes several commits, was answered in the last 20 s, through any of the three gateways.
+The command gives an attempt 15 s and repeats for 10 s, so it gave up as documented, and said that the change might have been made. The record does not have its own attempts. The test is unchanged, and can fail again on such a machine.
 
 ## The outside checks beside the fixes to the order of requests
 

@@ -1514,3 +1514,17 @@ A story that fails without the fix, and that no change of timing can shift, take
 Both copied from 0742b95, where a file that is left with one name moves to that name's bucket. So the first demanded 403 of the copy where the source answers 200, and the second a warning about a file that has no other owner.
 They now copy from 01c5657, in which [the bug](bugs/sync-from-opens-a-foreign-link.md) was found, with the same steps and demands. The first also demands the 403 of the source.
 `TestLimitedKeysReadInACopyWhatTheyReadInItsSource` holds the copies of all three early releases to their sources' answers.
+
+## Tests of the metadata, put back or replaced
+
+Nobody else has checked these yet. Each of the first four was seen to fail without its fix.
+
+| test | now |
+|---|---|
+| `TestCells` | It runs no recovery after going back across a split. That form failed, and [the system was fixed](bugs/stores-object-for-unwitnessed-entries.md) |
+| `TestNoSoundNodeIsTakenForDownWhileTheRootGroupMoves` | Its seed had another history. The story `TestNoSoundNodeIsTakenForDownAfterAShortSilence` takes its place |
+| `TestALossyNetworkKeepsTheCallsToAPanelWithinTheirBudget` | Likewise, `TestBrokenConnectionsToStoresAddLittleToTheCallsToAPanel` |
+| `TestAShardAppliesItsFirstWriteInTheClustersVersion` | Unchanged. A real cluster can take longer to start than the bug lasted, so `TestAShardHasTheClustersVersionAfterItsFirstCommand` sends a command during a simulated founding |
+| `TestAFoundingDoesNotCostTheSquareOfItsStores` | Each of 20, 40, 80, 160 and 320 stores gets about 55, 62, 75, 81 and 83 calls. Only the questions grow. The test now also demands that the last doubling adds at most a third |
+| The simulation's old limit on steps | Not put back. With no fault at all, five replicas, three shards and twelve stores passed it in one of 30 seeds, with 126,165 steps, and came within a tenth of it in four more |
+| The 20 s of a bearable fault | Not put back, as [a control with no fault](bugs/contended-renames-wait-out-a-dead-rack.md#the-check-failed-without-a-fault-too) failed five times of five on slow disks. It holds wherever an append takes under 200 ms |

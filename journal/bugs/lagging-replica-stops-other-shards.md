@@ -39,3 +39,16 @@ So the cluster then waits. The status says why and advises starting the meta nod
 
 **Looked at again** when a bare majority came to elect. That changes nothing here: the marked test is the first history, and `TestABackupThatWasTakenWhileAReplicaLaggedStartsNoShard`
 with whole machines is the second. The nodes that are up hold the same in both, so no rule passes both tests. Five replicas make it rarer, as three of them must then stay down.
+
+## Two fixes, built and taken out
+
+Each was run on both tests above, and on 20 power cuts amid four writers of the lagging shard.
+
+| | the marked test | whole machines from a backup | cuts that stop a sound shard | a write |
+|---|---|---|--:|--:|
+| as it is | fails | wait | 20 | 7 ms |
+| a minority that is behind always passes for lagging | passes | **take writes** | 0 | 7 ms |
+| a change is answered only once all other meta nodes have noted it | passes | wait | 11 | 12 ms |
+
+The first gives up writes. The second only passes the test: under load the stores hear of a change before the other nodes do. They would have to note it before the stores are told, so that the slowest meta node held up every commit of every shard.
+The marked test now makes three writes, as it passed by chance when its one write was only a tail.

@@ -36,4 +36,4 @@ The first seed was replayed on 690b8e7a with the limit lifted, and the fix switc
 
 **Cost.** A store that dies during a write is called once more. Before version 10, a store refuses the repeat of what it has taken, which costs a slab as before.
 
-**Tests.** `TestABrokenConnectionCostsAWriterNoSlab` and `TestARepeatedAppendHidesNoFailedSync`. `TestALossyNetworkKeepsTheCallsToAPanelWithinTheirBudget` runs the first seed, which has another history by now.
+**Tests.** `TestABrokenConnectionCostsAWriterNoSlab` and `TestARepeatedAppendHidesNoFailedSync`. In `TestBrokenConnectionsToStoresAddLittleToTheCallsToAPanel` the losses add 3 % to those calls, and 97 % without the fix.

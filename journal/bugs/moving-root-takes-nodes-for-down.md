@@ -13,4 +13,4 @@ Requests to a shard could lose five seconds in the same way.
 
 **Cost.** A call may spend one more attempt on a frozen node, while no other replica can be reached.
 
-**Tests.** `TestALeaderThatWasSilentIsNotAvoidedIfNoOtherReplicaAnswers`. `TestNoSoundNodeIsTakenForDownWhileTheRootGroupMoves` still runs the seed, which has another history by now.
+**Tests.** `TestALeaderThatWasSilentIsNotAvoidedIfNoOtherReplicaAnswers`. `TestNoSoundNodeIsTakenForDownAfterAShortSilence` has it in a whole cluster.

@@ -9,6 +9,8 @@ That is 20,000 to 25,000 steps within three seconds, and then the cluster is bac
 Each step was counted by its task and its wait, in that seed and in one of the test below. There is no loop: the largest part is the calls to the panel, for about 1,100 queries of ten kinds and for the commits.
 Idle wakings and the repeats of calls while there is no leader come to a few per cent each.
 
+On a draft of another fix, seed 27 of `TestReshaping` went over its budget too, with twelve stores, one power cut and the replacement of all meta nodes. Its calls were spread in the same way.
+
 **Why it is open.** No single saving was found that would be enough, as in [the earlier attempts](simulation-storms.md). An allowance for each restart would be a looser check, so the budget is unchanged.
 
 **Test.** `TestOnePowerCutAfterAnotherStaysWithinTheBudgets`, which is expected to fail. Four of its first 20 seeds do, and break no other promise up to then.

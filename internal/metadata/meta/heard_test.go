@@ -53,7 +53,9 @@ func TestAWholeShardRestartsBesideABusyOneWhoseLastReplicaLags(t *testing.T) {
 	knownbug.Open(t, "lagging-replica-stops-other-shards")
 	rig.Play(t, sixMetasShape, func(c *rig.Cluster) {
 		lagInShardFive(c)
-		c.Must(c.Write(catalog.Verb_VERB_PUT, c.NameIn(5), 0, nil))
+		for range 3 { // The stores have the last one only as a tail.
+			c.Must(c.Write(catalog.Verb_VERB_PUT, c.NameIn(5), 0, nil))
+		}
 		for _, name := range sixMetaNames {
 			c.CutPower(name)
 		}

@@ -28,4 +28,7 @@ func TestAFoundingDoesNotCostTheSquareOfItsStores(t *testing.T) {
 	if t.Logf("each of 40 stores got %d calls as a witness, and each of 160 got %d", few, many); many == 0 || many > 2*few {
 		t.Fail()
 	}
+	if most := callsToEach(320); most > many*4/3 {
+		t.Errorf("each of 320 stores got %d calls, so they do not level off", most)
+	}
 }
