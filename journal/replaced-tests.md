@@ -1521,7 +1521,7 @@ Nobody else has checked these yet. Each of the first four was seen to fail witho
 
 | test | now |
 |---|---|
-| `TestCells` | It runs no recovery after going back across a split. That form failed, and [the system was fixed](bugs/stores-object-for-unwitnessed-entries.md) |
+| `TestCells` | Its form without a recovery failed, and [the system was fixed](bugs/stores-object-for-unwitnessed-entries.md). One seed in 50 still needed it, so it stays, but only a store that was entering a panel may object |
 | `TestNoSoundNodeIsTakenForDownWhileTheRootGroupMoves` | Its seed had another history. The story `TestNoSoundNodeIsTakenForDownAfterAShortSilence` takes its place |
 | `TestALossyNetworkKeepsTheCallsToAPanelWithinTheirBudget` | Likewise, `TestBrokenConnectionsToStoresAddLittleToTheCallsToAPanel` |
 | `TestAShardAppliesItsFirstWriteInTheClustersVersion` | Unchanged. A real cluster can take longer to start than the bug lasted, so `TestAShardHasTheClustersVersionAfterItsFirstCommand` sends a command during a simulated founding |

@@ -20,7 +20,7 @@ Unless a row says otherwise, the try was a story in the simulated rig.
 | A gateway that reaches one meta node stays slow | [fixed](../bugs/second-detour-is-never-found.md) |
 | A cluster stays unhealthy for 40 s after its right folders are back | did not show when the outside check's seed 910901 was run again on real processes and busy cores: it was healthy in 5 s. Neither sighting kept its status, so the cause is unknown |
 | After a cell has resumed from memory, a store needs a restart | [fixed](../bugs/resumed-leader-leaves-a-store-foreign.md) |
-| After a rollback, stores outside the panel force a recovery | [fixed](../bugs/stores-object-for-unwitnessed-entries.md), and `TestCells` runs no recovery any more |
+| After a rollback, stores outside the panel force a recovery | [fixed](../bugs/stores-object-for-unwitnessed-entries.md), except for a store that was entering a panel |
 | Cells cannot vouch for each other | [fixed](../bugs/cell-starts-from-a-copy.md) |
 | Cells miscount their outdated groups | did not show in twelve stories: folders, machines or memory from before a split or a merger, with three replicas and with five. Six of them are `TestAllGroupsCountAsOutdatedWhereverTheyHaveMoved` |
 | A lost panel excuses delays in all shards | [narrowed](../replaced-tests.md#three-allowances-made-narrower). What it still excuses did not show in `TestALostPanelFailsNoRequestOfAnotherShard` |
