@@ -39,7 +39,7 @@ type followedFile struct {
 	partial []byte
 	// start is set until it has moved read back.
 	start func(File, Info) (int64, error)
-	// wanted is the offset that start gave. No line that ends before it is sent.
+	// wanted is the offset that start gave, if that lay beyond the end. No line that ends before it is sent.
 	wanted int64
 	// cutOff says that a stream has lost the file, and leftOut that the version cannot be followed under its name.
 	cutOff, leftOut bool
@@ -148,7 +148,9 @@ func (f *followedFile) open(ctx context.Context, out lineSender) (*Follower, err
 func (f *followedFile) firstOffset(ctx context.Context, out lineSender, file File, version Info) (int64, error) {
 	offset, err := f.start(file, version)
 	if err == nil {
-		f.wanted = offset
+		if offset > version.Size {
+			f.wanted = offset
+		}
 		offset, err = file.startOfLine(ctx, version, min(offset, version.Size))
 	}
 	if !errors.Is(err, ErrDataLost) {

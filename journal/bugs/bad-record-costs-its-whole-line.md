@@ -9,3 +9,5 @@
 **Fix.** Under any JSON type, a body that begins and ends like an array of objects is one. A body of one malformed line that may join objects gets 400. In NDJSON of several lines, a line stays one record: 400 would make a shipper drop them all.
 
 **Test.** `TestAMalformedRecordTakesNoOtherOfItsLineAlong`.
+
+**A regression.** At first this also took NDJSON for an array if its first and last lines were malformed and bracketed. Now a whole record in the second line rules that out.

@@ -9,3 +9,5 @@
 **Fix.** Such a file is followed from its last line, and the lines that end before N are dropped.
 
 **Test.** `TestAFollowedPrefixBeginsWithAWholeLineBeyondTheEnd`.
+
+**A regression.** At first an offset within the file also dropped the earlier pieces of a line of over 16 MiB. Only the outside case checks that this has ended.

@@ -66,7 +66,9 @@ func isArray(text []byte, mediaType string) bool {
 	if !bytes.HasSuffix(inside, []byte("]")) || inside[0] != '{' && inside[0] != ']' {
 		return false
 	}
-	return checkJSON(text) == nil || strings.Contains(mediaType, "json") && checkJSON(first) != nil
+	// A first line that was only cut short is followed by a whole record.
+	second, _ := cutLine(rest)
+	return checkJSON(text) == nil || strings.Contains(mediaType, "json") && checkJSON(first) != nil && checkJSON(second) != nil
 }
 
 var objectsBorder = regexp.MustCompile(`\}[\s,]*\{`)

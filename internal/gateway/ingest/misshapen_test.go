@@ -98,6 +98,7 @@ func TestAMalformedRecordTakesNoOtherOfItsLineAlong(t *testing.T) {
 	checkExamples(t, Lines, []example{
 		{"array as NDJSON", ndjsonType, "[" + web1 + "," + malformed + "," + web2 + "]\n", bothOfWeb, []int{1}},
 		{"array of lines", "application/cloudevents-batch+json", "[" + web1 + ",\n" + malformed + ",\n" + web2 + "]", bothOfWeb, []int{1}},
+		{"between bracketed lines", ndjsonType, ndjson("[{cut", web1, web2, "[warn]"), bothOfWeb, []int{0, 3}},
 		{"joined", jsonType, web1 + malformed + web2, nil, nil},
 		{"parted by commas", ndjsonType, web1 + "," + web2, nil, nil},
 		{"alone", jsonType, `{"all":[{"a":1},{"a":NaN}]}`, map[string]string{}, []int{0}},
