@@ -79,8 +79,8 @@ func TestASeekFindsTheEndAfterAnAppendToAFileThatAnotherHostHasEmptied(t *testin
 	_, err := sendRest(t, log)
 	check(t, err)
 	stored.Put(nil)
-	write(t, log, "new\n")
-	if end, err := log.Seek(0, io.SeekEnd); end != int64(len("new\n")) {
+	write(t, log, "a longer new line\n")
+	if end, err := log.Seek(0, io.SeekEnd); end != int64(len("a longer new line\n")) {
 		t.Errorf("the end is at %d: %v", end, err)
 	}
 }
