@@ -60,7 +60,11 @@ func (f *openFile) exceedsKernels(size, told int64) bool {
 // prepareCache is the last step of an open, whose answer has no size.
 func (f *file) prepareCache(opened *handle, found opening, told, cuts int64) syscall.Errno {
 	opened.file.growth.inode.Store(f)
-	if opened.flags&syscall.O_ACCMODE == syscall.O_WRONLY || !opened.file.exceedsKernels(found.info.Size, told) {
+	if opened.flags&syscall.O_ACCMODE == syscall.O_WRONLY {
+		return 0
+	}
+	if !opened.file.exceedsKernels(found.info.Size, told) {
+		f.assureSize(found.info, cuts)
 		return 0
 	}
 	if errno := f.m.errno(f.raiseSize(opened.file, found, cuts)); errno != syscall.ESTALE { // A file may go as soon as it is open.
@@ -88,7 +92,7 @@ func (f *file) raiseSize(open *openFile, found opening, cuts int64) error {
 	return err
 }
 
-// assureSize is for a stat, whose caller gets the size even if the kernel discards it for having crossed another answer.
+// assureSize is for a size that an answer tells. The kernel discards it if that has crossed another answer.
 func (f *file) assureSize(info client.Info, cuts int64) {
 	open := f.m.open.find(f.id)
 	if open == nil || open.growth.readers.Load() == 0 {
