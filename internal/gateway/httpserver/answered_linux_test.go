@@ -32,6 +32,13 @@ func dateArrivals(t *testing.T, l listener) {
 	}
 }
 
+// hangUp sends a request on a new connection, which is closed before the gateway can look.
+func (s *shard) hangUp(request string) {
+	s.ports.mu.Lock()
+	defer s.ports.mu.Unlock()
+	_ = s.send(request).Close()
+}
+
 func (s *shard) answeredConnection() visitor {
 	kept := s.send(wholePut)
 	kept.wantAnswer(s.t, http.StatusOK)
@@ -76,7 +83,7 @@ func TestEveryKindOfWriteWaitsForAnEarlierOneOnAKeptConnection(t *testing.T) {
 				kept := s.send("GET / HTTP/1.1\r\nHost: h\r\n\r\n")
 				kept.wantAnswer(t, http.StatusOK)
 				_, _ = io.WriteString(kept, withHeader(writeWithLength(first, "name?first", 1), "Slow-Key", 2*shortWait))
-				_ = s.send(writeWithLength(second, "name?second", 1)).Close()
+				s.hangUp(writeWithLength(second, "name?second", 1))
 				s.wantWritten("/name", "first", "second")
 			})
 		}
@@ -109,7 +116,7 @@ func TestAWriteWaitsForOneThatLiesBehindACommit(t *testing.T) {
 			_, _ = io.WriteString(kept, writeWithLength(c.busy, "other?slow", 1))
 			wantServed(t, committing, "slow")
 			_, _ = io.WriteString(kept, writeWithLength(c.first, "name?first", 1))
-			_ = s.send(writeWithLength("PUT", "name?second", 1)).Close()
+			s.hangUp(writeWithLength("PUT", "name?second", 1))
 			close(sent)
 			s.wantWritten("/name", "first", "second")
 		})

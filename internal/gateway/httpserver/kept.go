@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/tcp"
 )
 
 // A kept connection has no place in the line between two requests. So a write that has come on it can still be unknown when
@@ -74,6 +75,9 @@ func (t *turn) awaitKept(unawaited bool) []*session {
 		if write.rank > t.rank {
 			t.letIn(write)
 		}
+		if t.declaredName != 0 && write.declaredName == t.declaredName {
+			t.follow(write)
+		}
 		if t.Partial && write.declaredName == t.declaredName { // Its client may be just about to leave.
 			t.poll(other, asked.Add(sender.Simultaneous), func() bool { return other.write.Load() != write })
 		}
@@ -99,9 +103,28 @@ func (t *turn) awaitWriteOf(other *session, patience time.Duration) (write *turn
 			return true
 		}
 		waited := time.Since(own.came.To)
-		return waited > patience && !own.Left() || waited > headWait && other.answering.Load() // An answer may never end.
+		if other.answering.Load() { // An answer may never end.
+			return waited > headWait || waited > patience && !own.Left()
+		}
+		return waited > patience && (waited > headWait || !t.heedsKept) && !own.Left()
 	})
 	return write
+}
+
+// followsUnread reports whether another connection holds a request that came before this one, and not just the rest of a body.
+func (t *turn) followsUnread(other *session) bool {
+	write := other.write.Load()
+	if write != nil && write.followed {
+		return true
+	}
+	return (write == nil || write.bodyIn.Load()) && tcp.FirstArrival(other.conn).Before(t.arrived)
+}
+
+// follow keeps this write from being refused for an earlier one to its name that was read later, unless a third may lie between them.
+func (t *turn) follow(other *turn) {
+	if last, isRival := t.session.rival(t.Names[0]); !isRival || last.connection == other.session.number {
+		t.session.conn.age.follow(other.stamp)
+	}
 }
 
 // letIn moves another write before this one, unless it is over.
@@ -156,6 +179,7 @@ func (t *turn) followsHangUp() bool {
 // awaitHangUps gives such an append its turn.
 func (t *turn) awaitHangUps() {
 	l, a := t.session.line, t.session.conn.age
+	t.afterHangUp = true
 	l.update(t, func(t *turn) { l.seat(bystander{rank: t.rank, turn: t}) })
 	a.step()
 	a.resume(t.awaitObstacles(time.Now()))
@@ -166,5 +190,8 @@ func (t *turn) mayConcern(other *turn) bool {
 	if key := other.applicant.Load(); key != nil && *key != t.key {
 		return false
 	}
-	return other.session.write.Load() != other || other.declaredName == t.declaredName || other.declaredName == 0 || t.declaredName == 0
+	if other.session.write.Load() != other {
+		return true
+	}
+	return !other.arrived.After(t.arrived) && (other.declaredName == t.declaredName || other.declaredName == 0 || t.declaredName == 0)
 }

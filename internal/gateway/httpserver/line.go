@@ -78,6 +78,8 @@ type turn struct {
 	asideAt int
 	// known is set once a turn of the line is declared or over.
 	known atomic.Bool
+	// bodyIn is set once none of its body is left in the socket.
+	bodyIn atomic.Bool
 	// applicant is the key of a first request from before its admission, so that no other key waits in that key's queue.
 	applicant atomic.Pointer[flow.Key]
 	// The following are set once it is declared.
@@ -87,10 +89,13 @@ type turn struct {
 	offset                     int64
 	role                       role
 	arrived                    time.Time
+	stamp                      time.Time
 	// heedsKept is set if it lets the earlier writes of kept connections go first, though its client may be one that waits.
 	heedsKept bool
 	// unawaited is set once its client is known not to wait for the answer, and left once it has closed the connection.
 	unawaited, left bool
+	// followed is set if the next request was read together with it.
+	followed bool
 	// hidesClose is set if its client's close may wait behind its body, on that client's machine.
 	hidesClose bool
 	// outwaited is set once it has seen a write begin, and given up on its body. Later ones then count their wait for this
@@ -101,7 +106,9 @@ type turn struct {
 	// behind has, for each pipeline, the offset up to which its requests go first.
 	behind    map[*session]int64
 	wasBehind bool
-	started   time.Time
+	// afterHangUp is set if it is an append on a kept connection that has had to take a turn.
+	afterHangUp bool
+	started     time.Time
 	// whole is set once its body is in, and stalled if it is over and has stood still.
 	whole, stalled bool
 	changed        chan struct{}
@@ -202,6 +209,7 @@ func (s *session) endBody() {
 	if s.turn == nil || !s.turn.declared {
 		return
 	}
+	s.turn.bodyIn.Store(true)
 	// The append of a client that has waited for each answer so far is not worth a system call, unless the gateway has stood still.
 	came, isFirstEnd := s.conn.age.came, s.turn.first && !s.turn.whole
 	followed := s.in.Buffered() > 0 || (s.turn.first || !s.turn.Partial || s.pipelined || came.From.Before(came.To)) && s.hasInput()

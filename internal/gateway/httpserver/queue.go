@@ -15,5 +15,5 @@ func Queue(r *http.Request) (letNextIn func()) {
 	return func() { s.line.update(s.turn, func(t *turn) { t.queued = true }) }
 }
 
-// mayQueue is false on a kept connection, whose appends take no part in that.
-func (t *turn) mayQueue() bool { return t.Append && t.first }
+// mayQueue is false on a kept connection, unless its append has to wait for one whose client has left.
+func (t *turn) mayQueue() bool { return t.Append && (t.first || t.afterHangUp) }
