@@ -16,6 +16,10 @@ func read(descriptor uintptr, buffer []byte) (int, error) {
 }
 
 func readDated(descriptor uintptr, buffer []byte) (int, time.Time, error) {
+	// Bytes that came between a look in vain and the read would have no date.
+	if _, _, err := syscall.Recvfrom(int(descriptor), buffer[:1], syscall.MSG_PEEK); errors.Is(err, syscall.EAGAIN) {
+		return 0, time.Time{}, err
+	}
 	came := firstArrival(descriptor)
 	count, err := read(descriptor, buffer)
 	return count, came, err
