@@ -90,7 +90,8 @@ func (e *Entry) mayHaveMergedParts(rules *RuleSet) bool {
 	}
 	slides := func(r *Rule) bool { return r.Expiry.Slides() }
 	// A rename that does not lengthen a life, such as a rotation, leaves the former name there.
-	return slices.Contains(e.ownNames(), e.RuledAs) && slices.ContainsFunc(rules.In(BucketOf(e.RuledAs)), slides)
+	cameLater := func(l *Link) bool { return l.Name == e.RuledAs && l.HasSay() && l.Generation != e.Id }
+	return slices.ContainsFunc(e.Links, cameLater) && slices.ContainsFunc(rules.In(BucketOf(e.RuledAs)), slides)
 }
 
 // outliveMergedRule has such a file show its lost rule again, and makes up for what may have become of that.

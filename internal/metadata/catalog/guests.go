@@ -11,7 +11,7 @@ func (s *Shard) settleBucket(t *Transaction, c *Decide, e *entry.Entry, source, 
 	bucket := entry.BucketOf(link.Name)
 	crosses := entry.BucketOf(source.Name) != bucket
 	entitled := !t.KeepsSource && (!source.Guest || crosses)
-	if entitled && crosses && e.Bucket() == "" { // Its sender has passed leavesTrash.
+	if entitled && crosses && e.Bucket() == "" && e.TrashAs != entry.UnknownName { // Its sender has passed leavesTrash.
 		e.TrashAs = ""
 	}
 	if entitled && e.Bucket() == "" || e.Bucket() == bucket {

@@ -204,6 +204,31 @@ func TestMendingLeavesAnIngestedLogThatWasOnlyRotated(t *testing.T) {
 	}
 }
 
+func TestMendingLeavesAnIngestedLogThatWasOnlyLinked(t *testing.T) {
+	h := newHarness(time.Minute)
+	h.setRulesOf("b", lastingRule("b", "0", time.Hour), slidingRule(5*time.Hour))
+	h.ingestInto("b/0")
+	h.rebind(Verb_VERB_LINK, "b/0", "b/0.1")
+	h.change(&Change{Verb: Verb_VERB_DELETE, Target: &Target{Name: "b/0.1"}})
+	h.do(&Command_AdoptVersion{protocol.Safeguards})
+	h.wantLife(t, "b/0", time.Hour)
+}
+
+func TestAnUnknownTrashGoesAlongWithItsFile(t *testing.T) {
+	s := &script{harness: newHarness(time.Minute)}
+	s.do(&Command_AdoptVersion{protocol.Trash})
+	s.makeEmptyFiles(1)
+	s.rebind(Verb_VERB_LINK, "b/0", "c/0")
+	s.play("trash", "b", options{"for": "10h"})
+	s.play("delete", "b/0", nil)
+	s.do(&Command_AdoptVersion{protocol.Safeguards})
+	s.rebind(Verb_VERB_RENAME, "c/0", "d/0")
+	s.play("delete", "d/0", nil)
+	if got := s.play("trashed", "d/", nil); got != "d/0:0" {
+		t.Errorf("the trash has %s", got)
+	}
+}
+
 func TestAMendedGuestKeepsAFileButDoesNotEndIt(t *testing.T) {
 	for _, ttl := range []time.Duration{time.Hour, 0} {
 		s := &script{harness: newHarness(time.Minute)}

@@ -54,7 +54,11 @@ func (s *Shard) leavesTrash(e *entry.Entry, through *entry.Link, destination str
 		return false
 	}
 	rules := s.rules.current()
-	return rules.TrashFor(destination) < max(rules.TrashFor(through.Name), rules.TrashFor(e.Bucket()), rules.FormerTrashFor(e))
+	kept := max(rules.TrashFor(through.Name), rules.TrashFor(e.Bucket()))
+	if e.TrashAs != entry.UnknownName { // That protection goes along.
+		kept = max(kept, rules.FormerTrashFor(e))
+	}
+	return rules.TrashFor(destination) < kept
 }
 
 func (s *Shard) trashLink(e *entry.Entry, through *entry.Link) *entry.Link {
