@@ -64,3 +64,4 @@ That is the right answer after an attempt of over 1.5 s, which starvation is inf
 
 `TestNoAppendFailsHoweverOftenItsLogIsRotated` failed once on a busy machine: its own rename got 503, as overtaken by a later write. That is promised for a request that has stalled, but its time was not recorded.
 The test still fails on any refusal, and now says how long the rename took. Under 250 ms it is a bug, and under a second too unless the gateway stood still.
+Beside 140 busy loops on three cores, one of four runs failed so. The gateway had not stood still, and one step of the rename had taken 1.13 s. Which one was not recorded, but [one was too long by design](bugs/waiting-write-is-refused-beside-renames.md).

@@ -14,7 +14,7 @@ Writes must go on without the root group. A file that loses a name then remember
 **Tried.** The first fix guessed. It took a change for missed if it came five seconds late or together with another, and then spared each file whose names had changed since.
 A file that was linked amid quick changes so escaped an `existing` that covered all its names, and a single change that came under five seconds late still deleted.
 
-**Cost.** One read of the root group for each rename. Deleting or replacing one of several names takes that and one more attempt. In the first seconds of an outage of the root group, these wait for a second.
+**Cost.** One read of the root group for each rename. Deleting or replacing one of several names takes that and one more attempt. In the first seconds of an outage of the root group, these wait for half a second.
 A file remembers 32 KiB of lost names. After that it keeps those that it has until the root group is back, and a rename gets 503.
 At first it forgot them all beyond eight. It then escaped an `existing`, and also missed a longer rule for one of those names.
 

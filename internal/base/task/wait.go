@@ -98,9 +98,12 @@ type Backoff struct {
 }
 
 // Sleep takes the next pause, and reports whether ctx is still alive.
-func (b *Backoff) Sleep(ctx context.Context, rt Runtime) bool {
+func (b *Backoff) Sleep(ctx context.Context, rt Runtime) bool { return Sleep(ctx, rt, b.Next(rt)) }
+
+// Next returns the length of the next pause, for a caller that sleeps by itself.
+func (b *Backoff) Next(rt Runtime) time.Duration {
 	b.last = min(max(2*b.last, b.First), b.Longest)
-	return Sleep(ctx, rt, b.last/2+Jitter(rt, b.last))
+	return b.last/2 + Jitter(rt, b.last)
 }
 
 // Grain is the spacing of the moments at which a process's periodic work wakes up. In an idle

@@ -9,9 +9,11 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -95,5 +97,63 @@ func TestACopyBehindAProxyUndoesNoLaterWrite(t *testing.T) {
 		putText(c, yieldingName, "newer")
 		err = changeIn(ctx, c, putOf(content.String(), ""))
 		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, yieldingName) == "newer", "the copy got %v", err)
+	})
+}
+
+func TestTheWaitForASilentRootGroupDoesNotMakeARenameLate(t *testing.T) {
+	rig.Play(t, rig.Shape{Metas: 3, Shards: 2}, func(c *rig.Cluster) {
+		c.AddGateway("gateway-2")
+		putText(c, busyLog, "old")
+		defer appendMeanwhile(c, busyLog)()
+		c.Sleep(time.Second)
+		root := c.Processes["meta-1"]
+		root.Pause()
+		defer root.Resume()
+		c.Must(changeIn(c.BehindAProxy(), c, &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: busyLog, Destination: "default/rotated"}))
+	})
+}
+
+func TestLostRacesDoNotMakeADistantPutLate(t *testing.T) {
+	playPublisher(t, 300*time.Millisecond, 2*catalog.LongestSteadying, func(c *rig.Cluster) {
+		for _, key := range []string{"a", "b", "c"} {
+			putText(c, "default/other", "so that the gateway has a slab open")
+			c.Must(changeIn(c.BehindAProxy(), c, textRequest(catalog.Verb_VERB_PUT, published, "put", key)))
+		}
+	})
+}
+
+func TestLostRacesDoNotMakeADistantWriterLate(t *testing.T) {
+	knownbug.Open(t, "first-write-from-afar-counts-as-stalled")
+	playPublisher(t, 300*time.Millisecond, 2*catalog.LongestSteadying, func(c *rig.Cluster) {
+		for _, key := range []string{"a", "b", "c"} {
+			putText(c, "default/other", "so that the gateway has a slab open")
+			c.Must(changeIn(c.BehindAProxy(), c, textRequest(catalog.Verb_VERB_PUT, published, "put", key)))
+			c.Must(changeIn(c.BehindAProxy(), c, &files.Request{Verb: catalog.Verb_VERB_LINK, Name: published, Destination: "default/" + key}))
+			_, err := c.Files.RenameTo(c.BehindAProxy(), &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: published, Destination: "default/moved", IdempotencyKey: "rename " + key})
+			c.Must(err)
+		}
+	})
+}
+
+func TestRenamesThatGiveWayToEachOtherDoNotBecomeLate(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 4}, func(c *rig.Cluster) {
+		names := []string{c.NameIn(1), c.NameIn(2)}
+		putText(c, names[0], "one")
+		putText(c, names[1], "other")
+		c.AddGateway("gateway-2")
+		defer appendMeanwhile(c, names[0])()
+		defer appendMeanwhile(c, names[1])()
+		c.CommitDelay = 600 * time.Millisecond
+		task.Each(c.Runtime, 2, 2, func(i int) {
+			c.Must(changeIn(c.BehindAProxy(), c, &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: names[i], Destination: names[1-i]}))
+		})
+		c.CommitDelay = 0
+	})
+}
+
+func TestOpeningASlabDoesNotMakeADistantWriterLate(t *testing.T) {
+	knownbug.Open(t, "first-write-from-afar-counts-as-stalled")
+	playPublisher(t, 300*time.Millisecond, 2*catalog.LongestSteadying, func(c *rig.Cluster) {
+		c.Must(changeIn(c.BehindAProxy(), c, textRequest(catalog.Verb_VERB_PUT, published, "put", "key")))
 	})
 }

@@ -72,3 +72,29 @@ func TestALongLayoutIsReadUnderANameThatNeverRests(t *testing.T) {
 		c.Carry = nil
 	})
 }
+
+func TestANameThatIsNearlyAlwaysLockedCanBeReadFromFar(t *testing.T) {
+	const distance, publishers = 95 * time.Millisecond, 3
+	t.Parallel()
+	rig.Play(t, rig.Shape{Shards: 4}, func(c *rig.Cluster) {
+		c.AddGateway("gateway-2")
+		putText(c, published, "next")
+		slowDown(c, "gateway-1", distance, distance)
+		c.CommitDelay = 10 * time.Millisecond
+		over, slowest := false, time.Duration(0)
+		task.Each(c.Runtime, publishers+1, publishers+1, func(i int) {
+			for draft := fmt.Sprint("default/draft-", i); i < publishers && !over; {
+				throughSecond(c, textRequest(catalog.Verb_VERB_PUT, draft, "next", ""))
+				throughSecond(c, &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: draft, Destination: published})
+			}
+			for reads := 0; reads < 40 && !over; reads++ {
+				began := c.Runtime.Elapsed()
+				c.Check(textOf(c, published) == "next", "the read got other bytes")
+				slowest = max(slowest, c.Runtime.Elapsed()-began)
+			}
+			over = true
+		})
+		c.CommitDelay = 0
+		c.Check(slowest < 4*time.Second, "a read took %v", slowest)
+	})
+}

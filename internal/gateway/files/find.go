@@ -128,7 +128,7 @@ func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask ask
 			if followed := v.first.Result.GetPointer(); fileQuery.Follows && followed != nil {
 				r.target = f.stampVersions(&catalog.Target{Name: r.target.Name, Pointer: followed})
 			}
-			if lostAtName(r.target, v.first.Result) {
+			if lostAtName(r.target, v.first.Result) || v.first.Outcome() == catalog.Outcome_OUTCOME_BLOCKED {
 				losses++
 			}
 			err = f.redirect(ctx, &r, v.first.Result)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -93,6 +94,7 @@ func (s *Service) recallRounds(ctx context.Context, r *Request, commands []*cata
 	if err != nil {
 		return nil, "", err
 	}
+	sender.From(ctx).Progress()
 	answers := results[len(results)-len(questions):]
 	for pair := range slices.Chunk(answers[1:], 2) {
 		rounds = append(rounds, renameRound{taker: pair[0].Receipt.GetInfo().GetTag(), refused: pair[1].Receipt.GetInfo().GetTag()})

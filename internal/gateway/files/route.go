@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/lease"
@@ -57,12 +58,21 @@ func (ro *router) shardOf(target *catalog.Target) uint32 {
 	return entry.ShardOfName(target.Name, ro.meta.Shards())
 }
 
+// pause sleeps in short steps, as a request that gives way to another has not stalled.
+func (ro *router) pause(ctx context.Context, length time.Duration) {
+	const step = sender.LongestStep / 2
+	for ; length > 0 && task.Sleep(ctx, ro.rt, min(length, step)); length -= step {
+		sender.From(ctx).Progress()
+	}
+}
+
 // redirect prepares a route for the next attempt, as a shard's result asks. If the result
 // is no redirect, it returns it as an error.
 func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result) error {
 	if ro.rt.Elapsed() > r.deadline {
 		return fmt.Errorf("%w: gave up at %v", meta.ErrUnavailable, result.Outcome)
 	}
+	sender.From(ctx).Progress()
 	next := &catalog.Target{Name: r.target.Name, CheckedRevision: r.target.CheckedRevision, Pointer: r.lost}
 	switch result.Outcome {
 	case catalog.Outcome_OUTCOME_ELSEWHERE:
@@ -73,7 +83,7 @@ func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result
 		}
 		next.Retired, next.Writes = r.target.Pointer.Generation, result.Writes
 	case catalog.Outcome_OUTCOME_BLOCKED:
-		r.backoff.Sleep(ctx, ro.rt)
+		ro.pause(ctx, r.backoff.Next(ro.rt))
 		if err := ro.meta.Unblock(ctx, result.Blocker); err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ func (c *Client) ConfirmRules(ctx context.Context, shard uint32, asOf int64) err
 		return fmt.Errorf("cannot tell what the newest rules mean for a file: %w", err)
 	}
 	confirm := &catalog.Command{Kind: &catalog.Command_ConfirmRules{ConfirmRules: &catalog.ConfirmRules{Revision: current.RuleSet.GetRevision(), AsOf: asOf}}}
-	result, err := c.Do(ctx, shard, confirm)
+	result, err := c.doAsStep(ctx, shard, confirm)
 	if result.GetOutcome() == catalog.Outcome_OUTCOME_STALE_RULES {
 		_, err = c.DoAll(ctx, shard, []*catalog.Command{{Kind: &catalog.Command_AdoptRules{AdoptRules: current.RuleSet}}, confirm})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -23,7 +24,7 @@ func (c *Client) Finish(ctx context.Context, held *catalog.Blocker) error {
 
 func (c *Client) finish(ctx context.Context, held *catalog.Blocker, resolve *catalog.Resolve) error {
 	id := held.Transaction
-	result, err := c.Do(ctx, entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_Resolve{Resolve: resolve}})
+	result, err := c.doAsStep(ctx, entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_Resolve{Resolve: resolve}})
 	if err != nil || result.Outcome == catalog.Outcome_OUTCOME_BLOCKED {
 		return err
 	}
@@ -39,15 +40,22 @@ func (c *Client) finish(ctx context.Context, held *catalog.Blocker, resolve *cat
 	}
 	// The replaced link is retired before its name is bound again.
 	if thaw.Pointer != nil {
-		_, err = c.Do(ctx, entry.ShardOf(thaw.Pointer.File), &catalog.Command{Kind: &catalog.Command_Thaw{Thaw: thaw}})
+		_, err = c.doAsStep(ctx, entry.ShardOf(thaw.Pointer.File), &catalog.Command{Kind: &catalog.Command_Thaw{Thaw: thaw}})
 	}
 	if err == nil && unlock.Name != "" {
-		_, err = c.Do(ctx, entry.ShardOfName(unlock.Name, c.Shards()), &catalog.Command{Kind: &catalog.Command_Unlock{Unlock: unlock}})
+		_, err = c.doAsStep(ctx, entry.ShardOfName(unlock.Name, c.Shards()), &catalog.Command{Kind: &catalog.Command_Unlock{Unlock: unlock}})
 	}
 	if err == nil && committed != nil {
-		_, err = c.Do(ctx, entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_ForgetTransaction{ForgetTransaction: id}})
+		_, err = c.doAsStep(ctx, entry.ShardOf(id), &catalog.Command{Kind: &catalog.Command_ForgetTransaction{ForgetTransaction: id}})
 	}
 	return err
+}
+
+// doAsStep is Do for one of a request's many round trips, which together must not look like a stall.
+func (c *Client) doAsStep(ctx context.Context, shard uint32, command *catalog.Command) (*catalog.Result, error) {
+	sender.From(ctx).Progress()
+	defer sender.From(ctx).Progress()
+	return c.Do(ctx, shard, command)
 }
 
 // SteadyName keeps requests that begin after a moment of Elapsed from taking a name from its file, until over
