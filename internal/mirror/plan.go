@@ -53,6 +53,8 @@ type step struct {
 	// here and there are what the plan has found in the folder and in the cluster, if anything.
 	here  *localtree.Stamp
 	there *client.Entry
+	// fileID is all that a removal keeps of what it has listed.
+	fileID string
 }
 
 // Plan is all that a job would do.

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/copying"
 )
 
 // AsFolder ends a prefix at a slash, so that "logs" does not take in "logs-old".
@@ -48,7 +50,29 @@ func PlanRemoval(ctx context.Context, c *client.Client, bucket, name string) (*P
 		if err != nil {
 			return nil, err
 		}
-		p.deletions = append(p.deletions, step{action: deleteFile, path: entry.Key})
+		p.deletions = append(p.deletions, step{action: deleteFile, path: entry.Key, fileID: entry.FileID})
 	}
 	return p, nil
+}
+
+// remove frees a name, whichever file has it by now. Each deletion names its file all the same,
+// so that one which got no answer, and is still under way, cannot hit a later file.
+func (r *run) remove(ctx context.Context, s *step) (Outcome, error) {
+	file := r.job.file(s.path)
+	if s.fileID == "" { // The key may not read this link from another bucket, so a doubt remains.
+		err := file.Delete(ctx)
+		if errors.Is(copying.RefusedInDoubt(err), client.ErrNotFound) {
+			return Outcome{Result: Failed, Err: err}, nil
+		}
+		return Outcome{Result: Deleted}, err
+	}
+	err := file.Delete(ctx, client.IfFileID(s.fileID))
+	if err = cmp.Or(copying.RefusedInDoubt(err), err); copying.LostRace(err) {
+		now, statErr := file.Stat(ctx)
+		if statErr != nil && !errors.Is(statErr, client.ErrForbidden) {
+			return Outcome{}, statErr
+		}
+		s.fileID = now.FileID
+	}
+	return Outcome{Result: Deleted}, err
 }

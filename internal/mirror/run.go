@@ -214,7 +214,7 @@ func (r *run) deleteHere(s *step) (_ Outcome, err error) {
 // deleteThere spares a file that has come back to the folder since the scan, as one does that is being rotated.
 func (r *run) deleteThere(ctx context.Context, s *step) (Outcome, error) {
 	if r.root == nil { // A removal judges no version.
-		return Outcome{Result: Deleted}, r.job.file(s.path).Delete(ctx)
+		return r.remove(ctx, s)
 	}
 	if info, err := r.root.Lstat(s.path); err == nil && info.Mode().IsRegular() && localtree.Check(s.path) == nil {
 		if err := localtree.NewSpellings(r.root).Check(s.path); !errors.Is(err, localtree.ErrOtherSpelling) {

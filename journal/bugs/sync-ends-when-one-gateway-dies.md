@@ -7,6 +7,6 @@
 **Cause.** The copying commands send some writes that they expect to be refused: the deletion of a draft that is not there, or a link that exists. After an attempt without an answer, the client hides a refusal's code, and they took that for an outage.
 
 **Fix.** Such a refusal shows that the cluster is up. A draft then counts as gone, and after any other write the file is looked at again, as after a lost race. That is safe, as the first attempt has its conditions if it still arrives.
-`rm -r` still ends there: its deletions have no conditions, so a late one could hit a later file.
+`rm -r` needed [a fix of its own](rm-ends-when-one-gateway-dies.md).
 
 **Test.** `TestAnUploadGoesOnWhenTheAnswerToARefusedWriteIsLost`, `TestARestoreGoesOnWhenTheAnswerToARefusedLinkIsLost`.
