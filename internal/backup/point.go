@@ -89,6 +89,8 @@ type Selection struct {
 	files     []selected
 	owners    map[string]uint64
 	gathering *gathering
+	// mendBy has the point's rules if its files are to be mended.
+	mendBy *entry.RuleSet
 }
 
 type selected struct {
@@ -142,18 +144,6 @@ func (p *Point) Select(prefix string) *Selection {
 	return s
 }
 
-// AddDecidingBuckets adds those in which the files get no name, but whose rules or trashes count for them. Without its rule, a file would be permanent.
-func (s *Selection) AddDecidingBuckets() {
-	for _, f := range s.files {
-		d := f.Description
-		for _, name := range append([]string{d.Lifetime.RuledAs, d.Lifetime.SlidesAs, d.TrashAs}, d.RulingNames...) {
-			if document := s.point.state.Buckets[entry.BucketOf(name)]; document != nil {
-				s.Buckets[entry.BucketOf(name)] = json.RawMessage(document)
-			}
-		}
-	}
-}
-
 // hasTwinAt is for [restore.File.HasTwinAt]. It also counts the names that are not selected.
 func (s *Selection) hasTwinAt(f *file, names []string) bool {
 	return slices.ContainsFunc(names, func(name string) bool {
@@ -181,7 +171,7 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 	})
 	err := restore.Run(ctx, target, func(yield func(restore.File, error) bool) {
 		for _, f := range s.files {
-			file := restore.File{Description: *f.Description, Size: f.Size, Holes: f.holes, Open: func(context.Context) io.Reader {
+			file := restore.File{Description: s.describe(f.file), Size: f.Size, Holes: f.holes, Open: func(context.Context) io.Reader {
 				return counting{f.open(blocks), progress}
 			}}
 			file.HasTwinAt = func(_ context.Context, names []string) (bool, error) { return s.hasTwinAt(f.file, names), nil }

@@ -122,18 +122,18 @@ func (r *restoreRun) failBucket(cmd *cobra.Command, bucket restore.Outcome) {
 
 // restoreBuckets brings back no rule or public prefix that someone may have removed, unless it is told to, and says what it sets.
 func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *client.Client, selection *backup.Selection) (restore.Buckets, error) {
-	cluster, err := c.ClusterID(ctx)
+	cluster, err := c.Identity(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if cluster != selection.Cluster { // In their own, such a bucket is missing only if somebody has deleted it.
-		selection.AddDecidingBuckets()
+	if err := selection.PrepareFor(cluster); err != nil {
+		return nil, err
 	}
 	buckets, err := restore.MakeBuckets(ctx, c, selection.Buckets, func(bucket string) restore.Existing {
 		switch whole := r.prefix == "" || r.prefix == bucket+"/"; {
 		case whole && r.overwrite:
 			return restore.Overwrite
-		case cluster != selection.Cluster && (whole || bucket == client.DefaultBucket):
+		case cluster.ID != selection.Cluster && (whole || bucket == client.DefaultBucket):
 			return restore.Keep
 		}
 		return restore.KeepEvenIfBare

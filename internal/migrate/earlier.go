@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -39,35 +38,12 @@ type earlierRelease struct {
 	options client.Options
 }
 
-func newEarlierRelease(c *client.Client, cluster client.Cluster, options client.Options, documents map[string]json.RawMessage) (*earlierRelease, error) {
+func newEarlierRelease(c *client.Client, cluster client.Cluster, options client.Options, rules *entry.RuleSet) (*earlierRelease, error) {
 	door, err := openS3(cluster, options.RetryFor)
 	if err != nil {
 		return nil, fmt.Errorf("its release shows types and metadata only through S3, and %w", err)
 	}
-	e := &earlierRelease{client: c, s3: door, cluster: cluster, options: options}
-	for bucket, document := range documents {
-		var content struct{ Rules []client.Rule }
-		if err := json.Unmarshal(document, &content); err != nil {
-			return nil, fmt.Errorf("the rules of %s: %w", bucket, err)
-		}
-		e.rules = e.rules.With(bucket, lifetimesOf(bucket, content.Rules))
-	}
-	return e, nil
-}
-
-func lifetimesOf(bucket string, rules []client.Rule) (lifetimes []*entry.Rule) {
-	for _, rule := range rules {
-		expiry := &entry.Expiry{Ttl: rule.TTLSeconds * int64(time.Second)}
-		if rule.TTLAnchor == "modified" {
-			expiry.Anchor = entry.Anchor_ANCHOR_MODIFIED
-		} else if rule.NeverExpires {
-			expiry = entry.Permanent()
-		}
-		if !rule.Disabled {
-			lifetimes = append(lifetimes, &entry.Rule{Bucket: bucket, Prefix: rule.Prefix, Expiry: expiry})
-		}
-	}
-	return lifetimes
+	return &earlierRelease{client: c, s3: door, rules: rules, cluster: cluster, options: options}, nil
 }
 
 func (e *earlierRelease) describe(ctx context.Context, name string) (*original, error) {

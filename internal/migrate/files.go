@@ -134,6 +134,9 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 		}
 		a.settleNames()
 		a.file = restore.File{Description: a.Description, Size: a.size, Times: a.times, CopyOf: c.from.noteOn(a.original), RuleIsGuessed: !c.from.exports()}
+		if c.mends {
+			a.file.Description = copying.Mended(a.Description, c.from.rules)
+		}
 		a.file.Open = func(ctx context.Context) io.Reader {
 			content, err := c.from.open(ctx, a.original)
 			if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/restore"
 )
 
@@ -79,6 +80,8 @@ type copier struct {
 	ledger    *ledger
 	// dropsNotes says that only the ledger will know this run's copies.
 	dropsNotes bool
+	// mends says that the copies need [copying.Mended].
+	mends bool
 	// incomplete says that some file has not been copied.
 	sourceHasFiles, incomplete bool
 }
@@ -93,6 +96,7 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 		return errors.New("the source is this very cluster: name the new one with --cluster")
 	}
 	c.ledger, c.dropsNotes = readLedger(options.Ledgers, own.ID), own.Version < protocol.Safeguards
+	c.mends = copying.SkipsMending(from.version, own.Version)
 	if c.account, err = from.openAccount(ctx); err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ type Source struct {
 	client    *client.Client
 	buckets   []string
 	documents map[string]json.RawMessage
+	rules     *entry.RuleSet
+	version   uint32
 	// A cluster without exports shows no id, so one is derived. It has what is needed to do without them.
 	id      string
 	earlier *earlierRelease
@@ -88,10 +90,14 @@ func (s *Source) survey(ctx context.Context, cluster client.Cluster, options cli
 	if err != nil {
 		return err
 	}
-	if s.id, err = s.client.ClusterID(ctx); errors.Is(err, client.ErrNotFound) {
+	if s.rules, err = copying.RulesOf(s.documents); err != nil {
+		return err
+	}
+	identity, err := s.client.Identity(ctx)
+	if s.id, s.version = identity.ID, identity.Version; errors.Is(err, client.ErrNotFound) {
 		key := sha256.Sum256([]byte("the id of a cluster " + cluster.S3.SecretKey)) // It was made at random for that cluster.
 		s.id = hex.EncodeToString(key[:8])
-		if s.earlier, err = newEarlierRelease(s.client, cluster, options, s.documents); err == nil {
+		if s.earlier, err = newEarlierRelease(s.client, cluster, options, s.rules); err == nil {
 			err = s.earlier.revokeLeftovers(ctx)
 		}
 	}

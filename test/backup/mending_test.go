@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -81,11 +82,47 @@ func restoreIncompleteRecords(t *testing.T) *testcluster.Cluster {
 }
 
 func TestAnIngestedLogFromAnOldBackupFollowsItsFirstRule(t *testing.T) {
-	knownbug.Open(t, "copies-of-version-9-are-not-mended")
+	t.Parallel()
 	wantFirstRuleFollowed(t, connectAsAdmin(t, restoreIncompleteRecords(t)))
 }
 
 func TestAFileWithOnlyGuestsFromAnOldBackupGoesToATrash(t *testing.T) {
-	knownbug.Open(t, "copies-of-version-9-are-not-mended")
+	t.Parallel()
 	wantSharedFileKept(t, restoreIncompleteRecords(t))
+}
+
+func TestAFileWithOnlyGuestsGoesToATrashIfItsBucketIsRestoredAlone(t *testing.T) {
+	t.Parallel()
+	cluster, place := startWithIncompleteRecords(t), t.TempDir()
+	backUp(t, cluster, place)
+	restored := cluster.Beside(t, small)
+	wantExit(t, restored, 0, "restore", place, "--prefix", "archive/")
+	wantSharedFileKept(t, restored)
+}
+
+func TestACopyOfAnOldClusterMendsIncompleteRecords(t *testing.T) {
+	t.Parallel()
+	cluster := startWithIncompleteRecords(t)
+	copied := cluster.Beside(t, small)
+	for range 2 {
+		wantExit(t, copied, 0, "sync", "--from", filepath.Join(cluster.Dir, "cluster.json"))
+	}
+	wantFirstRuleFollowed(t, connectAsAdmin(t, copied))
+	wantSharedFileKept(t, copied)
+}
+
+func TestALinkedFileThatVersion9HasMovedFollowsItsNewBucketAfterARestore(t *testing.T) {
+	knownbug.Open(t, "old-copy-takes-a-moved-name-for-a-link")
+	cluster, place := startWithIncompleteRecords(t), t.TempDir()
+	c, ctx, done := connectAsAdmin(t, cluster), t.Context(), wrote(t)
+	must(t, c.PutBucketDocument(ctx, "archive", []byte(`{"rules": [{"prefix": "moved", "ttl_seconds": 86400}]}`)))
+	done(c.File("live", "new/a").Put(ctx, strings.NewReader("a")))
+	done(c.File("live", "new/a").Link(ctx, c.File("live", "new/b")))
+	done(c.File("live", "new/b").Rename(ctx, c.File("archive", "moved")))
+	backUp(t, cluster, place)
+	restored := cluster.Beside(t, small)
+	wantExit(t, restored, 0, "restore", place)
+	if file, _ := export(t, connectAsAdmin(t, restored), "archive/moved"); file.Lifetime.TTL != 24*time.Hour {
+		t.Errorf("the file has %+v", file.Lifetime)
+	}
 }
