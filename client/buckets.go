@@ -94,22 +94,22 @@ func (c *Client) BucketRules(ctx context.Context, bucket string) ([]Rule, error)
 
 func (c *Client) taggedRules(ctx context.Context, bucket string) (rules []Rule, etag string, err error) {
 	var content bucketRules
-	etag, err = c.getBucket(ctx, bucket, &content)
-	return content.Rules, etag, err
+	header, err := c.getBucket(ctx, bucket, &content)
+	return content.Rules, strings.TrimPrefix(header.Get("Etag"), "W/"), err // A proxy that compresses weakens it.
 }
 
-func (c *Client) getBucket(ctx context.Context, bucket string, content any) (etag string, _ error) {
+func (c *Client) getBucket(ctx context.Context, bucket string, content any) (http.Header, error) {
 	r := c.adminRequest(http.MethodGet, "/v1/buckets/"+bucket)
 	r.wholeAnswer = true
 	response, err := c.do(ctx, r)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer response.Body.Close()
 	if err := json.NewDecoder(response.Body).Decode(content); err != nil {
-		return "", fmt.Errorf("read the answer to %s: %w", r.path, err)
+		return nil, fmt.Errorf("read the answer to %s: %w", r.path, err)
 	}
-	return strings.TrimPrefix(response.Header.Get("Etag"), "W/"), nil // A proxy that compresses weakens it.
+	return response.Header, nil
 }
 
 // CreateBucket makes a bucket.

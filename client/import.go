@@ -154,12 +154,33 @@ func (c *Client) importStep(ctx context.Context, r *request, query string, optio
 
 // BucketDocument returns a bucket's rules and all its settings, also those that this package does not know, as JSON.
 func (c *Client) BucketDocument(ctx context.Context, bucket string) (json.RawMessage, error) {
+	reading, err := c.ReadBucket(ctx, bucket)
+	return reading.Document, err
+}
+
+// BucketReading is a bucket's rules and settings at one moment.
+type BucketReading struct {
+	Document json.RawMessage
+	// PublicSince has a number for each of the document's public prefixes, which is another once that has been closed and reopened.
+	// A prefix that was opened before version 10 of the cluster has none, or zero.
+	PublicSince []uint64
+}
+
+// ReadBucket is [Client.BucketDocument] for a caller that compares two readings.
+func (c *Client) ReadBucket(ctx context.Context, bucket string) (reading BucketReading, _ error) {
 	var fields map[string]json.RawMessage
-	if _, err := c.getBucket(ctx, bucket, &fields); err != nil {
-		return nil, err
+	header, err := c.getBucket(ctx, bucket, &fields)
+	if err != nil {
+		return reading, err
+	}
+	if since := header.Get("Quarry-Public-Since"); since != "" {
+		if err := json.Unmarshal([]byte(since), &reading.PublicSince); err != nil {
+			return reading, fmt.Errorf("read Quarry-Public-Since: %w", err)
+		}
 	}
 	delete(fields, "usage")
-	return json.Marshal(fields)
+	reading.Document, err = json.Marshal(fields)
+	return reading, err
 }
 
 // PutBucketDocument makes a bucket if it is missing, and gives it the rules and settings of a [Client.BucketDocument].

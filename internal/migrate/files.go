@@ -41,7 +41,7 @@ func (c *copier) copyFiles(ctx context.Context, files []*original) error {
 		attempts = append(attempts, &attempt{original: file})
 	}
 	for try := 1; len(attempts) > 0; try++ {
-		if err := c.buckets.Reconsider(ctx, c.from.client); err != nil { // It may have closed a prefix before it got these versions.
+		if err := c.buckets.Reconsider(ctx, c.from.client, c.from.readings); err != nil { // It may have closed a prefix before it got these versions.
 			return fromSource(err)
 		}
 		if err := c.put(ctx, attempts, try); err != nil {

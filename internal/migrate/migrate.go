@@ -121,7 +121,7 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 	if err := c.settleExtras(ctx, extras); err != nil {
 		return err
 	}
-	if err := c.buckets.Reconsider(ctx, from.client); err != nil {
+	if err := c.buckets.Reconsider(ctx, from.client, from.readings); err != nil {
 		return fromSource(err)
 	}
 	return c.buckets.Finish(ctx, to, report.Outcome)

@@ -24,6 +24,7 @@ type Source struct {
 	client    *client.Client
 	buckets   []string
 	documents map[string]json.RawMessage
+	readings  map[string]client.BucketReading
 	rules     *entry.RuleSet
 	version   uint32
 	// A cluster without exports shows no id, so one is derived. It has what is needed to do without them.
@@ -68,7 +69,7 @@ func Open(ctx context.Context, cluster client.Cluster, options client.Options) (
 	if err != nil {
 		return nil, fromSource(err)
 	}
-	s := &Source{client: c, documents: map[string]json.RawMessage{}}
+	s := &Source{client: c, documents: map[string]json.RawMessage{}, readings: map[string]client.BucketReading{}}
 	if err := s.survey(ctx, cluster, options); err != nil {
 		s.Close()
 		return nil, fromSource(err)
@@ -84,7 +85,8 @@ func (s *Source) survey(ctx context.Context, cluster client.Cluster, options cli
 	}
 	for _, bucket := range s.buckets {
 		if err == nil {
-			s.documents[bucket], err = s.client.BucketDocument(ctx, bucket)
+			s.readings[bucket], err = s.client.ReadBucket(ctx, bucket)
+			s.documents[bucket] = s.readings[bucket].Document
 		}
 	}
 	if err != nil {

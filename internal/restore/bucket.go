@@ -115,7 +115,7 @@ func (b *bucket) make(ctx context.Context, c *client.Client, existing Existing) 
 	case sameJSON(current, document):
 		return Present, nil
 	case existing == Overwrite:
-		document = WithoutOpenings(document, current)
+		document = withoutOpenings(document, current)
 	case existing == KeepEvenIfBare || !IsBare(current):
 		return Taken, nil
 	default:

@@ -33,8 +33,8 @@ func (p prefixes) within(others prefixes) prefixes {
 	return slices.DeleteFunc(slices.Clone(p), func(prefix string) bool { return !others.cover(prefix) })
 }
 
-// WithoutOpenings leaves public only what is so in both documents.
-func WithoutOpenings(document, current json.RawMessage) json.RawMessage {
+// withoutOpenings leaves public only what is so in both documents.
+func withoutOpenings(document, current json.RawMessage) json.RawMessage {
 	wanted, open := publicPrefixes(document), publicPrefixes(current)
 	both := wanted.within(open)
 	if len(both) == len(wanted) {
@@ -44,6 +44,20 @@ func WithoutOpenings(document, current json.RawMessage) json.RawMessage {
 		return withSetting(document, "public_prefixes", nil)
 	}
 	return withSetting(document, "public_prefixes", both)
+}
+
+// PublicThroughout returns the later of two documents, with only that public which has been so ever since the earlier.
+func PublicThroughout(before, after client.BucketReading) json.RawMessage {
+	if after.Document == nil { // The bucket has been deleted.
+		return nil
+	}
+	var unbroken prefixes
+	for i, prefix := range publicPrefixes(after.Document) {
+		if i >= len(after.PublicSince) || after.PublicSince[i] == 0 || slices.Contains(before.PublicSince, after.PublicSince[i]) {
+			unbroken = append(unbroken, prefix)
+		}
+	}
+	return withoutOpenings(withoutOpenings(after.Document, withSetting(after.Document, "public_prefixes", unbroken)), before.Document)
 }
 
 // Exposes is the [Policy.Exposes] for these buckets.
@@ -56,16 +70,16 @@ func (b Buckets) Exposes(name string) error {
 }
 
 // Reconsider is for a source that is running. What that has closed during the run is private from then on. No files may be under way.
-func (b Buckets) Reconsider(ctx context.Context, source *client.Client) error {
+func (b Buckets) Reconsider(ctx context.Context, source *client.Client, before map[string]client.BucketReading) error {
 	for name, made := range b {
 		if len(made.publicInSource) == 0 {
 			continue
 		}
-		document, err := source.BucketDocument(ctx, name)
+		now, err := source.ReadBucket(ctx, name)
 		if err != nil && !errors.Is(err, client.ErrNoSuchBucket) {
 			return err
 		}
-		made.publicInSource = made.publicInSource.within(publicPrefixes(document))
+		made.publicInSource = made.publicInSource.within(publicPrefixes(PublicThroughout(before[name], now)))
 	}
 	return nil
 }

@@ -7,7 +7,7 @@
 **Cause.** A round read the buckets' settings only at its end, so its point had the file from before and the prefix from after.
 
 **Fix.** A round reads them at its start too, and a point has only the public prefixes that both readings have. The next point has the rest.
-A prefix that is closed and opened again within one round still counts as open throughout, as a bucket shows no history of its settings. Points that are stored already stay as they are.
+A prefix that is closed and opened again within one round needed [a further fix](restore-publishes-under-a-reopened-prefix.md). Points that are stored already stay as they are.
 
 **Cost.** One more request for each bucket in each round.
 

@@ -1,6 +1,9 @@
 package backup_test
 
 import (
+	"errors"
+	"net/http"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -36,4 +39,51 @@ func TestAPrefixThatIsOpenedDuringARoundIsPublicOnlyInTheNext(t *testing.T) {
 		}
 	}
 	must(t, open())
+}
+
+// afterEach is a transport that calls itself once a request has been answered.
+type afterEach func(*http.Request)
+
+func (then afterEach) RoundTrip(r *http.Request) (*http.Response, error) {
+	defer then(r)
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestAPrefixThatIsClosedAndReopenedDuringARoundIsPublicOnlyInTheNext(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, small)
+	c, ctx := connect(t, cluster), t.Context()
+	secret := c.File("default", "site/passwords")
+	publish := func(prefixes ...string) error {
+		return c.ChangeBucketSettings(ctx, "default", client.BucketSettings{PublicPrefixes: prefixes})
+	}
+	must(t, publish("always/", "site/"))
+	hide := sync.OnceValue(func() error {
+		closeErr := publish("always/")
+		_, err := secret.Put(ctx, strings.NewReader("secret"))
+		return errors.Join(closeErr, err)
+	})
+	reopen := sync.OnceValue(func() error { return errors.Join(secret.Delete(ctx), publish("site/", "always/")) })
+	gateways, err := client.LoadCluster(filepath.Join(cluster.Dir, "cluster.json"))
+	must(t, err)
+	watched, err := client.New(gateways, client.Options{Transport: afterEach(func(r *http.Request) {
+		if r.URL.Path == "/v1/buckets/default" {
+			_ = hide()
+		}
+	})})
+	must(t, err)
+	archive, err := backup.OpenOrCreate(ctx, store.Folder(t.TempDir()), nil)
+	must(t, err)
+	job := &backup.Job{Archive: archive, Client: watched, RetryFor: time.Minute, SkipIdle: true, Warn: func(error) {}, Progress: func(int64) { _ = reopen() }}
+	for _, isNext := range []bool{false, true} {
+		_, err := job.Round(ctx)
+		must(t, err)
+		point, err := archive.Point(ctx, time.Time{})
+		must(t, err)
+		all := point.Select("")
+		if settings := string(all.Buckets["default"]); strings.Contains(settings, "site/") != isNext || !strings.Contains(settings, "always/") || (all.Bytes == 0) != isNext {
+			t.Errorf("a point has %d bytes and %s", all.Bytes, settings)
+		}
+	}
+	must(t, errors.Join(hide(), reopen()))
 }

@@ -2015,7 +2015,9 @@ type BucketSettings struct {
 	// A bucket that has so many bytes does not grow. Zero means no limit. It needs protocol.Quotas.
 	QuotaBytes *int64 `protobuf:"varint,940,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	// The revision that first gave it a trash, which tells it from earlier buckets of its name. It needs protocol.Safeguards.
-	TrashSince    uint64 `protobuf:"varint,1000,opt,name=trash_since,json=trashSince,proto3" json:"trash_since,omitempty"`
+	TrashSince uint64 `protobuf:"varint,1000,opt,name=trash_since,json=trashSince,proto3" json:"trash_since,omitempty"`
+	// For each public prefix, the revision since which it has been so without a break. One from before protocol.Safeguards has none, or zero.
+	PublicSince   []uint64 `protobuf:"varint,1001,rep,packed,name=public_since,json=publicSince,proto3" json:"public_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2097,6 +2099,13 @@ func (x *BucketSettings) GetTrashSince() uint64 {
 		return x.TrashSince
 	}
 	return 0
+}
+
+func (x *BucketSettings) GetPublicSince() []uint64 {
+	if x != nil {
+		return x.PublicSince
+	}
+	return nil
 }
 
 // Texts is a list that can be absent as well as empty.
@@ -2846,7 +2855,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\x12\x1a\n" +
-	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xe7\x02\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\"\x8b\x03\n" +
 	"\x0eBucketSettings\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
 	"\n" +
@@ -2857,7 +2866,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\vquota_bytes\x18\xac\a \x01(\x03H\x02R\n" +
 	"quotaBytes\x88\x01\x01\x12 \n" +
 	"\vtrash_since\x18\xe8\a \x01(\x04R\n" +
-	"trashSinceB\r\n" +
+	"trashSince\x12\"\n" +
+	"\fpublic_since\x18\xe9\a \x03(\x04R\vpublicSinceB\r\n" +
 	"\v_ingest_keyB\x10\n" +
 	"\x0e_trash_secondsB\x0e\n" +
 	"\f_quota_bytes\"\x1d\n" +

@@ -49,7 +49,14 @@ func (s *RuleSet) Changed(bucket string, change *BucketSettings) *BucketSettings
 
 // HasRoomFor reports whether a change of a bucket's settings keeps to MaxSettingsBytes.
 func (s *RuleSet) HasRoomFor(bucket string, change *BucketSettings) bool {
-	return (&RuleSet{Settings: s.SettingsWith(bucket, s.Changed(bucket, change))}).SizeVT() <= MaxSettingsBytes
+	next := &RuleSet{Settings: s.SettingsWith(bucket, s.Changed(bucket, change))}
+	for i, settings := range next.Settings {
+		if len(settings.PublicSince) > 0 { // It is added after this check, and must not keep a prefix from being closed.
+			next.Settings[i] = settings.CloneVT()
+			next.Settings[i].PublicSince = nil
+		}
+	}
+	return next.SizeVT() <= MaxSettingsBytes
 }
 
 // PublicPrefixOf returns the shortest public prefix that a key begins with. It may be called on nil.
@@ -66,4 +73,18 @@ func (s *BucketSettings) PublicPrefixOf(key string) (shortest string, public boo
 func (s *BucketSettings) IsPublic(key string) bool {
 	_, public := s.PublicPrefixOf(key)
 	return public
+}
+
+// OpenedAt returns the revision since which a prefix has been public without a break, or next if it is not public. It may be called on nil.
+func (s *BucketSettings) OpenedAt(prefix string, next uint64) uint64 {
+	for i, wider := range s.GetPublicPrefixes().GetItems() {
+		switch {
+		case !strings.HasPrefix(prefix, wider):
+		case i >= len(s.PublicSince):
+			return 0
+		default:
+			next = min(next, s.PublicSince[i])
+		}
+	}
+	return next
 }

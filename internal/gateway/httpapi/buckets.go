@@ -199,6 +199,10 @@ func (x *exchange) getBucket() error {
 	if settings.Usage, err = x.describeUsage(); err != nil {
 		return err
 	}
+	if since := others.GetPublicSince(); len(since) > 0 {
+		list, _ := json.Marshal(since) // It cannot fail.
+		x.w.Header().Set("Quarry-Public-Since", string(list))
+	}
 	x.w.Header().Set("Etag", entry.ETagOfRules(rules))
 	return x.answerJSON(http.StatusOK, settings)
 }

@@ -27,5 +27,11 @@ func (r *Roster) setSettings(command *Command, bucket string, settings *entry.Bu
 		(before == nil || before.TrashSeconds == nil) && r.Allows(protocol.Safeguards) {
 		settings.TrashSince = r.RuleSet.Revision
 	}
+	if settings != nil && r.Allows(protocol.Safeguards) {
+		settings.PublicSince = nil
+		for _, prefix := range settings.PublicPrefixes.GetItems() {
+			settings.PublicSince = append(settings.PublicSince, r.RuleSet.SettingsOf(bucket).OpenedAt(prefix, r.RuleSet.Revision))
+		}
+	}
 	r.RuleSet.Settings = r.RuleSet.SettingsWith(bucket, settings)
 }
