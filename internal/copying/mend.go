@@ -20,7 +20,8 @@ func Mended(d client.Description, rules *entry.RuleSet) client.Description {
 	if d.TrashAs != "" || life.SlidesAs != "" || len(d.RulingNames) > 0 { // The source has been upgraded meanwhile.
 		return d
 	}
-	e := &entry.Entry{RuledAs: life.RuledAs, Ingested: life.Ingested}
+	// Any name may have come by a rename, so no link has the file's id as its generation.
+	e := &entry.Entry{Id: 1, RuledAs: life.RuledAs, Ingested: life.Ingested}
 	for i, name := range d.AllNames() {
 		e.Links = append(e.Links, &entry.Link{Name: name, Guest: i >= len(d.Names)})
 	}

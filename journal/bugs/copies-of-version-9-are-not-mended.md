@@ -14,6 +14,6 @@ A renamed and ingested log from that backup did not follow its first rule.
 A target below 10 mends the files at its own upgrade. For a file whose trash is unknown, `--prefix` also makes the bucket with the longest one.
 [Renamed links stay open](old-copy-takes-a-moved-name-for-a-link.md). By reading, a point of version 10 can also carry the old description of a file whose bytes the cluster has lost, and that one is not mended.
 
-**Cost.** As after an upgrade, such files [may live too long](upgrade-keeps-some-renamed-files-too-long.md).
+**Cost.** As after an upgrade, such files [may live too long](upgrade-keeps-some-renamed-files-too-long.md). So may an ingested log that was only linked, as a description does not show which name came first.
 
 **Tests.** `TestAnIngestedLogFromAnOldBackupFollowsItsFirstRule`, `TestAFileWithOnlyGuestsFromAnOldBackupGoesToATrash`, `TestAFileWithOnlyGuestsGoesToATrashIfItsBucketIsRestoredAlone`, `TestACopyOfAnOldClusterMendsIncompleteRecords`.
