@@ -1501,7 +1501,10 @@ The test has its first workload again, and passes only on a round that meets its
 With that fixed, the first form still failed 13 of 150 starved runs, from about the sixth file on, and 4 of 4 if the client paused after the first file.
 Those puts had not left the client's kernel when their deletes were sent, and their connection had carried an answer. The same bytes reach the gateway at the same times from a client
 that reads its answers and sent the delete first, whose acknowledged put must stay. The test now asks the client's kernel whether each put has begun to leave.
-It repeats a round only for such a put, or for a refusal after a pause. Any other fault fails it at once, also in a round that is repeated. Nobody else has checked this form yet.
+It repeats a round only for such a put, or for a refusal after a pause. Any other fault fails it at once, also in a round that is repeated. A second reader objected that most rounds may swap, so the workload with two writes in one packet is kept too, and excuses no swap.
+
+`TestAnAppendOnAKeptConnectionSharesTheCommitOfAHungUpOne` closes its connection before the gateway can accept it, since its first form failed on starved cores. By reading: an append that is begun
+before its close has come looks awaited, and shares no commit, though it keeps its order. Two tests of order that had got the same client have their first one again.
 
 ## A seed whose check takes minutes
 

@@ -83,7 +83,7 @@ func TestEveryKindOfWriteWaitsForAnEarlierOneOnAKeptConnection(t *testing.T) {
 				kept := s.send("GET / HTTP/1.1\r\nHost: h\r\n\r\n")
 				kept.wantAnswer(t, http.StatusOK)
 				_, _ = io.WriteString(kept, withHeader(writeWithLength(first, "name?first", 1), "Slow-Key", 2*shortWait))
-				s.hangUp(writeWithLength(second, "name?second", 1))
+				_ = s.send(writeWithLength(second, "name?second", 1)).Close()
 				s.wantWritten("/name", "first", "second")
 			})
 		}
@@ -116,7 +116,7 @@ func TestAWriteWaitsForOneThatLiesBehindACommit(t *testing.T) {
 			_, _ = io.WriteString(kept, writeWithLength(c.busy, "other?slow", 1))
 			wantServed(t, committing, "slow")
 			_, _ = io.WriteString(kept, writeWithLength(c.first, "name?first", 1))
-			s.hangUp(writeWithLength("PUT", "name?second", 1))
+			_ = s.send(writeWithLength("PUT", "name?second", 1)).Close()
 			close(sent)
 			s.wantWritten("/name", "first", "second")
 		})

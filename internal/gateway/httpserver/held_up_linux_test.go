@@ -71,3 +71,15 @@ func TestAnAppendOnAKeptConnectionSharesTheCommitOfAHungUpOne(t *testing.T) {
 	close(commit)
 	s.wantWritten("/name", "first", "second")
 }
+
+func TestAKeptAppendWaitsForAHungUpOneBeyondManyOpenConnections(t *testing.T) {
+	knownbug.Open(t, "unawaited-order-has-bounds")
+	s := serveShard(t, turnWait, nil)
+	kept := s.answeredConnection()
+	s.hangUp(withHeader(writeWithLength("POST", "name?first", 1), "Slow-Body", 5*time.Second))
+	for range mostLooks {
+		s.dial()
+	}
+	_, _ = io.WriteString(kept, writeWithLength("POST", "name?second", 1))
+	s.wantWritten("/name", "first", "second")
+}

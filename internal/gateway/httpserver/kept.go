@@ -69,14 +69,14 @@ func (t *turn) awaitKept(unawaited bool) []*session {
 	asked := time.Now()
 	for _, other := range others {
 		write := t.awaitWriteOf(other, patience)
+		if late := other.lateWrite.Load(); late != nil && late.declaredName == t.declaredName && late.arrived.Before(t.arrived) {
+			t.follow(late)
+		}
 		if write == nil || !write.arrived.Before(t.arrived) {
 			continue
 		}
 		if write.rank > t.rank {
 			t.letIn(write)
-		}
-		if t.declaredName != 0 && write.declaredName == t.declaredName {
-			t.follow(write)
 		}
 		if t.Partial && write.declaredName == t.declaredName { // Its client may be just about to leave.
 			t.poll(other, asked.Add(sender.Simultaneous), func() bool { return other.write.Load() != write })

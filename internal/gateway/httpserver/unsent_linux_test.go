@@ -16,7 +16,7 @@ import (
 func TestADeleteWaitsForItsPutInAnotherConnectionsPipeline(t *testing.T) {
 	const mostRounds = 40
 	for _, pipelined := range []bool{false, true} {
-		for round := 1; !allPutsPrecedeTheirDeletes(t, pipelined); round++ {
+		for round := 1; !allPutsPrecedeTheirDeletes(t, pipelined, ""); round++ {
 			if round == mostRounds {
 				t.Fatalf("none of %d rounds had each put before its delete", mostRounds)
 			}
@@ -24,13 +24,23 @@ func TestADeleteWaitsForItsPutInAnotherConnectionsPipeline(t *testing.T) {
 	}
 }
 
+// Two writes in one packet show that the client does not wait, so no swap is excused.
+func TestNoDeletePassesAPipelineThatIsKnownFromItsStart(t *testing.T) {
+	for _, pipelined := range []bool{false, true} {
+		allPutsPrecedeTheirDeletes(t, pipelined, strings.Repeat(writeWithLength("POST", "other", 1), 2))
+	}
+}
+
 // allPutsPrecedeTheirDeletes fails the test unless the contract demands the exception: a write was refused after a pause
 // of the process, or a put reached the gateway after its delete, on a connection whose client may be reading its answers.
-func allPutsPrecedeTheirDeletes(t *testing.T, pipelined bool) bool {
+func allPutsPrecedeTheirDeletes(t *testing.T, pipelined bool, opening string) bool {
 	const files = 60
 	s := serveShard(t, turnWait, slowerAtFirst)
 	s.listsStalled.Store(true)
 	puts, deletes := s.dial(), s.dial()
+	for _, pipeline := range []visitor{puts, deletes} {
+		_, _ = io.WriteString(pipeline, opening)
+	}
 	var cameLater [files]bool
 	for i := range files {
 		length, _ := io.WriteString(puts, writeWithLength("PUT", fmt.Sprint(i, "?first"), 30_000))
@@ -45,7 +55,7 @@ func allPutsPrecedeTheirDeletes(t *testing.T, pipelined bool) bool {
 	for i := range files {
 		name := fmt.Sprint("/", i)
 		isSwapped := slices.Equal(s.awaitWritten(name, 2), []string{"second", "first"})
-		if _, mayRead := s.afterAnswer.Load(name); isSwapped && mayRead && cameLater[i] {
+		if _, mayRead := s.afterAnswer.Load(name); isSwapped && mayRead && cameLater[i] && opening == "" {
 			all = false
 		} else {
 			s.wantWritten(name, "first", "second")
