@@ -1510,17 +1510,17 @@ before its close has come looks awaited, and shares no commit, though it keeps i
 
 `TestALostStoreBesideAnOldMetaDiskStopsNoShardForGood` ran two seeds while it was expected to fail. Both pass with [the fix](bugs/old-meta-disk-and-lost-store-stop-shards.md).
 But in 990141 of `TestReshaping` requests overlap for minutes, and finding their order took 142 s on a busy machine, where the search gives up after five minutes.
-A story that fails without the fix, and that no change of timing can shift, takes that seed's place.
+A story that fails without the fix, and that no change of timing can shift, takes that seed's place. A second reader counts the missing seed as a weakening, as the timeout is only feared.
 
 ## `TestACopyOfAnEarlierReleaseKeepsAForeignLinkClosed` and `TestACopyNamesTheOwnersAndAnchorsThatItGuesses`
 
 Both copied from 0742b95, where a file that is left with one name moves to that name's bucket. So the first demanded 403 of the copy where the source answers 200, and the second a warning about a file that has no other owner.
-They now copy from 01c5657, in which [the bug](bugs/sync-from-opens-a-foreign-link.md) was found, with the same steps and demands. The first also demands the 403 of the source.
+They now copy from 01c5657, in which [the bug](bugs/sync-from-opens-a-foreign-link.md) was found, with the same steps and demands. The first also demands the 403 of the source. At a second reader's request, anchors are still checked on 0742b95 too.
 `TestLimitedKeysReadInACopyWhatTheyReadInItsSource` holds the copies of all three early releases to their sources' answers.
 
 ## Tests of the metadata, put back or replaced
 
-Nobody else has checked these yet. Each of the first four was seen to fail without its fix.
+A second reader found these as strict or stricter, but the remaining cause in `TestCells` only inferred. Each of the first four was seen to fail without its fix.
 
 | test | now |
 |---|---|

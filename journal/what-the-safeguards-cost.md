@@ -14,4 +14,19 @@
 | `sync` of 20 files of 25 MiB and 5,120 of 4 KiB: up, s | 1.06, 1.14, 1.18 | 1.58, 1.85, 1.99 |
 | down, s | 1.49, 1.34, 1.33 | 1.45, 1.49, 1.67 |
 
-The host withheld 50 core-seconds from the first run of 2bcc5d75. An upload now computes an MD5 and is read back; those two were not timed apart. The mount was not timed here: see [its own figures](mount.md).
+The host withheld 50 core-seconds from the first run of 2bcc5d75. An upload now computes an MD5 and is read back; those two were not timed apart.
+
+## The mount
+
+The benchmarks of `test/mount` ran in the same way.
+
+| | 2bcc5d75 | d26c79d3 |
+|---|---|---|
+| writing with `dd`, MB/s | 306, 290, 317 | 308, 308, 336 |
+| with `cp` | 263, 323, 339 | 351, 354, 381 |
+| reading | 859, 1,042, 867 | 977, 933, 949 |
+| thousands of appends of 100 bytes a second | 17.0, 20.4, 17.3 | 15.1, 13.6, 15.0 |
+| of 1,000 bytes | 4.9, 10.6, 13.4 | 11.8, 11.0, 8.8 |
+| `ls -l` of 10,000 files, s | 0.36, 0.22, 0.18 | 45, 59, 35 |
+
+The last two rows are from an earlier series, in which the host withheld up to 54 core-seconds a run. Its output was cut, so the other rows were timed again.

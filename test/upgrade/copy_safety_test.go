@@ -27,6 +27,14 @@ func TestACopyNamesTheOwnersAndAnchorsThatItGuesses(t *testing.T) {
 	}
 }
 
+func TestACopyOfFormat5NamesTheAnchorsThatItGuesses(t *testing.T) {
+	t.Parallel()
+	m := beginMove(t, testcluster.Release(t, movedByCopying[1]))
+	m.do(m.from, "PUT", "/v1/buckets/audit", []byte(`{"rules": [{"prefix": "app", "ttl_seconds": 864000}]}`))
+	m.write("POST", "audit/app.log", "?append", []byte("line\n"), "Quarry-TTL: 3600", "Quarry-TTL-Anchor: modified")
+	m.sync(0, "audit/app.log")
+}
+
 func TestACopyDeletesNothingOfAnotherSourceWithoutAnID(t *testing.T) {
 	t.Parallel()
 	program := testcluster.Release(t, movedByCopying[1])
