@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 )
 
 // MaxBatchedImport is the size of the largest file that [Client.ImportBatch] takes.
@@ -130,6 +131,11 @@ func (c *Client) ImportLink(ctx context.Context, name, newName string, options .
 // ImportRulingLink is [Client.ImportLink] for one of a description's RulingNames.
 func (c *Client) ImportRulingLink(ctx context.Context, name, newName string, options ...WriteOption) error {
 	return c.importStep(ctx, c.adminChange(http.MethodPost, "/v1/files/"+name), "import-link="+escape(newName)+"&ruling", options)
+}
+
+// NamedAt has an imported link raise the file's Named to a time. It needs version 10 of the cluster.
+func NamedAt(named time.Time) WriteOption {
+	return func(r *request) { r.query += "&named=" + escape(named.UTC().Format(time.RFC3339Nano)) }
 }
 
 // ImportRename is to [File.Rename] what [Client.ImportLink] is to a link.

@@ -170,3 +170,31 @@ func TestANewLinkThatSortsFirstJoinsTheCopy(t *testing.T) {
 		t.Error("the link has another file")
 	}
 }
+
+func TestACopyGetsTheTimesOfLaterLinksAndTiers(t *testing.T) {
+	m := begin(t)
+	wantSameTimes := func() {
+		t.Helper()
+		originals := map[string]*client.Exported{}
+		m.from.each(func(name, _ string, file *client.Exported) { originals[name] = file })
+		m.to.each(func(name, _ string, file *client.Exported) {
+			if want := originals[name]; !file.Named.Equal(want.Named) || !file.TierSet.Equal(want.TierSet) {
+				t.Errorf("%s has %+v, not %+v", name, file.Description, want.Description)
+			}
+		})
+	}
+	for _, name := range []string{"default/linked", "default/unlinked", "default/warmed"} {
+		m.from.put(name, name)
+	}
+	m.sync(migrate.Options{}, results{})
+	m.from.link("default/linked", "default/newest")
+	m.sync(migrate.Options{}, results{})
+	wantSameTimes()
+
+	m.from.link("default/unlinked", "default/brief")
+	m.from.remove("default/brief")
+	must(m.from.file("default/warmed").SetTier(t.Context(), client.Cold))
+	must(m.from.file("default/warmed").SetTier(t.Context(), client.Hot))
+	m.sync(lastStep, results{})
+	wantSameTimes()
+}

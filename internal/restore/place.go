@@ -109,8 +109,12 @@ func (c *cluster) link(ctx context.Context, file *File, placed, fileID, name str
 	if slices.Contains(file.RulingNames, name) {
 		importLink = c.client.ImportRulingLink
 	}
+	options := []client.WriteOption{ours}
+	if c.hasSafeguards.Load() && !file.Named.IsZero() {
+		options = append(options, client.NamedAt(file.Named))
+	}
 	linkAs := func(name string) error {
-		err := importLink(ctx, placed, name, ours)
+		err := importLink(ctx, placed, name, options...)
 		if copying.IsAny(err, client.ErrNotFound, client.ErrPreconditionFailed) {
 			return errors.New(placed + " has expired or been replaced before it could be linked")
 		}

@@ -38,6 +38,8 @@ func (s *Service) checkBeforeSafeguards(ctx context.Context, request *Request) e
 		return s.NeedSafeguards(ctx, "a file that another bucket's rules or trash protect")
 	case request.Verb != catalog.Verb_VERB_LINK && request.Verb != catalog.Verb_VERB_RENAME:
 		return nil
+	case request.Past.GetLastNamedAt() != 0:
+		return s.NeedSafeguards(ctx, "the time of an imported link")
 	}
 	rules := s.meta.Roster().RuleSet
 	to, bucket := rules.DefaultExpiry(request.Destination), entry.BucketOf(request.Destination)

@@ -116,8 +116,11 @@ func (x *exchange) importWritten() error {
 	return x.change(request)
 }
 
-func (x *exchange) importLink() error {
+func (x *exchange) importLink() (err error) {
 	request := &files.Request{Verb: catalog.Verb_VERB_LINK, Destination: x.query.Get("import-link"), Past: &entry.Past{}}
+	if request.Past.LastNamedAt, err = x.moment("named", 0); err != nil {
+		return err
+	}
 	if !isSet(x.query.Get("ruling")) {
 		return invalid("ruling takes no value")
 	} else if x.query.Has("ruling") {

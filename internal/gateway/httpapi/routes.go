@@ -38,7 +38,7 @@ var routes = map[string][]route{
 		{"import", "PUT", "import", nil, runsTheCluster, (*exchange).importFile},
 		{"import_written", "POST", "import", nil, runsTheCluster, (*exchange).importWritten},
 		{"import_link", "POST", "import-link", nil, runsTheCluster, (*exchange).importLink},
-		{"import_link", "POST", "import-link", []string{"ruling"}, runsTheCluster, (*exchange).importLink},
+		{"import_link", "POST", "import-link", []string{"named", "ruling"}, runsTheCluster, (*exchange).importLink},
 		{"import_rename", "POST", "import-rename", nil, runsTheCluster, (*exchange).importRename},
 		{"import_range", "PATCH", "import-offset", nil, runsTheCluster, (*exchange).importRange},
 		{"repack", "POST", "repack", nil, needs(keyring.Write), whileAwaited((*exchange).repack)},

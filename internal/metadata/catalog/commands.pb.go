@@ -2701,6 +2701,8 @@ type Decide struct {
 	Restores bool `protobuf:"varint,200,opt,name=restores,proto3" json:"restores,omitempty"`
 	// If it is a guest, it was a ruling one. It needs protocol.Safeguards.
 	Ruling bool `protobuf:"varint,1020,opt,name=ruling,proto3" json:"ruling,omitempty"`
+	// When the file last got a name where it comes from. It needs protocol.Safeguards.
+	NamedAt int64 `protobuf:"varint,1090,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
 	// The file comes under the rule of its new name, and stays under the old one's. Commands from before protocol 7 lack this.
 	FollowsRules bool `protobuf:"varint,30,opt,name=follows_rules,json=followsRules,proto3" json:"follows_rules,omitempty"`
 	// As in a Change.
@@ -2815,6 +2817,13 @@ func (x *Decide) GetRuling() bool {
 		return x.Ruling
 	}
 	return false
+}
+
+func (x *Decide) GetNamedAt() int64 {
+	if x != nil {
+		return x.NamedAt
+	}
+	return 0
 }
 
 func (x *Decide) GetFollowsRules() bool {
@@ -5340,7 +5349,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x15\n" +
 	"\x05rules\x18\x9b\b \x01(\x04R\x05rules\x12<\n" +
 	"\vrules_check\x18\x9a\b \x01(\x0e2\x1a.quarry.catalog.RulesCheckR\n" +
-	"rulesCheck\"\x89\x05\n" +
+	"rulesCheck\"\xa5\x05\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -5353,7 +5362,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"dates_file\x18\x18 \x01(\bR\tdatesFile\x12\x1b\n" +
 	"\tstands_in\x18\x19 \x01(\bR\bstandsIn\x12\x1b\n" +
 	"\brestores\x18\xc8\x01 \x01(\bR\brestores\x12\x17\n" +
-	"\x06ruling\x18\xfc\a \x01(\bR\x06ruling\x12#\n" +
+	"\x06ruling\x18\xfc\a \x01(\bR\x06ruling\x12\x1a\n" +
+	"\bnamed_at\x18\xc2\b \x01(\x03R\anamedAt\x12#\n" +
 	"\rfollows_rules\x18\x1e \x01(\bR\ffollowsRules\x12\x1a\n" +
 	"\bdeadline\x18F \x01(\x03R\bdeadline\x12\x19\n" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x1d\n" +

@@ -955,6 +955,7 @@ func (m *Decide) CloneVT() *Decide {
 	r.StandsIn = m.StandsIn
 	r.Restores = m.Restores
 	r.Ruling = m.Ruling
+	r.NamedAt = m.NamedAt
 	r.FollowsRules = m.FollowsRules
 	r.Deadline = m.Deadline
 	r.BeganAt = m.BeganAt
@@ -3581,6 +3582,9 @@ func (this *Decide) EqualVT(that *Decide) bool {
 		return false
 	}
 	if this.Rules != that.Rules {
+		return false
+	}
+	if this.NamedAt != that.NamedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7207,6 +7211,13 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NamedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedAt))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Rules != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rules))
 		i--
@@ -10779,6 +10790,9 @@ func (m *Decide) SizeVT() (n int) {
 	}
 	if m.Rules != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rules))
+	}
+	if m.NamedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NamedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17231,6 +17245,25 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rules |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1090:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedAt", wireType)
+			}
+			m.NamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -27837,6 +27870,25 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Rules |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1090:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedAt", wireType)
+			}
+			m.NamedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
