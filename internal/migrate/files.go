@@ -20,6 +20,8 @@ type attempt struct {
 	outcomes []restore.Outcome
 	// flaw is what the verification has found.
 	flaw error
+	// unnoted has the copy, if that was found equal but has no note.
+	unnoted []restore.File
 }
 
 func isPlaced(o restore.Outcome) bool {
@@ -51,12 +53,17 @@ func (c *copier) copyFiles(ctx context.Context, files []*original) error {
 			return err
 		}
 		var again []*attempt
+		var unnoted []restore.File
 		for _, a := range attempts {
+			unnoted = append(unnoted, a.unnoted...)
 			if a.flaw != nil && try < copying.Attempts {
 				again = append(again, a)
 			} else {
 				c.conclude(a)
 			}
+		}
+		if len(unnoted) > 0 {
+			_ = c.ledger.note(unnoted) // Without it a later run only spares more.
 		}
 		var err error
 		if attempts, err = c.describeAnew(ctx, again); err != nil {

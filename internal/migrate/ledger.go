@@ -14,6 +14,7 @@ import (
 )
 
 // ledger keeps on this host the notes that a cluster before protocol.Safeguards drops: see [client.Import].
+// It also has those of the files that came in some other way, and were found equal.
 // Each line of its file has the fingerprint of a copy under one name, and that copy's note.
 // If it is lost or cannot be written, copies look like the work of clients, and are spared.
 type ledger struct {
@@ -70,12 +71,12 @@ func (l *ledger) note(files []restore.File) error {
 
 // noteOf returns the note of a copy that nobody has changed, or nothing.
 func (l *ledger) noteOf(found *client.Exported) (note string) {
-	if found.CopyOf != "" || len(l.notes) == 0 {
+	if len(l.notes) == 0 {
 		return found.CopyOf
 	}
 	for _, name := range found.AllNames() {
 		if note = l.notes[fingerprint(name, found.Size, &found.Description)]; note == "" {
-			break
+			return found.CopyOf
 		}
 	}
 	return note

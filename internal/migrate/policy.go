@@ -2,12 +2,9 @@ package migrate
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/restore"
@@ -15,7 +12,7 @@ import (
 
 // noteOn returns the CopyOf of a version's copies, which names the cluster and those very bytes.
 func (s *Source) noteOn(file *original) string {
-	return fmt.Sprintf("%s/%016x", s.id, xxhash.Sum64(fmt.Appendln(nil, file.id, file.version, file.size, file.Modified.UnixNano())))
+	return restore.NoteOn(s.id, file.id, file.version, file.size, file.Modified.UnixNano())
 }
 
 // isCopy reports whether a file is a copy of one of the source's, which nobody has changed since.

@@ -27,3 +27,17 @@ func TestAClientsChangeOfACopysSettingsStays(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatWasFoundEqualCountsAsACopy(t *testing.T) {
+	m, options := begin(t), lastStep
+	options.Ledgers = t.TempDir()
+	m.from.put("default/staged", "next")
+	m.from.put("default/index", "last")
+	m.from.each(func(name, content string, file *client.Exported) {
+		must(m.to.ImportBatch(t.Context(), []client.Import{{Name: name, Size: file.Size, Description: file.Description}}, [][]byte{[]byte(content)}))
+	})
+	m.sync(options, results{})
+	m.from.rename("default/staged", "default/index")
+	m.sync(options, results{"default/staged": migrate.Deleted})
+	m.to.want(map[string]string{"default/index": "next"})
+}

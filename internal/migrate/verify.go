@@ -69,6 +69,8 @@ func (c *copier) verify(ctx context.Context, a *attempt) error {
 	if spared := c.spare(a, &copied); a.flaw != nil && spared != "" {
 		a.flaw = nil
 		a.end(spared, nil)
+	} else if a.flaw == nil && !ours && spared != Newer && !c.isCopy(&copied) {
+		a.unnoted = []restore.File{{Description: copied.Description, Size: copied.Size, CopyOf: a.file.CopyOf}}
 	}
 	return nil
 }

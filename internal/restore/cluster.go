@@ -89,6 +89,11 @@ func (c *cluster) put(ctx context.Context, files []File, report func(Outcome)) (
 	if err := c.learnVersion(ctx); err != nil {
 		return err
 	}
+	if !c.hasSafeguards.Load() { // It keeps no notes, and its earlier gateways refuse them.
+		for i := range files {
+			files[i].CopyOf = ""
+		}
+	}
 	if err := eachFile(ctx, len(files), func(ctx context.Context, i int) error { return c.leadWithPresentName(ctx, &files[i]) }); err != nil {
 		return err
 	}

@@ -5,11 +5,13 @@ package restore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"fernhill.example/quarry/client"
@@ -44,6 +46,11 @@ type File struct {
 
 	// sum is that of the bytes, once they have been read to their end.
 	sum *atomic.Pointer[copying.Sum]
+}
+
+// NoteOn makes a [File.CopyOf] from a cluster's id, and what tells a version from all others there.
+func NoteOn(cluster string, version ...any) string {
+	return fmt.Sprintf("%s/%016x", cluster, xxhash.Sum64(fmt.Appendln(nil, version...)))
 }
 
 // Result is what became of a name.

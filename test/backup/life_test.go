@@ -107,3 +107,19 @@ func TestARestoreDemandsNoTrashThatHasBeenEnded(t *testing.T) {
 	wantExit(t, cluster, 0, "restore", place)
 	cluster.Admin(0).Do(t, "GET", "/v1/files/default/a", nil).Want(t, 200).WantBody(t, []byte("content"))
 }
+
+func TestARenameIsCopiedIntoARestoredCluster(t *testing.T) {
+	t.Parallel()
+	cluster, place, ctx := testcluster.Start(t, small), t.TempDir(), t.Context()
+	c, restored := connect(t, cluster), cluster.Beside(t, small)
+	for _, key := range []string{"staged", "index"} {
+		wrote(t)(c.File("default", key).Put(ctx, strings.NewReader(key)))
+	}
+	backUp(t, cluster, place)
+	wantExit(t, restored, 0, "restore", place)
+	wrote(t)(c.File("default", "staged").Rename(ctx, c.File("default", "index")))
+	wantExit(t, restored, 0, "sync", "--from", cluster.Dir, "--overwrite", "--delete", "--quick")
+	if _, content := export(t, connect(t, restored), "default/index"); string(content) != "staged" {
+		t.Errorf("the copy has %q", content)
+	}
+}
