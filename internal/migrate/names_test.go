@@ -54,6 +54,7 @@ func TestARemovedLinkGetsNoLaterContent(t *testing.T) {
 	fromBothKindsOfSource(t, func(t *testing.T, m *move) {
 		m.from.put("default/first", "a")
 		m.from.put("work/report", "published")
+		m.from.link("work/report", "default/latest")
 		m.from.link("work/report", "default/report")
 		m.from.link("work/report", "other/report")
 		m.once(isImport, func() {
@@ -62,7 +63,7 @@ func TestARemovedLinkGetsNoLaterContent(t *testing.T) {
 			m.from.put("default/report", "withdrawn")
 		})
 		m.sync(migrate.Options{}, results{})
-		m.to.want(map[string]string{"default/first": "a", "default/report": "withdrawn", "other/report": "secret", "work/report": "secret"})
+		m.to.want(map[string]string{"default/first": "a", "default/latest": "secret", "default/report": "withdrawn", "other/report": "secret", "work/report": "secret"})
 		if m.to.id("other/report") != m.to.id("work/report") {
 			t.Error("the remaining names have separate files")
 		}
