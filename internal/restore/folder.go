@@ -31,23 +31,45 @@ func IntoFolder(tree *localtree.Tree, existing Existing) Target {
 func (f folder) put(ctx context.Context, files []File, report func(Outcome)) error {
 	return eachFile(ctx, len(files), func(ctx context.Context, i int) error {
 		file := &files[i]
+		f.leadWithPresentName(file)
 		return file.placeNames(report,
 			func(_ int, name string) (Outcome, error) { return f.write(ctx, file, name) },
 			func(placed, name string) (Outcome, error) { return f.link(ctx, file, placed, name) })
 	})
 }
 
+// leadWithPresentName has the other names linked to the copy that seems to be there, if there is just one.
+func (f folder) leadWithPresentName(file *File) {
+	names, copies := file.AllNames(), map[uint64]bool{}
+	present := 0
+	for i, name := range slices.Backward(names) {
+		if found, kind, err := f.tree.Look(name); err == nil && kind.IsRegular() && file.resemblesLocal(found) {
+			present, copies[found.Inode] = i, true
+		}
+	}
+	if len(copies) == 1 {
+		file.Names, file.GuestNames = slices.Concat(names[present:present+1], names[:present], names[present+1:]), nil
+	}
+}
+
+func (f *File) localTime() time.Time {
+	return cmp.Or(entry.ParseMtime(f.Headers[entry.MtimeField]), f.Modified)
+}
+
+func (f *File) resemblesLocal(found localtree.Stamp) bool {
+	return found.Size == f.Size && sameTime(found.Modified.Time(), f.localTime())
+}
+
 func (f folder) write(ctx context.Context, file *File, name string) (Outcome, error) {
 	if marked, isMarker := strings.CutSuffix(name, "/"); isMarker && file.Size == 0 { // That is how S3's tools show an empty folder.
 		return outcomeOf(f.tree.MakeFolder(marked))
 	}
-	modified := cmp.Or(entry.ParseMtime(file.Headers[entry.MtimeField]), file.Modified)
 	found, kind, err := f.tree.Look(name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist), kind.IsDir():
 	case err != nil:
 		return outcomeOf(err)
-	case kind.IsRegular() && found.Size == file.Size && sameTime(found.Modified.Time(), modified):
+	case kind.IsRegular() && file.resemblesLocal(found):
 		if equal, err := f.compare(ctx, file, name); equal && f.claim(found, file) {
 			return Outcome{Result: Present}, nil
 		} else if errors.As(err, new(unreadable)) {
@@ -61,7 +83,7 @@ func (f folder) write(ctx context.Context, file *File, name string) (Outcome, er
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return outcomeOf(f.tree.WriteAround(name, copying.Bytes{Reader: file.content(ctx), Holes: file.Holes}, file.Size, modified, f.over(found)))
+	return outcomeOf(f.tree.WriteAround(name, copying.Bytes{Reader: file.content(ctx), Holes: file.Holes}, file.Size, file.localTime(), f.over(found)))
 }
 
 // claim lets a local file stand for only one of two equal files, as a write to one would otherwise change the other.
@@ -83,21 +105,20 @@ func (f folder) compare(ctx context.Context, file *File, name string) (bool, err
 	return file.equals(ctx, copying.Bytes{Reader: local})
 }
 
-// link also replaces an equal file, which a run that had only some of the names has made.
+// link counts an equal file as present unless it may replace it. A run that had only some of the names has made that, and it may be in use.
 func (f folder) link(ctx context.Context, file *File, placed, name string) (Outcome, error) {
 	found, _, err := f.tree.Look(name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return outcomeOf(err)
 	}
-	existing := f.over(found)
 	if same, alike := f.tree.Relate(placed, name); same {
 		return Outcome{Result: Present}, nil
-	} else if alike && found.Names < int64(len(file.AllNames())) {
+	} else if alike && f.existing != Overwrite && found.Names < int64(len(file.AllNames())) {
 		if equal, _ := f.compare(ctx, file, name); equal { // One that cannot be read stays.
-			existing = localtree.Only(found)
+			return Outcome{Result: Present}, nil
 		}
 	}
-	return outcomeOf(f.tree.Link(placed, name, existing))
+	return outcomeOf(f.tree.Link(placed, name, f.over(found)))
 }
 
 // over takes the zero stamp for a place that was free.

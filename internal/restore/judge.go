@@ -70,15 +70,13 @@ func (c *cluster) judge(ctx context.Context, file *File, name string, found *cli
 }
 
 // judgeLink is judge for a further name. A run that had only some of the file's names has given those a file of
-// their own. If nobody has changed that, a link can take its place, and no name has anything else afterwards.
+// their own. If nobody has changed that, it counts as present. Only a run that may replace it links it, as it may be in use.
 func (c *cluster) judgeLink(ctx context.Context, file *File, name string, found *client.Exported) (Result, error) {
 	spared := c.Spare(file, found)
 	if spared != Taken || !file.hasPart(found) {
 		return spared, nil
-	} else if result, err := c.judge(ctx, file, name, found); result != Present {
-		return result, err
 	}
-	return "", nil
+	return c.judge(ctx, file, name, found)
 }
 
 // compareExported skips the holes, and fails at once if some bytes are out of reach.

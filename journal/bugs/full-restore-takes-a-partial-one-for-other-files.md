@@ -6,9 +6,9 @@
 
 **Cause.** Those files had an earlier name outside the prefix. The second run stored the file under that, and found another file where its link belonged.
 
-**Fix.** A link takes the place of a file that has the same bytes, times and attributes, and no name that the backup's file lacks. To link the rest to the first run's file would not do: if that has only a guest name, it can get no own one.
+**Fix.** The missing names are linked to the first run's file. Where that cannot be, as when it has only a guest name, an unchanged copy counts as `present`. To replace it with a link [lost data](restore-replaces-a-partial-copy.md).
 In a folder, a link that is there already now counts as `present`.
 
-**Cost.** Such a name gets another file id, and the first copy goes to the bucket's trash.
+**Cost.** Such a copy stays a separate file until a run with `--overwrite`.
 
 **Test.** `TestAFullRestoreLinksTheNamesThatAPartialOneHasBrought`.

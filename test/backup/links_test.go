@@ -42,8 +42,12 @@ func TestAFullRestoreLinksTheNamesThatAPartialOneHasBrought(t *testing.T) {
 			part, oldFile([]byte("CONTENT"), other), oldFile([]byte("content"), changed))
 		change()
 		for _, result := range []restore.Result{restore.Restored, restore.Present} {
-			wantRestore(t, target, map[string]restore.Result{own: result, guest: result, other: restore.Taken, changed: restore.Taken}, whole)
+			wantRestore(t, target, map[string]restore.Result{own: result, guest: restore.Present, other: restore.Taken, changed: restore.Taken}, whole)
 		}
+	}
+	whole.Names = []string{own}
+	for _, target := range []restore.Target{restore.IntoCluster(c, restore.Overwrite), restore.IntoFolder(tree, restore.Overwrite)} {
+		wantRestore(t, target, map[string]restore.Result{own: restore.Present, guest: restore.Restored}, whole)
 	}
 	if found, _ := export(t, c, guest); !slices.Equal(found.AllNames(), []string{own, guest}) {
 		t.Errorf("the link's file has the names %v", found.AllNames())
@@ -83,5 +87,33 @@ func TestARestorePartsEqualFilesThatHaveBecomeLinks(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(folder, b), []byte("new"), 0o600))
 	if content, err := os.ReadFile(filepath.Join(folder, a)); string(content) != "header" {
 		t.Errorf("a write to one local file has left the other as %q, %v", content, err)
+	}
+}
+
+func TestAFullRestoreReplacesNoFileOfAPartialOne(t *testing.T) {
+	c, bucket := begin(t)
+	tree, err := localtree.Open(t.TempDir())
+	must(t, err)
+	defer func() { must(t, tree.Close()) }()
+	own, guest := bucket+"/own", "default/"+bucket
+	whole, part := oldFile([]byte("content"), own), oldFile([]byte("content"))
+	whole.GuestNames, part.GuestNames = []string{guest}, []string{guest}
+
+	folder := restore.IntoFolder(tree, restore.Keep)
+	wantRestore(t, folder, map[string]restore.Result{guest: restore.Restored}, part)
+	opened, _, _ := tree.Look(guest)
+	wantRestore(t, folder, map[string]restore.Result{own: restore.Restored, guest: restore.Present}, whole)
+	for _, name := range whole.AllNames() {
+		if found, _, err := tree.Look(name); err != nil || found.Inode != opened.Inode {
+			t.Errorf("%s is not the file that a program may have open: %v", name, err)
+		}
+	}
+
+	cluster := restore.IntoCluster(c, restore.Keep)
+	wantRestore(t, cluster, map[string]restore.Result{own: restore.Restored, guest: restore.Restored}, part, oldFile([]byte("content"), own))
+	wrote(t)(c.File(bucket, "own").SetExpiry(t.Context(), client.AfterCreation(100*time.Hour)))
+	wantRestore(t, cluster, map[string]restore.Result{own: restore.Present, guest: restore.Present}, whole)
+	if found, _ := export(t, c, guest); found.Lifetime.TTL != 0 {
+		t.Errorf("the permanent copy now has %+v", found.Lifetime)
 	}
 }
