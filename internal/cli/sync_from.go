@@ -69,7 +69,7 @@ type omitted struct {
 
 var copyExceptions = map[restore.Result]string{
 	restore.Taken: "differs here, and was left as it is; --overwrite replaces it",
-	migrate.Newer: "was written later here, and was left as it is",
+	migrate.Newer: "was written later here, or has settings that a client may have changed here, and was left as it is; delete it to get the source's",
 	migrate.Extra: "is only here; --delete removes it",
 }
 

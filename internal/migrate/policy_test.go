@@ -6,6 +6,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/migrate"
+	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestAClientsChangeOfACopysSettingsStays(t *testing.T) {
@@ -33,11 +34,26 @@ func TestAFileThatWasFoundEqualCountsAsACopy(t *testing.T) {
 	options.Ledgers = t.TempDir()
 	m.from.put("default/staged", "next")
 	m.from.put("default/index", "last")
-	m.from.each(func(name, content string, file *client.Exported) {
-		must(m.to.ImportBatch(t.Context(), []client.Import{{Name: name, Size: file.Size, Description: file.Description}}, [][]byte{[]byte(content)}))
-	})
+	m.copyWithoutNotes()
 	m.sync(options, results{})
 	m.from.rename("default/staged", "default/index")
 	m.sync(options, results{"default/staged": migrate.Deleted})
 	m.to.want(map[string]string{"default/index": "next"})
+}
+
+// copyWithoutNotes does what the releases before version 10 did.
+func (m *move) copyWithoutNotes() {
+	m.from.each(func(name, content string, file *client.Exported) {
+		must(m.to.ImportBatch(m.to.t.Context(), []client.Import{{Name: name, Size: file.Size, Description: file.Description}}, [][]byte{[]byte(content)}))
+	})
+}
+
+func TestACopyWithoutANoteGetsTheSourcesNewExpiry(t *testing.T) {
+	knownbug.Open(t, "sync-from-spares-a-copy-without-a-note")
+	m := begin(t)
+	m.from.put("default/log", "a")
+	must(m.from.file("default/log").SetExpiry(t.Context(), client.AfterCreation(time.Hour)))
+	m.copyWithoutNotes()
+	must(m.from.file("default/log").SetExpiry(t.Context(), client.AfterCreation(9*time.Hour)))
+	m.sync(lastStep, results{})
 }

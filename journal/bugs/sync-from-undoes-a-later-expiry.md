@@ -8,6 +8,6 @@
 
 **Fix.** A file without a copy's note is also spared if it has the source's time of creation or modification, and another expiry of its own, other tags, a tier that was set later, or other metadata on the same version. That still holds after the source has appended to its file. A new put in the source makes another file, which replaces the copy as before.
 
-**Cost.** A copy that never had a note cannot be told from a changed one. If the source changes such a file's own expiry, metadata or tags, the run names it, and the operator must delete the copy.
+**Cost.** A copy that never had a note cannot be told from a changed one. If the source changes such a file's own expiry, metadata or tags, the run names it, and the operator must delete the copy. That is [open](sync-from-spares-a-copy-without-a-note.md).
 
 **Tests.** `TestAClientsChangeOfACopysSettingsStays`.
