@@ -12,7 +12,7 @@ import (
 var ErrOtherSpelling = errors.New("this disk takes it for another name, such as one in another case: rename one of them")
 
 // Spellings tells which names folders really have, as a disk that ignores case finds a file under others too.
-// It lists each folder once, when it is first asked about that. It is safe for concurrent use.
+// It lists a folder when it is first asked about that, and again for a name that may be new. It is safe for concurrent use.
 type Spellings struct {
 	root   *os.Root
 	mu     sync.Mutex
@@ -29,6 +29,9 @@ func (s *Spellings) Check(name string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ; name != "."; name = path.Dir(name) {
+		if _, found := slices.BinarySearch(s.listed[path.Dir(name)], path.Base(name)); !found {
+			delete(s.listed, path.Dir(name))
+		}
 		names, err := s.list(path.Dir(name))
 		if err != nil {
 			return err
