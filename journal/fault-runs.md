@@ -1471,3 +1471,12 @@ A second reader found three places where it was looser around doubled lines, whi
 The earlier breaches of reads by time were the check's own: it gave both copies of a line the time of one request. With the repeat's own time, none of 28 remained.
 The case that needs OpenTelemetry's Python exporter was right on b18f060b.
 There, `test/api`, `s3`, `monitoring`, `backup`, `lifecycle`, `faults` and `upgrade` also passed once on four cores of a busy machine.
+
+## The checks on a52af1c0
+
+| check | result |
+|---|---|
+| the 95 outside cases | 94 were right, and `copy-that-lacks-two-writes-stops` wrong |
+| the main job, 38011 | All 11 parts held |
+| the replaced history check, strict, 38012 | Four parts held. The fifth **FAILED** on nine appends through a mount that got `ENOSPC`. All were sent within about a second of a fault that filled every store, for which that error is promised. The check was not changed or run again |
+| seven simulations, 20 seeds each from 3301001 and 100 from 3302001 | Three of 840 **FAILED**: [a stopped root group](bugs/given-up-folder-stops-the-root-group.md), and [two storms](bugs/other-faults-exceed-the-budget.md) |
