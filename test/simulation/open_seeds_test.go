@@ -7,7 +7,6 @@ import (
 )
 
 func TestAFolderThatWasGivenUpStopsNoGroup(t *testing.T) {
-	knownbug.Open(t, "given-up-folder-stops-the-root-group")
 	if err := RunRecovered(3302030, nil).Err; err != nil {
 		t.Error(err)
 	}

@@ -100,7 +100,7 @@ func (g *group) toWire(m *raftpb.Message) *Message {
 		message.LogTerm = g.applied.Term
 	}
 	if m.GetType() == raftpb.MsgVoteResp || m.GetType() == raftpb.MsgPreVoteResp {
-		message.CandidateIncarnation, message.Forgotten = g.election.candidateIncarnation, g.forgotten
+		message.CandidateIncarnation, message.Forgotten = g.election.candidateIncarnation, g.forgottenTowards(g.recovery())
 	}
 	if m.GetType() == raftpb.MsgHeartbeatResp || m.GetType() == raftpb.MsgAppResp {
 		message.LogMicros = uint64(time.Duration(g.host.logTimes.usual.Load()).Microseconds())

@@ -92,6 +92,9 @@ func (h *Host) startEmpty(dropped *group) {
 	g.do(func() {
 		if dropped.recoveryState != Empty && h.config.Identity != nil { // The marks have kept its term and vote.
 			g.unconfirmedIn = dropped.droppedFor
+			if dropped.marked && dropped.droppedFor != nil {
+				g.formerMark = dropped.foundMark
+			}
 		}
 		if g.known.lastIndex == 0 {
 			record := g.newRecord()
@@ -111,6 +114,21 @@ func (g *group) stateTowards(r *Recovery) RecoveryState {
 		return max(g.recoveryState, Unconfirmed)
 	}
 	return g.recoveryState
+}
+
+// forgottenTowards returns where the log once ended, as far as that concerns those who have been through a recovery.
+//
+// A folder that was given up raises the mark if its terms are higher. But the dropped replica has promised them nothing
+// that they lack, so only the mark that it found can object to them. The one on disk stays, for any other history.
+func (g *group) forgottenTowards(r *Recovery) *Position {
+	switch {
+	case g.formerMark == nil || !g.unconfirmedIn.is(r) || !g.forgotten.After(g.formerMark):
+		return g.forgotten
+	case g.formerMark.After(g.log.end()):
+		return g.formerMark
+	default:
+		return nil
+	}
 }
 
 // isEstranged reports whether the replica has no leader, and hears a peer with another history.

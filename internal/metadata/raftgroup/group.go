@@ -54,6 +54,8 @@ type group struct {
 	startsAgain bool
 	// unconfirmedIn is the recovery for which a replica that was not empty has made way for this one.
 	unconfirmedIn *Recovery
+	// foundMark is the end in the replica's mark before its own log could raise that, and formerMark that of the one which has made way.
+	foundMark, formerMark *Position
 	// applyingTicks is for how long committed entries have waited without any being applied.
 	applyingTicks int
 	// arrears is the commit that the replica was last seen far behind, and the term of the leader that told it.
@@ -88,6 +90,7 @@ type known struct {
 
 func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
 	marked := h.marks.has(id) || h.hasGivenUp(log)
+	foundMark := h.marks.end(id)
 	forgotten := h.marks.reconcile(id, log)
 	g := &group{
 		host: h, id: id, self: h.config.ID, incarnation: h.rt.Random(),
@@ -95,6 +98,7 @@ func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
 		log:       log,
 		forgotten: forgotten,
 		marked:    marked,
+		foundMark: foundMark,
 		applied:   state,
 		known:     known{term: log.term, vote: log.vote, commit: log.commit, lastIndex: log.lastIndex(), members: membersOf(state)},
 		contacts:  map[uint64]contact{},

@@ -141,6 +141,13 @@ func (m *marks) has(group uint32) bool {
 	return m.files[0] != nil && slices.ContainsFunc(m.all, func(mark *Mark) bool { return mark.Group == group && mark.Term > 0 })
 }
 
+// end returns nil if the identity does not know where a group's log has ended.
+func (m *marks) end(group uint32) *Position {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.of(group).End
+}
+
 // reconcile gives a replica that starts the term and vote that it may have forgotten. It returns
 // where its log once ended, if that is further than it goes now.
 func (m *marks) reconcile(group uint32, log *replicaLog) (forgotten *Position) {
@@ -310,7 +317,7 @@ func (h *Host) LogEnds() (ends []*LogEnd) {
 		g.do(func() {
 			if g.history != nil || g.forgotten != nil && g.applied.Index == 0 && !g.applied.Dropped {
 				ends = append(ends, &LogEnd{
-					Group: g.id, End: g.log.end(), Forgotten: g.forgotten, Panel: g.history.GetPanel(), Confirmed: g.recoveryState == Confirmed,
+					Group: g.id, End: g.log.end(), Forgotten: g.forgottenTowards(g.recovery()), Panel: g.history.GetPanel(), Confirmed: g.recoveryState == Confirmed,
 				})
 			}
 		})
