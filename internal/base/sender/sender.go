@@ -44,6 +44,24 @@ func From(ctx context.Context) Sender {
 	return caller{}
 }
 
+// Detach returns a context for work that a request does not wait for. It never ends, and its steps are not the request's.
+func Detach(ctx context.Context) context.Context { return With(context.WithoutCancel(ctx), caller{}) }
+
+// WithSteps returns a context for work that several requests share. Each Progress in it calls step.
+func WithSteps(ctx context.Context, step func()) context.Context {
+	return With(ctx, shared{step: step})
+}
+
+type shared struct {
+	caller
+	step func()
+}
+
+func (s shared) Progress() time.Duration {
+	s.step()
+	return 0
+}
+
 // NoteRefused tells the server that a request has not taken effect, though its answer may leave that open.
 func NoteRefused(ctx context.Context) {
 	if s, ok := From(ctx).(interface{ NoteRefused() }); ok {

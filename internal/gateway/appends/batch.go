@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -57,7 +58,11 @@ func store(slab *chunks.SlabWriter, batch []planned) error {
 	for i, w := range batch {
 		payloads[i] = w.data
 	}
-	written, err := slab.Write(context.Background(), payloads)
+	written, err := slab.Write(sender.WithSteps(context.Background(), func() {
+		for _, w := range batch {
+			w.Step()
+		}
+	}), payloads)
 	for i := range written {
 		batch[i].Stored(written[i : i+1 : i+1])
 	}
@@ -80,7 +85,13 @@ func (s *Stager) submit(unsorted []planned, notice meta.Notice) {
 	var writes [][]*planned
 	for len(batch) > 0 {
 		count := nextEntry(batch)
-		entries, writes = append(entries, meta.ShardCommands{Shard: batch[0].shard, Commands: commands[:count], Notice: notice}), append(writes, batch[:count])
+		own := batch[:count]
+		step := func() {
+			for _, w := range own {
+				w.Step()
+			}
+		}
+		entries, writes = append(entries, meta.ShardCommands{Shard: own[0].shard, Commands: commands[:count], Notice: notice, Step: step}), append(writes, own)
 		batch, commands = batch[count:], commands[count:]
 	}
 	s.meta.SubmitAll(context.Background(), entries, func(entry int, reply Reply) {

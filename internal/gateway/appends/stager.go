@@ -49,6 +49,8 @@ type Write interface {
 	// Command may use the room for what it returns.
 	Command(shard uint32, room *Room) *catalog.Command
 	Answered(Reply)
+	// Step may come at any time before Answered. It says that a round trip on the write's behalf has ended.
+	Step()
 }
 
 // Room is the memory for a usual command. It is used again once that has been answered.

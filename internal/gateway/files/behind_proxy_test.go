@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -123,7 +122,6 @@ func TestLostRacesDoNotMakeADistantPutLate(t *testing.T) {
 }
 
 func TestLostRacesDoNotMakeADistantWriterLate(t *testing.T) {
-	knownbug.Open(t, "first-write-from-afar-counts-as-stalled")
 	playPublisher(t, 300*time.Millisecond, 2*catalog.LongestSteadying, func(c *rig.Cluster) {
 		for _, key := range []string{"a", "b", "c"} {
 			putText(c, "default/other", "so that the gateway has a slab open")
@@ -152,7 +150,6 @@ func TestRenamesThatGiveWayToEachOtherDoNotBecomeLate(t *testing.T) {
 }
 
 func TestOpeningASlabDoesNotMakeADistantWriterLate(t *testing.T) {
-	knownbug.Open(t, "first-write-from-afar-counts-as-stalled")
 	playPublisher(t, 300*time.Millisecond, 2*catalog.LongestSteadying, func(c *rig.Cluster) {
 		c.Must(changeIn(c.BehindAProxy(), c, textRequest(catalog.Verb_VERB_PUT, published, "put", "key")))
 	})

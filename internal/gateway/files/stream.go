@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -73,6 +74,7 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 	}
 	defer in.onDisk.remove()
 	destination := r.likelyShard(ctx, request.Name)
+	sender.From(ctx).Progress()
 	for i := range slabWriters {
 		slabWriters[i].SlabWriter = r.chunks.NewUploadWriter(destination)
 		defer slabWriters[i].Close()
@@ -99,6 +101,7 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 	defer func() {
 		err = cmp.Or(err, collectAll())
 		if b.hash = hash.Sum64(); err == nil {
+			sender.From(ctx).Progress()
 			err = b.restore(ctx)
 		}
 	}()

@@ -14,6 +14,7 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -194,7 +195,8 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 	}
 	deadline, lacksPanel, unanswered := began+retryTimeout, false, 0
 	backoff := task.Backoff{First: 2 * time.Millisecond, Longest: 50 * time.Millisecond}
-	for named := uint64(0); first != nil || ctx.Err() == nil && c.rt.Elapsed() < deadline; first, named = nil, response.Leader {
+	_, mayStep := request.(*ProposeRequest)
+	for named := uint64(0); first != nil || ctx.Err() == nil && c.rt.Elapsed() < deadline; first, named, mayStep = nil, response.Leader, false {
 		believed := leader.Load()
 		if unanswered >= len(c.Roster().Groups[group].Holders()) {
 			named = believed // No other replica can name a node that is being avoided, so that has its turn too.
@@ -229,7 +231,9 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		case response.Leader != 0 && c.address(response.Leader) == "":
 			c.borrowRoster(ctx, c.address(node)) // Whoever names a leader knows where it is.
 		case response.Leader != 0:
-			c.detours.consider(response.Leader, node, sent)
+			if c.detours.consider(response.Leader, node, sent); mayStep {
+				sender.From(ctx).Progress() // One redirect takes no fault. More of them are a search for a leader, which stalls a request.
+			}
 		}
 		// A caller that has left says nothing about a shard. Heartbeats give up sooner than an
 		// attempt does, and must still count against the root group; the next one clears that.

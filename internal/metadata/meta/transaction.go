@@ -61,7 +61,7 @@ func (c *Client) doAsStep(ctx context.Context, shard uint32, command *catalog.Co
 // SteadyName keeps requests that begin after a moment of Elapsed from taking a name from its file, until over
 // is closed or the barrier runs out (catalog/barriers.go). It does not wait, and may fail unnoticed.
 func (c *Client) SteadyName(ctx context.Context, name string, from, length time.Duration, over <-chan struct{}) {
-	ctx, shard := context.WithoutCancel(ctx), entry.ShardOfName(name, c.Shards())
+	ctx, shard := sender.Detach(ctx), entry.ShardOfName(name, c.Shards())
 	// A random number stands for the process, so that no command of the request itself ends the barrier.
 	timing := &catalog.Timing{Process: c.rt.Random(), Barrier: int64(catalog.LongestBarrier)}
 	steady := &catalog.SteadyName{Name: name, Timing: timing}

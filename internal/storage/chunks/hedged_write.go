@@ -10,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -103,6 +104,9 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		}
 		began := c.rt.Elapsed()
 		if to, err := w.open(ctx, stores); err == nil {
+			if w.firstRetry == 0 { // Or a write that goes from one silent store to the next would never stall.
+				sender.From(ctx).Progress()
+			}
 			to.expectedBytes, to.anchors = w.lastBytes, w.anchorsAmong(nodes, stores)
 			w.attempts = append(w.attempts, c.launch(ctx, to, w.payloads, w.pace, over))
 		} else if ctx.Err() == nil || c.rt.Elapsed()-began > fairOpening {
