@@ -33,6 +33,10 @@ func isEdited(cluster client.Cluster, generated []string) bool {
 	return slices.ContainsFunc(cluster.Gateways, func(url string) bool { return !slices.Contains(generated, url) })
 }
 
+func hasEditedEndpoint(cluster client.Cluster, generated []string) bool {
+	return cluster.S3.Endpoint != "" && !slices.Contains(generated, cluster.S3.Endpoint)
+}
+
 // addressChange is how a cluster's gateways have changed since its descriptions were written.
 type addressChange struct {
 	// generated are the URLs that are nobody's edit, and came those of the new gateways.
@@ -64,7 +68,7 @@ func changeBetween(authority *config.Authority, last, next client.Cluster) addre
 func (c addressChange) keepEdits(last, next client.Cluster) client.Cluster {
 	isGone := func(url string) bool { return slices.Contains(c.gone, hostAndPort(url)) }
 	switch endpoint := last.S3.Endpoint; {
-	case endpoint == "" || slices.Contains(c.generated, endpoint):
+	case !hasEditedEndpoint(last, c.generated):
 	case !isGone(endpoint):
 		next.S3.Endpoint = endpoint
 	case isSecure(endpoint):

@@ -70,19 +70,23 @@ func loadDescription(dir string, authority *config.Authority) (client.Cluster, e
 
 // WriteDescription writes the first cluster.json and clients.json.
 func WriteDescription(dir string, cluster client.Cluster) error {
-	return writeBoth(filepath.Join(dir, ClusterFile), cluster, forClients(cluster))
+	return writeBoth(filepath.Join(dir, ClusterFile), cluster, inheriting(forClients(cluster)))
 }
 
 // rewriteDescription writes the cluster.json at path and its clients.json anew, but for the addresses that the operator has edited in either.
 func rewriteDescription(path string, authority *config.Authority, next client.Cluster) error {
-	last, _ := client.LoadCluster(path) // A file that is lost or damaged has no edits to keep.
-	lastForClients, _ := client.LoadCluster(filepath.Join(filepath.Dir(path), ClientsFile))
+	clientsPath := filepath.Join(filepath.Dir(path), ClientsFile)
+	last, lost := client.LoadCluster(path) // A file that is lost or damaged has no edits to keep.
+	lastForClients, _ := client.LoadCluster(clientsPath)
+	if lost == nil { // Or what it has passed on is all that is left of them.
+		lastForClients = withoutInherited(clientsPath, lastForClients)
+	}
 	change := changeBetween(authority, last, next)
 	next = change.keepEdits(last, next)
-	clients := change.keepEdits(lastForClients, forClients(next))
+	clients := change.keepClientsEdits(lastForClients, forClients(next))
 	if authority != nil {
 		authority.LearnFromCA(last.CA)
-		for _, file := range []*client.Cluster{&next, &clients} {
+		for _, file := range []*client.Cluster{&next, &clients.Cluster} {
 			var err error
 			if file.CA, err = authority.RenewCA(file.CA, next.RemovedGateways); err != nil {
 				return err
@@ -92,7 +96,7 @@ func rewriteDescription(path string, authority *config.Authority, next client.Cl
 	return writeBoth(path, next, clients)
 }
 
-func writeBoth(path string, cluster, clients client.Cluster) error {
+func writeBoth(path string, cluster client.Cluster, clients clientsDescription) error {
 	if filepath.Base(path) == ClientsFile {
 		return fmt.Errorf("%s is for clients, and must not get the admin token: name the operator's %s", path, ClusterFile)
 	}
