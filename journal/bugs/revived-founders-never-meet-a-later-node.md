@@ -10,6 +10,8 @@ that the survivor's later roster lacked. That is the sign of a node that has mis
 **Fix.** A node without a roster passes on no revival, as it already passed on no removal. It still refuses the ended certificates itself.
 
 **Tests.** `TestRevivedNodesCountInAPollBeforeTheirFirstRoster`. With the fix, a copy of the stuck cluster's folders was healthy within four seconds, and had lost nothing.
-The same steps on new clusters stayed stuck twice of two without the fix, and healed three times of three with it. A shorter test on real processes, in which no store was replaced, passed without the fix; why is not known.
+The same steps on new clusters stayed stuck twice of two without the fix, and healed three times of three with it.
+`TestTwoRevivedFoundersFindAMetaNodeThatJoinedLater` takes them on real processes. It first lets all polls lapse, as stores vouch for the survivor for eight seconds.
+Without the fix it failed six times of six, half of them with two stores replaced. Without that wait it passed three times of four.
 
 **Cost.** Until it has a roster, a revived node warns nobody of its predecessor's certificate.

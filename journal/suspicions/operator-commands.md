@@ -12,4 +12,4 @@
 | A public follower that is behind outlives its prefix on a gateway that is cut off | Already fixed: each turn of a follow calls `Key.Check`, which `TestAPublicReadEndsOnAGatewayThatIsCutOff` covers. Not tried on real processes |
 | Just after all copies of a slab are unlinked, fsck counts a missing chunk and names no file | Seen on real processes, and no wrong answer: the file could still be read whole then. Nine seconds later its read failed, and fsck named it |
 | `quarry node revive` can end without output, and a cluster may not serve after it | Did not show in six runs of `TestTheLastFounderThatIsRevivedElsewhereFindsItsCluster`, 18 revivals, on three busy cores. By reading, only a signal or a hang leaves no output. The tests now say which it was |
-| A short test passed without [the fix for revived founders](../bugs/revived-founders-never-meet-a-later-node.md) | Not tried. By reading, its founding stores could stand in for the second meta node, which replaced ones cannot, as a revived node's first roster lacks them |
+| A short test passed without [the fix for revived founders](../bugs/revived-founders-never-meet-a-later-node.md) | Explained: the nodes were revived while the others' last polls still held. Ten seconds later the same steps fail without the fix, whether or not stores were replaced. `TestTwoRevivedFoundersFindAMetaNodeThatJoinedLater` now shows that |
