@@ -19,16 +19,9 @@ func (d *folder) checkPresent() syscall.Errno {
 	if errno != 0 || d.IsRoot() {
 		return errno
 	}
-	if err := d.checkSame(d.m.ctx); err != nil || d.markerID.Load() != nil {
-		d.marked.Store(err == nil)
+	if state, err := d.presentState(d.m.ctx, d.m.stateOf); err != nil || state.exists {
+		d.marked.Store(err == nil && state.marked)
 		return d.m.errno(err)
-	}
-	state, err := d.m.stateOf(prefix, d)
-	if err != nil {
-		return d.m.errno(err)
-	}
-	if d.remember(state); state.exists {
-		return 0
 	}
 	return d.checkEmptied(prefix, false)
 }

@@ -24,8 +24,6 @@ type folder struct {
 	place // Guarded by Mount.tree.
 	// marked says that the marker was there when last looked for.
 	marked atomic.Bool
-	// markerID is that of the first marker that it was seen with, or nil.
-	markerID atomic.Pointer[string]
 	// lastSeen is the last state in which it existed, or nil.
 	lastSeen atomic.Pointer[folderState]
 	sight    atomic.Pointer[sight]
@@ -73,14 +71,14 @@ func (d *folder) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*
 	defer d.m.tree.use(d)()
 	checking, stop := context.WithCancel(d.m.ctx)
 	defer stop()
-	same, known := make(chan error, 1), d.childFile(name)
+	same := make(chan error, 1)
 	go func() { same <- d.checkSame(checking) }()
 	found, errno := d.lookup(ctx, name, out)
 	if errno != 0 {
 		return nil, errno
 	}
 	var enough <-chan time.Time
-	if f, isFile := found.Operations().(*file); isFile && known != nil && known.id == f.id {
+	if f, isFile := found.Operations().(*file); isFile && d.hasHad(name, f.id) {
 		enough = time.After(markerWait)
 	}
 	select {
@@ -126,35 +124,37 @@ func (d *folder) lookup(ctx context.Context, name string, out *fuse.EntryOut) (*
 
 // lookupFolder takes the one that the name last had, or nil.
 func (d *folder) lookupFolder(name, prefix string, known *folder, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	var markerID *string
+	var last *folderState
 	if known != nil {
-		markerID = known.markerID.Load()
+		last = known.lastSeen.Load()
 	}
-	state, err := d.m.stateOf(prefix, known)
-	if err != nil {
+	state, err := d.m.stateOf(d.m.ctx, prefix, last)
+	if err == nil && known != nil && !d.isMoving(name, known) {
+		err = known.recognize(d.m.ctx, prefix, last, state)
+	}
+	switch {
+	case d.isMoving(name, known): // It keeps its old name until its rename returns. Any other answer would make the kernel take it for deleted.
+		known.describe(&out.Attr)
+		return &known.Inode, 0
+	case err != nil && !errors.Is(err, syscall.ESTALE):
 		return nil, d.m.errno(err)
-	}
-	// A folder keeps its old name until its rename returns. Any other answer would make the kernel take it for deleted.
-	if now, moving := d.knownFolder(name); known != nil && (moving || now != known) {
-		if _, placed := known.prefix(); placed {
-			known.describe(&out.Attr)
-			return &known.Inode, 0
-		}
-	}
-	if !state.exists {
+	case !state.exists:
 		return nil, syscall.ENOENT
+	case err != nil:
+		d.forget(name, known)
 	}
-	if markerID != nil && *markerID != state.markerID {
-		if err := known.checkMarker(d.m.ctx, prefix); errors.Is(err, syscall.ESTALE) {
-			d.forget(name, known)
-		} else if err != nil {
-			return nil, d.m.errno(err)
-		}
-	}
-	inner := d.innerFolder(name)
-	inner.remember(state)
+	inner := d.innerFolder(name, state)
 	inner.describe(&out.Attr)
 	return &inner.Inode, 0
+}
+
+// isMoving reports whether this mount is renaming the folder that had a name, or has done so since. That may be nil.
+func (d *folder) isMoving(name string, known *folder) bool {
+	if now, moving := d.knownFolder(name); known == nil || now == known && !moving {
+		return false
+	}
+	_, placed := known.prefix()
+	return placed
 }
 
 // childFile returns the file that a name is known to have, or nil.

@@ -74,20 +74,10 @@ func (d *folder) list() ([]fuse.DirEntry, syscall.Errno) {
 		taken[name] = true
 	}
 	d.noteRead(len(entries) - dots)
-	if d.IsRoot() {
-		return entries, 0
-	}
-	if err := d.checkSame(m.ctx); err != nil {
-		return nil, m.errno(err)
-	} else if d.markerID.Load() != nil {
-		return entries, 0
-	}
-	state, err := m.stateOf(prefix, nil)
-	switch {
+	switch state, err := d.presentState(m.ctx, m.listedStateOf); {
 	case err != nil:
 		return nil, m.errno(err)
 	case state.exists:
-		d.remember(state)
 	case len(entries) > dots: // It has gone during the listing, which may therefore lack names.
 		return nil, syscall.ESTALE
 	default:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,37 +18,55 @@ const rememberedFiles = 64
 // folderState is what the cluster says of a prefix.
 type folderState struct {
 	exists, marked bool
-	// markerID is empty if it is not known.
-	markerID string
-	// files has the first files below a folder without a marker.
+	// files has the marker, or else the first files below the folder. Their keys lack the prefix.
 	files []client.Entry
+	note  markerNote
+	// left says that the folder has since been found to have gone. Only its marker can bring it back.
+	left bool
 }
 
-// stateOf takes the folder that last had the prefix, or nil.
-func (m *Mount) stateOf(prefix string, known *folder) (folderState, error) {
-	if marker, err := m.file(prefix).Stat(m.ctx); !errors.Is(err, client.ErrNotFound) {
-		if !marker.Expires.IsZero() { // Its folder may outlast it.
-			marker.FileID = ""
-		}
-		return folderState{exists: err == nil, marked: err == nil, markerID: marker.FileID}, err
+func markedBy(marker client.Info) folderState {
+	entry := client.Entry{FileID: marker.FileID, Modified: marker.Modified, Expires: marker.Expires}
+	return folderState{exists: true, marked: true, files: []client.Entry{entry}, note: noteOf(marker)}
+}
+
+// permanent reports whether it has a marker that does not expire.
+func (s folderState) permanent() bool { return s.marked && s.files[0].Expires.IsZero() }
+
+func (s folderState) sharesFileWith(files []client.Entry) bool {
+	return slices.ContainsFunc(s.files, func(own client.Entry) bool {
+		return slices.ContainsFunc(files, func(file client.Entry) bool { return file.FileID == own.FileID && file.Key == own.Key })
+	})
+}
+
+// stateOf takes the last state of the folder that had the prefix, or nil.
+func (m *Mount) stateOf(ctx context.Context, prefix string, last *folderState) (folderState, error) {
+	if marker, err := m.file(prefix).Stat(ctx); !errors.Is(err, client.ErrNotFound) {
+		return markedBy(marker), err
 	}
-	if known != nil {
-		if last := known.lastSeen.Load(); last != nil && m.stillHasOneOf(last.files) {
-			return *last, nil
-		}
+	if last != nil && !last.marked && !last.left && m.stillHasOneOf(ctx, prefix, last.files) {
+		return *last, nil
 	}
-	first, err := m.firstKeys(m.ctx, prefix, rememberedFiles)
+	first, err := m.firstKeys(ctx, prefix, rememberedFiles)
+	for i := range first {
+		first[i].Key = strings.TrimPrefix(first[i].Key, prefix)
+	}
 	return folderState{exists: len(first) > 0, files: first}, err
 }
 
+// listedStateOf is stateOf with the folder's present files.
+func (m *Mount) listedStateOf(ctx context.Context, prefix string, _ *folderState) (folderState, error) {
+	return m.stateOf(ctx, prefix, nil)
+}
+
 // stillHasOneOf can show that a folder exists while a shard is down, which a listing cannot.
-func (m *Mount) stillHasOneOf(files []client.Entry) bool {
+func (m *Mount) stillHasOneOf(ctx context.Context, prefix string, files []client.Entry) bool {
 	const mostTried, patience = 4, 2 * time.Second
 	return slices.ContainsFunc(files[:min(len(files), mostTried)], func(file client.Entry) bool {
-		ctx, cancel := context.WithTimeout(m.ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		_, err := m.file(file.Key).Stat(ctx)
-		return err == nil
+		info, err := m.file(prefix + file.Key).Stat(ctx)
+		return err == nil && info.FileID == file.FileID
 	})
 }
 
@@ -61,13 +80,10 @@ func (m *Mount) firstKeys(ctx context.Context, prefix string, count int) ([]clie
 	}
 }
 
+// remember takes a state that is surely the folder's.
 func (d *folder) remember(state folderState) {
-	if d.marked.Store(state.marked); state.exists {
-		d.lastSeen.Store(&state)
-	}
-	if state.markerID != "" {
-		d.markerID.CompareAndSwap(nil, &state.markerID)
-	}
+	d.marked.Store(state.marked)
+	d.lastSeen.Store(&state)
 }
 
 // mark makes sure that the folder outlasts its files.
@@ -82,17 +98,18 @@ func (d *folder) mark() error {
 		return errno
 	}
 	state, err := d.m.createMarker(marker)
-	if err != nil && !isTaken(err) {
-		return err
+	if isTaken(err) {
+		return d.checkSame(d.m.ctx)
+	} else if err == nil {
+		d.remember(state)
 	}
-	d.remember(state)
-	return nil
+	return err
 }
 
 // createMarker makes one that no rule expires, or programs could write no more logs once the last had gone.
-func (m *Mount) createMarker(prefix string) (folderState, error) {
-	marker, err := m.create(prefix, client.WithExpiry(client.Never()), client.WithMtime(time.Now()))
-	return folderState{exists: true, marked: true, markerID: marker.FileID}, err
+func (m *Mount) createMarker(prefix string, options ...client.WriteOption) (folderState, error) {
+	marker, err := m.create(prefix, append(options, client.WithExpiry(client.Never()), client.WithMtime(time.Now()))...)
+	return markedBy(marker), err
 }
 
 func (d *folder) setTime(moment time.Time) error {
@@ -105,8 +122,8 @@ func (d *folder) setTime(moment time.Time) error {
 		return nil
 	}
 	var conditions []client.WriteOption
-	if id := d.markerID.Load(); id != nil {
-		conditions = append(conditions, client.IfFileID(*id))
+	if id := d.markerID(); id != "" {
+		conditions = append(conditions, client.IfFileID(id))
 	}
 	_, err := d.m.file(marker).SetMtime(d.m.ctx, moment, conditions...)
 	if !isElsewhere(err) {

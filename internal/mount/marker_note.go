@@ -16,6 +16,8 @@ import (
 const (
 	// markerType is the one that S3's tools give a marker.
 	markerType = "application/x-directory"
+	// freshMarkerType is that of a folder that began with its marker, and so is none that had the name before.
+	freshMarkerType = markerType + "; fresh=1"
 	// mostFormerPlaces keeps a note within the length of a content type.
 	mostFormerPlaces = 100
 )
@@ -26,11 +28,17 @@ type markerNote struct {
 	names, setTime string
 	// formerPlaces has the digests of the prefixes from which it was renamed.
 	formerPlaces []string
+	fresh        bool
 }
 
 func noteOf(marker client.Info) markerNote {
 	_, parameters, _ := mime.ParseMediaType(marker.ContentType) // Another client's marker has none.
-	return markerNote{names: parameters["names"], setTime: parameters["time"], formerPlaces: strings.Fields(parameters["was"])}
+	return markerNote{names: parameters["names"], setTime: parameters["time"], formerPlaces: strings.Fields(parameters["was"]), fresh: parameters["fresh"] != ""}
+}
+
+// placesAlong returns those of a prefix and all above it at which the marker's folder may have been.
+func (n markerNote) placesAlong(prefix string) []string {
+	return slices.DeleteFunc(prefixesOf(prefix), func(above string) bool { return !slices.Contains(n.formerPlaces, placeDigest(above)) })
 }
 
 func placeDigest(prefix string) string { return fmt.Sprintf("%.4x", sha256.Sum256([]byte(prefix))) }
@@ -97,6 +105,5 @@ func (m *Mount) cameFrom(marker, prefix string) (bool, error) {
 	if isElsewhere(err) {
 		return false, nil
 	}
-	places := noteOf(info).formerPlaces
-	return slices.ContainsFunc(prefixesOf(prefix), func(above string) bool { return slices.Contains(places, placeDigest(above)) }), err
+	return len(noteOf(info).placesAlong(prefix)) > 0, err
 }

@@ -77,15 +77,14 @@ func (d *folder) Mkdir(ctx context.Context, name string, _ uint32, out *fuse.Ent
 	if errno != 0 {
 		return nil, errno
 	}
-	state, err := d.m.createMarker(marker)
+	state, err := d.m.createMarker(marker, client.WithContentType(freshMarkerType))
 	if err != nil {
 		return nil, d.m.errno(err)
 	}
 	d.noteChange()
 	known, _ := d.knownFolder(name)
 	d.forget(name, known) // The kernel refuses an inode that it knows, as it may if another host has removed the folder.
-	inner := d.innerFolder(name)
-	inner.remember(state)
+	inner := d.innerFolder(name, state)
 	inner.describe(&out.Attr)
 	return &inner.Inode, 0
 }
@@ -187,7 +186,7 @@ func (d *folder) Rename(ctx context.Context, name string, parent fs.InodeEmbedde
 	}
 	if moved, _ := d.knownFolder(name); moved != nil {
 		defer d.m.tree.holdStill(moved)()
-		if errno = d.m.renameFolder(from+"/", to+"/", conditions...); errno == 0 {
+		if errno = d.m.renameFolder(moved, from+"/", to+"/", conditions...); errno == 0 {
 			defer moved.moveTo(target, newName) // As late as can be, since the kernel goes by the old name until it has the answer.
 		}
 	} else {

@@ -29,7 +29,7 @@ func isClaim(key string) bool { return strings.HasSuffix(key, "/"+claimName) }
 
 // renameFolder moves each file by itself, and over none. Refusing would make mv copy and delete, and so lose the appends that come meanwhile.
 // The conditions are for the target's marker.
-func (m *Mount) renameFolder(from, to string, conditions ...client.WriteOption) syscall.Errno {
+func (m *Mount) renameFolder(d *folder, from, to string, conditions ...client.WriteOption) syscall.Errno {
 	if len(from+claimName) > maxKeyBytes || len(to+claimName) > maxKeyBytes {
 		return syscall.ENAMETOOLONG
 	}
@@ -52,14 +52,14 @@ func (m *Mount) renameFolder(from, to string, conditions ...client.WriteOption) 
 	if errno := m.checkEmpty(to, to+claimName); errno != 0 {
 		return errno
 	}
-	if err = m.moveFolder(claimed, from, to, conditions); err != nil && !isTaken(err) {
+	if err = m.moveFolder(claimed, d, from, to, conditions); err != nil && !isTaken(err) {
 		m.halfMoved.Store(from, to)
 	}
 	return m.errno(err)
 }
 
 // moveFolder leaves behind a file that another host makes under a name that has moved, as if that had come after the rename.
-func (m *Mount) moveFolder(claimed context.Context, from, to string, conditions []client.WriteOption) error {
+func (m *Mount) moveFolder(claimed context.Context, d *folder, from, to string, conditions []client.WriteOption) error {
 	moved := map[string]bool{}
 	for pass := range renamePasses {
 		names, err := m.namesToMove(from, to, moved)
@@ -69,7 +69,7 @@ func (m *Mount) moveFolder(claimed context.Context, from, to string, conditions 
 		case len(names) == 0:
 			return syscall.ENOENT
 		case pass == 0:
-			if names, err = m.moveMarker(from, to, names, conditions); err != nil {
+			if names, err = m.moveMarker(d, from, to, names, conditions); err != nil {
 				return err
 			}
 		}
@@ -101,10 +101,12 @@ func (m *Mount) namesToMove(from, to string, moved map[string]bool) (names []str
 }
 
 // moveMarker returns the other names. The marker replaces the empty target's. If it has gone, so has the folder.
-func (m *Mount) moveMarker(from, to string, names []string, conditions []client.WriteOption) ([]string, error) {
+func (m *Mount) moveMarker(d *folder, from, to string, names []string, conditions []client.WriteOption) ([]string, error) {
 	if names[0] == "" {
 		names = names[1:]
-	} else if _, err := m.createMarker(from); err != nil && !isTaken(err) {
+	} else if state, err := m.createMarker(from); err == nil {
+		d.remember(state)
+	} else if !isTaken(err) {
 		return nil, err
 	}
 	if err := m.noteDeparture(from); err != nil {

@@ -32,6 +32,12 @@ func (d *folder) prefix() (prefix string, placed bool) {
 	return d.m.options.Prefix + prefix, d.IsRoot()
 }
 
+func (d *folder) above() *folder {
+	d.m.tree.mu.Lock()
+	defer d.m.tree.mu.Unlock()
+	return d.parent
+}
+
 // knownFolder returns the folder that a name last had, or nil.
 func (d *folder) knownFolder(name string) (inner *folder, moving bool) {
 	d.m.tree.mu.Lock()
@@ -40,12 +46,13 @@ func (d *folder) knownFolder(name string) (inner *folder, moving bool) {
 	return inner, inner != nil && inner.moving
 }
 
-// innerFolder returns the same inode for a name until that is moved or forgotten.
-func (d *folder) innerFolder(name string) *folder {
+// innerFolder returns the same inode for a name until that is moved or forgotten. A new one begins with the state.
+func (d *folder) innerFolder(name string, state folderState) *folder {
 	d.m.tree.mu.Lock()
 	defer d.m.tree.mu.Unlock()
 	if d.inner[name] == nil {
 		inner := newFolder(d.m)
+		inner.remember(state)
 		d.NewInode(d.m.ctx, inner, folderIdentity)
 		inner.parent, inner.name, d.inner[name] = d, name, inner
 	}

@@ -19,10 +19,23 @@ import (
 	"fernhill.example/quarry/client"
 )
 
+// madeUpPage answers a listing of a million names.
+func madeUpPage(query url.Values) client.Page {
+	const names = 1_000_000
+	prefix := query.Get("prefix")
+	after, _ := strconv.Atoi(strings.TrimPrefix(query.Get("after"), prefix))
+	limit, _ := strconv.Atoi(query.Get("limit"))
+	var page client.Page
+	for i := after + 1; i <= min(after+limit, names); i++ {
+		page.Next = fmt.Sprintf("%s%07d", prefix, i)
+		page.Files = append(page.Files, client.Entry{Key: page.Next})
+	}
+	return page
+}
+
 // mountHuge has the folders 1 to 5, which are 40 days old. A proxy then gives each a million names, and counts those that it lists.
 func mountHuge(t *testing.T) (_ host, listed *atomic.Int64) {
 	t.Helper()
-	const names = 1_000_000
 	cluster, listed := shared.Get(t), new(atomic.Int64)
 	mount(t, cluster).shell("mkdir -p {1..5}; touch -d '40 days ago' *")
 	address, err := url.Parse(cluster.Gateways[0])
@@ -35,13 +48,7 @@ func mountHuge(t *testing.T) (_ host, listed *atomic.Int64) {
 			gateway.ServeHTTP(w, r)
 			return
 		}
-		after, _ := strconv.Atoi(strings.TrimPrefix(query.Get("after"), prefix))
-		limit, _ := strconv.Atoi(query.Get("limit"))
-		var page client.Page
-		for i := after + 1; i <= min(after+limit, names); i++ {
-			page.Next = fmt.Sprintf("%s%07d", prefix, i)
-			page.Files = append(page.Files, client.Entry{Key: page.Next})
-		}
+		page := madeUpPage(query)
 		listed.Add(int64(len(page.Files)))
 		_ = json.NewEncoder(w).Encode(page)
 	}))), listed

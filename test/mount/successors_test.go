@@ -3,6 +3,7 @@
 package mount_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,19 +15,25 @@ import (
 	"testing"
 
 	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/test/testcluster"
 )
 
 // wantNoWayIntoSuccessor has a shell stay in a folder below "current" while another host rotates that.
 func wantNoWayIntoSuccessor(t *testing.T, b host, folder string) {
 	t.Helper()
-	a := mount(t, shared.Get(t))
-	a.want(fmt.Sprintf(`cd %[1]s; (cd %[2]s; mv current previous; mkdir -p %[1]s; echo new >%[1]s/log)
+	wantNoWayInAfter(mount(t, shared.Get(t)), b, folder, fmt.Sprintf("mv current previous; mkdir -p %s; echo new >%[1]s/log", folder))
+}
+
+// wantNoWayInAfter has a shell of a stay in a folder while b runs a script, which leaves a log in another folder of that name.
+func wantNoWayInAfter(a, b host, folder, script string) {
+	a.t.Helper()
+	a.want(fmt.Sprintf(`cd %[1]s; (cd %[2]s; %[4]s)
 		for round in 1 2; do
 			for call in ls 'cat log' 'truncate -s0 log' 'mv log x' 'rm log' 'touch x' 'mkdir y'; do
 				if $call 2>/dev/null; then echo "$call succeeds"; fi
 			done
 			cat %[3]s/log
-		done`, folder, b.dir, a.path(folder)), "new\nnew\n")
+		done`, folder, b.dir, a.path(folder), script), "new\nnew\n")
 }
 
 func TestAProgramDoesNotGetIntoItsFoldersSuccessor(t *testing.T) {
@@ -45,9 +52,110 @@ func TestAProgramDoesNotGetIntoTheSuccessorOfAFolderAboveIt(t *testing.T) {
 }
 
 func TestAProgramDoesNotGetIntoTheSuccessorOfAFolderWithoutAMarker(t *testing.T) {
-	knownbug.Open(t, "mount-puts-a-program-into-its-folders-successor")
+	t.Parallel()
 	shared.Get(t).File(t, t.Name()+"/current/f").Put(nil)
 	wantNoWayIntoSuccessor(t, mount(t, shared.Get(t)), "current")
+}
+
+// httpCalls defines the shell's functions put and del, which pass by all mounts, and so make no marker.
+func httpCalls(t *testing.T, cluster *testcluster.Cluster) string {
+	t.Helper()
+	return fmt.Sprintf(`put() { echo new | %s put - default/%s/$1 >/dev/null; }; del() { %[1]s rm default/%[2]s/$1; }; `, quarry(t, cluster), t.Name())
+}
+
+func TestNoKindOfRotationPutsAProgramIntoTheSuccessor(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct{ before, folder, rotation string }{
+		"neither-marked":     {"put d/f", "d", "mv d e; put d/log"},
+		"only-first-marked":  {"mkdir d", "d", "mv d e; put d/log"},
+		"same-names":         {"put d/log", "d", "mv d e; put d/log"},
+		"far-away":           {"put d/f; mkdir -p x/y", "d", "mv d x/y; put d/log"},
+		"files-changed":      {"put d/f", "d", "put d/g; del d/f; mv d e; put d/log"},
+		"above":              {"put d/i/f", "d/i", "mv d e; put d/i/log"},
+		"below-a-marker":     {"mkdir d; put d/i/f", "d/i", "mv d/i d/j; put d/i/log"},
+		"marked-later":       {"put d/f", "d", "mv d e; put d/g; echo new >d/log"},
+		"file-moved-back":    {"put d/f", "d", "mv d e; put d/log; mv e/f d"},
+		"removed":            {"put d/f", "d", "rm -r d; mkdir d; put d/log"},
+		"removed-above":      {"put d/i/f", "d/i", "rm -r d; mkdir d; put d/i/log"},
+		"swapped-and-erased": {"put d/f; put next/log", "d", "mv d e; mv next d; rm -r e"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := shared.Get(t)
+			b, calls := mount(t, cluster), httpCalls(t, cluster)
+			b.shell(calls + story.before)
+			wantNoWayInAfter(mount(t, cluster), b, story.folder, calls+story.rotation)
+		})
+	}
+}
+
+func TestAFolderThatWasFoundGoneDoesNotComeBackWithItsName(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	b := mount(t, cluster)
+	b.shell("mkdir d")
+	wantNoWayInAfter(mount(t, cluster), b, "d", httpCalls(t, cluster)+"rmdir d; ! ls /proc/$$/cwd/ 2>/dev/null; put d/log")
+}
+
+func TestAProgramDoesNotGetIntoTheSuccessorOfAFolderThatHasLeftNoTrace(t *testing.T) {
+	knownbug.Open(t, "mount-puts-a-program-into-its-folders-successor")
+	cluster := shared.Get(t)
+	b, calls := mount(t, cluster), httpCalls(t, cluster)
+	b.shell(calls + "put d/f")
+	wantNoWayInAfter(mount(t, cluster), b, "d", calls+"mv d e; rm -r e; put d/log")
+}
+
+// mountCrowded has a proxy make up endless other keys, which sort before the test's.
+func mountCrowded(t *testing.T) host {
+	t.Helper()
+	cluster := shared.Get(t)
+	address, err := url.Parse(cluster.Gateways[0])
+	check(t, err)
+	gateway := httputil.NewSingleHostReverseProxy(address)
+	return mountBehind(t, cluster, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if query := r.URL.Query(); query.Has("list") && !query.Has("delimiter") && len(query.Get("prefix")) <= len(t.Name()+"/") {
+			_ = json.NewEncoder(w).Encode(madeUpPage(query))
+		} else {
+			gateway.ServeHTTP(w, r)
+		}
+	})))
+}
+
+func TestAFolderIsToldFromItsSuccessorInALargeBucket(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	a, b, calls := mountCrowded(t), mount(t, cluster), httpCalls(t, cluster)
+	b.shell(calls + "put beside/f; put spool/f; mkdir marked far kept; : >kept/log")
+	wantNoWayInAfter(a, b, "beside", calls+"mv beside monday; put beside/log")
+	wantNoWayInAfter(a, b, "marked", calls+"mv marked far; put marked/log")
+	a.want(calls+"cd spool; del spool/f; put spool/g; cat g", "new\n")
+	inside := fmt.Sprintf("cd /proc/%d/fd/%d; ", os.Getpid(), a.open("kept", os.O_RDONLY).Fd())
+	a.appender("kept/log")
+	cluster.File(t, t.Name()+"/kept/").Delete()
+	a.want(inside+"ls", "log\n")
+}
+
+func TestAProgramStaysInAFolderWhoseFilesComeAndGo(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct{ before, meanwhile string }{
+		"plain":                  {":", ":"},
+		"after-a-rotation":       {"put d/old; mv $b/d $b/e", "touch $b/e; rm $b/e/old"},
+		"file-moved-out":         {"mkdir $b/e", "mv $b/d/0 $b/e; put d/0"},
+		"given-a-marker":         {":", "del d/0; put d/x; mv $b/d/x $b/d/0"},
+		"renamed-and-back":       {":", "mv $b/d $b/e; mv $b/e $b/d; test -e 0"},
+		"renamed-here":           {":", "mv ../d ../e; cat 0 >/dev/null; mv ../e ../d"},
+		"another-is-renamed":     {"put x/f", "mv $b/x $b/y"},
+		"an-inner-is-renamed":    {"put d/i/f", "mv $b/d/i $b/i"},
+		"a-rename-onto-it-fails": {"put x/f", "! mv -T $b/x $b/d 2>/dev/null"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := shared.Get(t)
+			mount(t, cluster).want(httpCalls(t, cluster)+fmt.Sprintf(`b=%s; %s; put d/0; cd d; %s
+				del d/0; put d/1; cat 1; del d/1; put d/2; ls; del d/2; put d/3; cat $PWD/3; /bin/pwd >/dev/null; rm 3; : >4; ls`,
+				mount(t, cluster).dir, story.before, story.meanwhile), "new\n2\nnew\n4\n")
+		})
+	}
 }
 
 func TestAProgramStaysInAFolderThatOutlastsItsMarker(t *testing.T) {
