@@ -26,12 +26,12 @@ func (d *folder) checkPresent() syscall.Errno {
 	return d.checkEmptied(prefix, false)
 }
 
-// checkEmptied is for a folder that has no key left. It fails unless that went with its last file: it had no marker, no file has
+// checkEmptied is for a folder that has no key left. It fails unless that went with its last file: any marker has expired, no file has
 // taken its place, and no sign of a rename is found. The C library would take ENOENT for a listing's end.
 // If wary, a file of it that is found elsewhere is such a sign, though a spool's files leave it that way too. So is a search that was cut short.
 func (d *folder) checkEmptied(prefix string, wary bool) syscall.Errno {
 	m, last := d.m, d.lastSeen.Load()
-	if last == nil || last.marked {
+	if last == nil || last.permanent() || last.marked && time.Until(last.files[0].Expires) > clockSlack {
 		return syscall.ESTALE
 	}
 	for _, above := range prefixesOf(strings.TrimPrefix(prefix, m.options.Prefix))[1:] {

@@ -84,11 +84,14 @@ func (d *folder) recognize(ctx context.Context, prefix string, last *folderState
 
 // checkContinues is for a state that lacks the folder's last marker, if it had any.
 func (d *folder) checkContinues(ctx context.Context, prefix string, last, state folderState) error {
-	kept := state.sharesFileWith(last.files) || state.marked && !last.marked && d.m.stillHasOneOf(ctx, prefix, last.files)
-	places := state.note.formerPlaces
-	cameBack := kept && slices.Contains(places, placeDigest(prefix))
+	own, places := last.files, state.note.formerPlaces
+	if last.marked {
+		own = d.newestChildren()
+	}
+	kept := state.sharesFileWith(last.files) || state.marked && d.m.stillHasOneOf(ctx, prefix, own)
+	cameBack := kept && !last.marked && slices.Contains(places, placeDigest(prefix))
 	switch {
-	case last.left, state.note.fresh, len(places) > 0 && !cameBack, last.permanent() && (state.marked || !state.exists):
+	case last.left, state.note.fresh, len(places) > 0 && !cameBack, last.permanent() && (state.marked && !kept || !state.exists):
 		return syscall.ESTALE
 	case !state.exists, kept && !state.marked:
 		return nil
@@ -115,7 +118,7 @@ func (d *folder) checkContinues(ctx context.Context, prefix string, last, state 
 	err := departure{d.m, prefix, last}.check(ctx)
 	if !errors.Is(err, errTooManyKeys) {
 		return err
-	} else if last.permanent() && !d.m.stillHasOneOf(ctx, prefix, d.newestChildren()) {
+	} else if last.permanent() && !d.m.stillHasOneOf(ctx, prefix, own) {
 		return syscall.ESTALE
 	}
 	return nil

@@ -90,12 +90,17 @@ func mountFull(t *testing.T, cluster *testcluster.Cluster) host {
 	return mountBehind(t, cluster, refusing(t, cluster, http.StatusInsufficientStorage, "quota_exceeded", func(query url.Values) bool { return query.Has("append") }))
 }
 
-// refusing returns a proxy that answers some requests itself.
-func refusing(t *testing.T, cluster *testcluster.Cluster, status int, code string, refuses func(url.Values) bool) *httptest.Server {
+func proxyTo(t *testing.T, cluster *testcluster.Cluster) *httputil.ReverseProxy {
 	t.Helper()
 	address, err := url.Parse(cluster.Gateways[0])
 	check(t, err)
-	gateway := httputil.NewSingleHostReverseProxy(address)
+	return httputil.NewSingleHostReverseProxy(address)
+}
+
+// refusing returns a proxy that answers some requests itself.
+func refusing(t *testing.T, cluster *testcluster.Cluster, status int, code string, refuses func(url.Values) bool) *httptest.Server {
+	t.Helper()
+	gateway := proxyTo(t, cluster)
 	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !refuses(r.URL.Query()) {
 			gateway.ServeHTTP(w, r)

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -66,18 +64,19 @@ func httpCalls(t *testing.T, cluster *testcluster.Cluster) string {
 func TestNoKindOfRotationPutsAProgramIntoTheSuccessor(t *testing.T) {
 	t.Parallel()
 	for name, story := range map[string]struct{ before, folder, rotation string }{
-		"neither-marked":     {"put d/f", "d", "mv d e; put d/log"},
-		"only-first-marked":  {"mkdir d", "d", "mv d e; put d/log"},
-		"same-names":         {"put d/log", "d", "mv d e; put d/log"},
-		"far-away":           {"put d/f; mkdir -p x/y", "d", "mv d x/y; put d/log"},
-		"files-changed":      {"put d/f", "d", "put d/g; del d/f; mv d e; put d/log"},
-		"above":              {"put d/i/f", "d/i", "mv d e; put d/i/log"},
-		"below-a-marker":     {"mkdir d; put d/i/f", "d/i", "mv d/i d/j; put d/i/log"},
-		"marked-later":       {"put d/f", "d", "mv d e; put d/g; echo new >d/log"},
-		"file-moved-back":    {"put d/f", "d", "mv d e; put d/log; mv e/f d"},
-		"removed":            {"put d/f", "d", "rm -r d; mkdir d; put d/log"},
-		"removed-above":      {"put d/i/f", "d/i", "rm -r d; mkdir d; put d/i/log"},
-		"swapped-and-erased": {"put d/f; put next/log", "d", "mv d e; mv next d; rm -r e"},
+		"neither-marked":      {"put d/f", "d", "mv d e; put d/log"},
+		"only-first-marked":   {"mkdir d", "d", "mv d e; put d/log"},
+		"same-names":          {"put d/log", "d", "mv d e; put d/log"},
+		"far-away":            {"put d/f; mkdir -p x/y", "d", "mv d x/y; put d/log"},
+		"files-changed":       {"put d/f", "d", "put d/g; del d/f; mv d e; put d/log"},
+		"above":               {"put d/i/f", "d/i", "mv d e; put d/i/log"},
+		"below-a-marker":      {"mkdir d; put d/i/f", "d/i", "mv d/i d/j; put d/i/log"},
+		"marked-later":        {"put d/f", "d", "mv d e; put d/g; echo new >d/log"},
+		"file-moved-back":     {"put d/f", "d", "mv d e; put d/log; mv e/f d"},
+		"removed-then-marked": {"mkdir d", "d", "rmdir d; put d/g; echo new >d/log"},
+		"removed":             {"put d/f", "d", "rm -r d; mkdir d; put d/log"},
+		"removed-above":       {"put d/i/f", "d/i", "rm -r d; mkdir d; put d/i/log"},
+		"swapped-and-erased":  {"put d/f; put next/log", "d", "mv d e; mv next d; rm -r e"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -109,9 +108,7 @@ func TestAProgramDoesNotGetIntoTheSuccessorOfAFolderThatHasLeftNoTrace(t *testin
 func mountCrowded(t *testing.T) host {
 	t.Helper()
 	cluster := shared.Get(t)
-	address, err := url.Parse(cluster.Gateways[0])
-	check(t, err)
-	gateway := httputil.NewSingleHostReverseProxy(address)
+	gateway := proxyTo(t, cluster)
 	return mountBehind(t, cluster, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if query := r.URL.Query(); query.Has("list") && !query.Has("delimiter") && len(query.Get("prefix")) <= len(t.Name()+"/") {
 			_ = json.NewEncoder(w).Encode(madeUpPage(query))
@@ -175,13 +172,28 @@ func TestAProgramStaysInAFolderThatOutlastsItsMarker(t *testing.T) {
 	}
 }
 
+func TestAFolderThatHasExpiredWithItsMarkerTakesNewFiles(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	a, b := mount(t, cluster), mount(t, cluster)
+	a.shell("mkdir expired removed")
+	expire := fmt.Sprintf("%s expire default/%s/${PWD##*/}/ >/dev/null --ttl", quarry(t, cluster), t.Name())
+	a.shell(fmt.Sprintf("cd removed; %s 1h; ls; rmdir %s; ! touch log", expire, b.path("removed")))
+	a.want(fmt.Sprintf("cd expired; %s 15s; ls; while test -e %s; do sleep 0.2; done; : >log; ls", expire, b.path("expired")), "log\n")
+}
+
+func TestAProgramStaysInAFolderWhoseMarkerIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	a, b := mount(t, cluster), mount(t, cluster)
+	a.want(httpCalls(t, cluster)+fmt.Sprintf("mkdir d; cd d; : >log; del d/; : >%s; ls", b.path("d/other")), "log\nother\n")
+}
+
 func TestAProgramReopensItsLogWhileTheMarkersShardIsDown(t *testing.T) {
 	t.Parallel()
 	var stopped atomic.Bool
 	cluster := shared.Get(t)
-	address, err := url.Parse(cluster.Gateways[0])
-	check(t, err)
-	gateway := httputil.NewSingleHostReverseProxy(address)
+	gateway := proxyTo(t, cluster)
 	h := mountBehind(t, cluster, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if stopped.Load() && strings.HasSuffix(r.URL.Path, "/d/") {
 			w.WriteHeader(http.StatusServiceUnavailable)
