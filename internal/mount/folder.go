@@ -100,9 +100,10 @@ func (d *folder) lookup(ctx context.Context, name string, out *fuse.EntryOut) (*
 	}
 	known, _ := d.knownFolder(name)
 	settled := d.settleChild(name)
-	told := d.m.open.watchSize(settled)
+	told, assure := d.m.open.watchSize(settled), d.m.open.watchEnd(settled)
 	info, err := d.m.file(key).Stat(d.m.ctx)
 	if err == nil && info.FileID != settled && d.m.open.settle(info.FileID) {
+		assure = d.m.open.watchEnd(info.FileID)
 		info, err = d.m.file(key).Stat(d.m.ctx)
 	}
 	if err == nil && retrying {
@@ -113,6 +114,7 @@ func (d *folder) lookup(ctx context.Context, name string, out *fuse.EntryOut) (*
 	}
 	if err == nil {
 		told(info)
+		assure(info)
 		d.forget(name, known)
 		return d.newFile(name, info, out), 0
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // sendfile ends at the size that the kernel has, and asks nothing. The kernel also discards a size whose request has crossed a write or another answer.
-// So the mount raises that size itself: at an open, at a stat of an open file, and whenever it finds that another host has appended.
+// So the mount raises that size itself: at an open, at a lookup or a stat of an open file, and whenever it finds that another host has appended.
 
 const (
 	// growthPause lies between two rounds through the open files, and growthStep between two files.
@@ -99,7 +99,7 @@ func (f *file) assureSize(info client.Info, cuts int64) {
 		return
 	}
 	hasIt := info.Size <= f.leastTold.Load() || open.growth.wasRaisedTo(info) || open.writes.hasTaken() && info.Size <= open.writes.ownSize.Load()
-	if hasIt || info.Size < f.formerSize.Load() { // Only the answer can lower the size, and the kernel would discard it.
+	if hasIt || info.Size < f.formerSize.Load() && !open.pages.hasMetEndOf(info) { // Only the answer can lower the size, and the kernel would discard it.
 		return
 	}
 	raised := make(chan struct{})
@@ -110,6 +110,25 @@ func (f *file) assureSize(info client.Info, cuts int64) {
 	select {
 	case <-raised:
 	case <-time.After(assureWait):
+	}
+}
+
+// watchEnd is called before a lookup asks, and its result with the answer. The kernel would adopt that size first and drop
+// its pages after, and in between a reader would get the zeros behind the old end. raiseSize goes the other way round.
+func (o *openFiles) watchEnd(id string) (assure func(client.Info)) {
+	var f *file
+	if open := o.find(id); open != nil {
+		f = open.growth.inode.Load()
+	}
+	if f == nil {
+		return func(client.Info) {}
+	}
+	cuts := f.cuts.Load()
+	return func(info client.Info) {
+		if info.FileID == id {
+			f.tell(&info)
+			f.assureSize(info, cuts)
+		}
 	}
 }
 

@@ -25,7 +25,9 @@ type cachedPages struct {
 	end atomic.Int64
 	// rewriteVersion is the newest that an opening or a stat has found. All handles share the pages, so none may put older bytes there.
 	rewriteVersion atomic.Int64
-	filled         filledRanges
+	// ended is the last version at whose end a read for them was short, or nil. The kernel lowers its size to such an end.
+	ended  atomic.Pointer[client.Info]
+	filled filledRanges
 }
 
 func raise(value *atomic.Int64, to int64) {
@@ -40,6 +42,11 @@ func (p *cachedPages) noteVersion(info client.Info) { raise(&p.rewriteVersion, i
 
 func (p *cachedPages) mayHold(info client.Info) bool {
 	return info.RewriteVersion >= p.rewriteVersion.Load()
+}
+
+func (p *cachedPages) hasMetEndOf(info client.Info) bool {
+	ended := p.ended.Load()
+	return ended != nil && info.Extends(*ended)
 }
 
 func (p *cachedPages) dropAll(node *fs.Inode) {

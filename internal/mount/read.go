@@ -59,6 +59,9 @@ func (c *cursor) read(r reading) (int, error) {
 	}
 	if r.paged {
 		c.trail.note(&c.file.pages.filled, r, n, err)
+		if err == nil && n < len(r.into) {
+			c.file.pages.ended.Store(new(c.version))
+		}
 	} else {
 		c.trail = pagedTrail{reached: c.next - c.next%int64(os.Getpagesize())}
 	}

@@ -32,7 +32,7 @@ func mappedEnd(t *testing.T) (source host, end []byte) {
 	t.Helper()
 	source = mount(t, shared.Get(t))
 	source.shell("echo end >end")
-	end, err := unix.Mmap(int(source.open("end", os.O_RDONLY).Fd()), 0, len("end\n"), unix.PROT_READ, unix.MAP_PRIVATE)
+	end, err := unix.Mmap(int(source.open("end", os.O_RDONLY).Fd()), 0, len("end\n"), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE)
 	check(t, err)
 	t.Cleanup(func() { check(t, unix.Munmap(end)) })
 	return source, end
