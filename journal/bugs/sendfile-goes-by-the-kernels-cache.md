@@ -21,6 +21,6 @@ So does a look at each open file once a second, without which a loop of `sendfil
 | Set `O_DIRECT` on the reader's descriptor, for which the kernel does ask | The descriptor exists only after the open is answered, and belongs to another process |
 | Drop the pages whenever the look finds a rewrite | A slow reader whose pages are all cached would get parts of two versions |
 
-Under load, an outside test also got zeros at a growing file's end, in about 3 of 1,400 calls, and 47 to 77 before the notifications. The likely cause is that a reader takes the old last page before the size rises, and reads the size after. That has no test of its own.
+[Zeros at a growing file's end](mount-sendfile-gives-zeros-at-the-end.md) have an entry of their own.
 
 **Tests.** `TestSendfileCatchesUpWithAnotherHostsAppends`, `TestSendfileOfANewOpeningHasAnotherHostsAppendWhileThisOneWrites`, `TestSendfileOfANewOpeningGetsNoOlderReadersVersion`. `TestSendfileFindsWhatAnotherHostAppendsToAnOpenFile` is expected to fail.

@@ -9,5 +9,7 @@
 **Fix.** In part: a folder exists if one of the files that the mount last saw in it still does, which only that file's shard must answer.
 
 **Still open.** That a name is free cannot be shown without all shards. Guessing so would call a folder missing, or hide it behind a new file.
+Take two clusters that differ only in whether the stopped shard has the key `new/x`. All running shards answer alike in both, yet `: >new` must succeed in one and give `EISDIR` in the other. An earlier listing does not help, as the key may have come just before the stop.
+Only a record of each folder in the shard of its name would tell, and every creation through any API would have to write that.
 
 **Tests.** `TestAFileInAKnownFolderIsWrittenWhileAnotherShardIsDown`. `TestAFileIsCreatedWhileAnotherShardIsDown` is expected to fail.
