@@ -174,7 +174,7 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 			file := restore.File{Description: s.describe(f.file), Size: f.Size, Holes: f.holes, Open: func(context.Context) io.Reader {
 				return counting{f.open(blocks), progress}
 			}}
-			file.CopyOf = restore.NoteOn(s.Cluster, "backup", f.id, f.rewrite, f.Size, f.Modified.UnixNano())
+			file.CopyOf = restore.NoteOn(s.Cluster, f.id, "backup", f.rewrite, f.Size, f.Modified.UnixNano())
 			file.HasTwinAt = func(_ context.Context, names []string) (bool, error) { return s.hasTwinAt(f.file, names), nil }
 			file.Times = f.timesOf(f.Size, timeindex.Run{First: f.Description.Created.Unix(), Last: f.Modified.Unix()})
 			if file.Names, file.GuestNames, file.Modified = f.names, f.guestNames, f.Modified; !yield(file, nil) {

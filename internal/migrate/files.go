@@ -20,6 +20,8 @@ type attempt struct {
 	outcomes []restore.Outcome
 	// flaw is what the verification has found.
 	flaw error
+	// obstacle says why a file that could have been replaced was left.
+	obstacle error
 	// unnoted has the copy, if that was found equal but has no note.
 	unnoted []restore.File
 }
@@ -53,18 +55,23 @@ func (c *copier) copyFiles(ctx context.Context, files []*original) error {
 			return err
 		}
 		var again []*attempt
-		var unnoted []restore.File
+		var unnoted, verified []restore.File
 		for _, a := range attempts {
 			unnoted = append(unnoted, a.unnoted...)
 			if a.flaw != nil && try < copying.Attempts {
 				again = append(again, a)
+				for _, outcome := range a.outcomes {
+					c.account.unsettle(outcome)
+				}
 			} else {
 				c.conclude(a)
 			}
+			if c.dropsNotes && a.flaw == nil && slices.ContainsFunc(a.outcomes, isPlaced) {
+				verified = append(verified, a.file)
+			}
 		}
-		if len(unnoted) > 0 {
-			_ = c.ledger.note(unnoted) // Without it a later run only spares more.
-		}
+		_ = c.ledger.note(unnoted)                              // Without it a later run only spares more.
+		_ = c.ledger.noteVersions(append(verified, unnoted...)) // Without it a later run has only isRelabelledIn.
 		var err error
 		if attempts, err = c.describeAnew(ctx, again); err != nil {
 			return err
@@ -161,7 +168,14 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 	}
 	target := restore.IntoClusterBy(c.to, restore.Policy{
 		Spare: func(file *restore.File, found *client.Exported) restore.Result {
-			return c.spare(byName[file.AllNames()[0]], found)
+			a := byName[file.AllNames()[0]]
+			if spared := c.spare(a, found); spared != "" {
+				return spared
+			} else if err := c.checkDisplaced(ctx, a.original, found); err != nil {
+				a.obstacle = err
+				return restore.Taken
+			}
+			return ""
 		},
 		Refuse: c.buckets.Refuse, Exposes: c.buckets.Exposes, CallerReadsBack: true, TrustNotes: c.Quick && try == 1,
 	})
@@ -172,7 +186,11 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 			}
 		}
 	}, func(outcome restore.Outcome) {
-		byName[outcome.Name].outcomes = append(byName[outcome.Name].outcomes, outcome)
+		a := byName[outcome.Name]
+		if outcome.Result == restore.Taken && a.obstacle != nil {
+			outcome.Result, outcome.Err = restore.Failed, a.obstacle
+		}
+		a.outcomes = append(a.outcomes, outcome)
 	})
 }
 

@@ -41,6 +41,7 @@ type side struct {
 	*client.Client
 	t       *testing.T
 	cluster client.Cluster
+	dir     string
 }
 
 func must[T any](value T, err error) T {
@@ -102,7 +103,7 @@ func begin(t *testing.T) *move {
 	t.Parallel()
 	open := func(running *testcluster.Cluster) side {
 		cluster := must(client.LoadCluster(filepath.Join(running.Dir, "cluster.json")))
-		return side{must(client.New(cluster, client.Options{})), t, cluster}
+		return side{must(client.New(cluster, client.Options{})), t, cluster, running.Dir}
 	}
 	first := testcluster.Start(t, testcluster.Options{Shards: 2})
 	return &move{from: open(first), to: open(first.Beside(t, testcluster.Options{Shards: 2}))}

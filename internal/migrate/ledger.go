@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/restore"
 )
 
@@ -47,16 +49,33 @@ func fingerprint(name string, size int64, d *client.Description) string {
 	return hex.EncodeToString(sum[:16])
 }
 
+// versionPrint is a fingerprint without the settings.
+func versionPrint(name string, size int64, d *client.Description) string {
+	return "v" + fingerprint(name, size, &client.Description{Created: d.Created, Modified: d.Modified, Named: d.Named})
+}
+
 // note comes before the files are put, so that a run which is killed leaves no copy without its note.
 func (l *ledger) note(files []restore.File) error {
+	return l.add(files, fingerprint)
+}
+
+// noteVersions comes once the files are known to be there. It serves isRelabelled.
+func (l *ledger) noteVersions(files []restore.File) error {
+	return l.add(files, versionPrint)
+}
+
+func (l *ledger) add(files []restore.File, keyOf func(string, int64, *client.Description) string) error {
 	var lines []byte
 	for i := range files {
 		for _, name := range files[i].AllNames() {
-			if key := fingerprint(name, files[i].Size, &files[i].Description); l.notes[key] != files[i].CopyOf {
+			if key := keyOf(name, files[i].Size, &files[i].Description); l.notes[key] != files[i].CopyOf {
 				l.notes[key] = files[i].CopyOf
 				lines = fmt.Appendf(lines, "\n%s %s", key, files[i].CopyOf) // A line that was cut short spoils no other.
 			}
 		}
+	}
+	if lines == nil {
+		return nil
 	}
 	if err := os.MkdirAll(filepath.Dir(l.path), 0o700); err != nil {
 		return err
@@ -71,13 +90,23 @@ func (l *ledger) note(files []restore.File) error {
 
 // noteOf returns the note of a copy that nobody has changed, or nothing.
 func (l *ledger) noteOf(found *client.Exported) (note string) {
+	own := found.CopyOf
+	if own == entry.ChangedCopy || own == entry.RelabelledCopy {
+		own = ""
+	}
 	if len(l.notes) == 0 {
-		return found.CopyOf
+		return own
 	}
 	for _, name := range found.AllNames() {
 		if note = l.notes[fingerprint(name, found.Size, &found.Description)]; note == "" {
-			return found.CopyOf
+			return own
 		}
 	}
 	return note
+}
+
+// isRelabelled reports whether a file is known as a copy whose settings a client has changed.
+func (l *ledger) isRelabelled(found *client.Exported) bool {
+	wasCopied := func(name string) bool { return l.notes[versionPrint(name, found.Size, &found.Description)] != "" }
+	return l.noteOf(found) == "" && (found.CopyOf == entry.RelabelledCopy || slices.ContainsFunc(found.AllNames(), wasCopied))
 }

@@ -78,6 +78,8 @@ type copier struct {
 	account   *account
 	buckets   restore.Buckets
 	ledger    *ledger
+	// checks has an element for each call of checkDisplaced that is reading.
+	checks chan struct{}
 	// dropsNotes says that only the ledger will know this run's copies.
 	dropsNotes bool
 	// mends says that the copies need [copying.Mended].
@@ -88,7 +90,7 @@ type copier struct {
 
 // Run copies all buckets and files. An error ends it; what concerns one file is only reported.
 func Run(ctx context.Context, from *Source, to *client.Client, options Options, report Reporter) error {
-	c := &copier{Options: options, from: from, to: to, report: report, partial: map[string]*original{}}
+	c := &copier{Options: options, from: from, to: to, report: report, partial: map[string]*original{}, checks: make(chan struct{}, atOnce)}
 	own, err := to.Identity(ctx)
 	if err != nil {
 		return err

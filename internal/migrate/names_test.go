@@ -1,10 +1,12 @@
 package migrate_test
 
 import (
+	"cmp"
 	"io"
 	"maps"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -198,4 +200,44 @@ func TestACopyGetsTheTimesOfLaterLinksAndTiers(t *testing.T) {
 	must(m.from.file("default/warmed").SetTier(t.Context(), client.Hot))
 	m.sync(lastStep, results{})
 	wantSameTimes()
+}
+
+func TestAFileIsCopiedAgainIfItsSuccessorMovesOn(t *testing.T) {
+	fromBothKindsOfSource(t, func(t *testing.T, m *move) {
+		m.from.put("default/current", "first")
+		m.from.put("default/next", "second")
+		succeed := sync.OnceFunc(func() {
+			m.from.rename("default/current", "default/done-1")
+			m.from.rename("default/next", "default/current")
+		})
+		moveOn := sync.OnceFunc(func() { m.from.rename("default/current", "default/done-2") })
+		m.before.Store(new(func(r *http.Request) error {
+			if r.URL.Path == "/v1/buckets" { // The listed files have been copied.
+				succeed()
+			} else if info, _ := m.to.file("default/current").Stat(r.Context()); info.Size == int64(len("second")) {
+				moveOn()
+			}
+			return nil
+		}))
+		m.toSource = watched{m.toSource, func(r *http.Request) { // The verification asks both clusters at once.
+			if r.URL.Path != "/v1/buckets" {
+				_ = (*m.before.Load())(r)
+			}
+		}}
+		m.sync(migrate.Options{}, results{"default/next": migrate.Extra})
+		if got := m.to.state(); !strings.HasPrefix(got["default/done-1"], "first") || !strings.HasPrefix(got["default/done-2"], "second") {
+			t.Errorf("the copy has %q", got)
+		}
+	})
+}
+
+// watched shows each request to a function before it is sent.
+type watched struct {
+	next http.RoundTripper
+	see  func(*http.Request)
+}
+
+func (w watched) RoundTrip(r *http.Request) (*http.Response, error) {
+	w.see(r)
+	return cmp.Or(w.next, http.DefaultTransport).RoundTrip(r)
 }

@@ -12,7 +12,7 @@ import (
 
 // noteOn returns the CopyOf of a version's copies, which names the cluster and those very bytes.
 func (s *Source) noteOn(file *original) string {
-	return restore.NoteOn(s.id, file.id, file.version, file.size, file.Modified.UnixNano())
+	return restore.NoteOn(s.id, idOf(file.id), file.version, file.size, file.Modified.UnixNano())
 }
 
 // isCopy reports whether a file is a copy of one of the source's, which nobody has changed since.
@@ -25,7 +25,7 @@ func (c *copier) isCopy(found *client.Exported) bool {
 func (c *copier) spare(a *attempt, found *client.Exported) restore.Result {
 	later := found.Modified.After(a.Modified) || found.Named.After(a.Modified) && found.Named.After(a.Named)
 	switch {
-	case (later || a.isRelabelledIn(found)) && !c.isCopy(found):
+	case c.ledger.isRelabelled(found), (later || a.isRelabelledIn(found)) && !c.isCopy(found):
 		return Newer
 	case c.Overwrite, slices.Contains(a.written, c.ledger.noteOf(found)), c.isCopy(found) && slices.ContainsFunc(found.AllNames(), c.account.hasWritten):
 		return ""

@@ -29,6 +29,35 @@ func TestAClientsChangeOfACopysSettingsStays(t *testing.T) {
 	})
 }
 
+func TestACopyWithAClientsSettingsOutlastsAnotherFileInTheSource(t *testing.T) {
+	fromBothKindsOfSource(t, func(t *testing.T, m *move) {
+		ctx, names := t.Context(), []string{"default/pinned", "default/cold", "default/grown before", "default/grown after", "default/only grown", "default/put anew"}
+		m.from.bucket("default", `{"rules": [{"prefix": "", "ttl_seconds": 3600}]}`)
+		for _, name := range names {
+			m.from.put(name, "a")
+		}
+		m.sync(migrate.Options{}, results{})
+		pin := func(name string) { must(m.to.file(name).SetExpiry(ctx, client.AfterCreation(9*time.Hour))) }
+		grow := func(name string) { must(m.to.file(name).Append(ctx, []byte("+"))) }
+		pin("default/pinned")
+		must(m.to.file("default/cold").SetTier(ctx, client.Cold))
+		grow("default/grown before")
+		pin("default/grown before")
+		pin("default/grown after")
+		grow("default/grown after")
+		grow("default/only grown")
+		pin("default/put anew")
+		m.to.put("default/put anew", "b")
+		time.Sleep(1100 * time.Millisecond) // An earlier release shows only whole seconds.
+		m.from.rename("default/pinned", "default/rotated")
+		for _, name := range names {
+			m.from.put(name, "later")
+		}
+		m.sync(lastStep, results{names[0]: migrate.Newer, names[1]: migrate.Newer, names[2]: migrate.Newer, names[3]: migrate.Newer})
+		m.to.want(map[string]string{names[0]: "a", names[1]: "a", names[2]: "a+", names[3]: "a+", names[4]: "later", names[5]: "later", "default/rotated": "a"})
+	})
+}
+
 func TestAFileThatWasFoundEqualCountsAsACopy(t *testing.T) {
 	m, options := begin(t), lastStep
 	options.Ledgers = t.TempDir()

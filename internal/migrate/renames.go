@@ -50,6 +50,13 @@ func (a *account) settle(id uint64, outcome restore.Outcome) {
 	delete(a.owed, id)
 }
 
+// unsettle is for a try that does not count. It may have replaced another file's copy all the same, and the next may be under other names.
+func (a *account) unsettle(outcome restore.Outcome) {
+	if outcome.Result == restore.Restored || a.hasReported(outcome.Name) {
+		a.settle(0, outcome)
+	}
+}
+
 // vacate is for a name that no longer has the file which was copied under it. That may live on under another.
 func (a *account) vacate(name string) {
 	key := xxhash.Sum64String(name)

@@ -28,8 +28,9 @@ type Source struct {
 	rules     *entry.RuleSet
 	version   uint32
 	// A cluster without exports shows no id, so one is derived. It has what is needed to do without them.
-	id      string
-	earlier *earlierRelease
+	id          string
+	earlier     *earlierRelease
+	whereabouts whereabouts
 }
 
 // original is a version of one of the source's files.

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -48,9 +50,16 @@ type File struct {
 	sum *atomic.Pointer[copying.Sum]
 }
 
-// NoteOn makes a [File.CopyOf] from a cluster's id, and what tells a version from all others there.
-func NoteOn(cluster string, version ...any) string {
-	return fmt.Sprintf("%s/%016x", cluster, xxhash.Sum64(fmt.Appendln(nil, version...)))
+// NoteOn makes a [File.CopyOf] from a cluster's id, a file's id there, and what tells a version of it from all others.
+func NoteOn(cluster string, file uint64, version ...any) string {
+	return fmt.Sprintf("%s/%016x@%x", cluster, xxhash.Sum64(fmt.Appendln(nil, version...)), file)
+}
+
+// FileNotedIn returns the id that [NoteOn] was given, or zero for any other text.
+func FileNotedIn(note string) uint64 {
+	_, text, _ := strings.Cut(note, "@")
+	id, _ := strconv.ParseUint(text, 16, 64)
+	return id
 }
 
 // Result is what became of a name.

@@ -151,7 +151,20 @@ func TestACopyIntoAnUnfinishedUpgradeFollowsARenameOverAYoungerFile(t *testing.T
 	m.sync(0, "Copied and verified 2 names")
 	m.write("POST", "default/staged", "?rename=default%2Findex", nil)
 	m.sync(0, "Copied and verified 1 name", "--overwrite", "--delete")
+	m.keepAPinnedCopyThroughARotation()
 	m.tellCopiesFromWorkAfterTheFinish()
+}
+
+func (m *move) keepAPinnedCopyThroughARotation() {
+	m.write("PUT", "default/log", "", []byte("evidence"), "Quarry-TTL: 5000")
+	m.sync(0, "Copied and verified 1 name")
+	m.do(m.to, "POST", pathOf("default/log")+"?expiry", nil, "Quarry-TTL: none")
+	m.write("POST", "default/log", "?rename=default%2Flog.1", nil)
+	m.write("PUT", "default/log", "", []byte("later"))
+	m.sync(1, "default/log: was written later here", "--overwrite")
+	m.do(m.to, "GET", pathOf("default/log"), nil).WantBody(m.t, []byte("evidence"))
+	m.do(m.to, "DELETE", pathOf("default/log"), nil)
+	m.sync(0, "Copied and verified 1 name")
 }
 
 func (m *move) tellCopiesFromWorkAfterTheFinish() {

@@ -1392,7 +1392,7 @@ type Entry struct {
 	CutVersion uint64 `protobuf:"varint,230,opt,name=cut_version,json=cutVersion,proto3" json:"cut_version,omitempty"`
 	// The cursor behind which the shard's feed of changes has the file already.
 	NotedSince uint64 `protobuf:"varint,220,opt,name=noted_since,json=notedSince,proto3" json:"noted_since,omitempty"`
-	// What an import has said that the file is a copy of. Any other change clears it. It needs protocol.Safeguards.
+	// What an import has said that the file is a copy of. Any other change replaces it: see ChangedCopy. It needs protocol.Safeguards.
 	CopyOf string `protobuf:"bytes,1020,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	// If two rules add up to the expiry: the name whose rule gave the part that slides. It needs protocol.Safeguards.
 	SlidesAs string `protobuf:"bytes,1000,opt,name=slides_as,json=slidesAs,proto3" json:"slides_as,omitempty"`

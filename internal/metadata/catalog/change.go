@@ -222,7 +222,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset 
 	if c.Past != nil {
 		s.restore(e, c)
 	} else if c.Verb != Verb_VERB_DELETE {
-		e.CopyOf = ""
+		outdateNote(e, c.Verb)
 	}
 	return offset
 }
