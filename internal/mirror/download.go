@@ -132,6 +132,9 @@ func (r *run) appendHere(ctx context.Context, s *step, f *localFile, common *beg
 		return errReplace
 	}
 	defer file.Close()
+	if err := r.followCopyUp(ctx, s, f, common.sum); err != nil {
+		return err
+	}
 	reader, err := r.job.file(s.path).OpenRange(ctx, f.Size, common.info.Size-f.Size)
 	if err != nil {
 		return err
@@ -150,6 +153,25 @@ func (r *run) appendHere(ctx context.Context, s *step, f *localFile, common *beg
 		s.here = &now
 	}
 	return err
+}
+
+// followCopyUp gives a step the new stamp of a file that still has the bytes and the time that were judged.
+// On overlayfs, the first open for writing copies a file to the upper layer, where it has another.
+func (r *run) followCopyUp(ctx context.Context, s *step, f *localFile, judged sum) error {
+	now, err := openLocal(r.root, s.path)
+	if err != nil {
+		return client.ErrChanged
+	}
+	defer now.close()
+	if now.Stamp == f.Stamp {
+		return nil
+	} else if now.Size != f.Size || now.Modified != f.Modified || now.Names != f.Names {
+		return client.ErrChanged
+	} else if found, err := now.sumOn(ctx, sum{}, 0, now.Size); err != nil || found != judged {
+		return client.ErrChanged
+	}
+	f.Stamp, s.here = now.Stamp, &now.Stamp
+	return nil
 }
 
 type summedReader struct {
