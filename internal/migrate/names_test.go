@@ -13,6 +13,7 @@ import (
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/migrate"
 	"fernhill.example/quarry/internal/restore"
+	"fernhill.example/quarry/test/knownbug"
 )
 
 func isImport(r *http.Request) bool { return r.URL.Path == "/v1/imports" }
@@ -240,4 +241,30 @@ type watched struct {
 func (w watched) RoundTrip(r *http.Request) (*http.Response, error) {
 	w.see(r)
 	return cmp.Or(w.next, http.DefaultTransport).RoundTrip(r)
+}
+
+// dodgeListings moves a file out of each bucket just before that is listed, so many times, in a source without a census.
+func (m *move) dodgeListings(times int) {
+	m.from.bucket("work", `{}`)
+	m.from.put("default/restless", "a")
+	here, there := "default", "work"
+	m.toSource = watched{withoutCensus{}, func(r *http.Request) {
+		if r.URL.Path == "/v1/files/"+here+"/" && times > 0 {
+			m.from.rename(here+"/restless", there+"/restless")
+			here, there, times = there, here, times-1
+		}
+	}}
+	got := must(m.try(migrate.Options{}))
+	if m.to.each(func(name, _ string, _ *client.Exported) { got[name] = restore.Restored }); len(got) == 0 {
+		m.to.t.Error("the file is neither copied nor named")
+	}
+}
+
+func TestAFileThatIsRenamedBehindSeveralListingsIsCopied(t *testing.T) {
+	begin(t).dodgeListings(6)
+}
+
+func TestAFileThatIsRenamedBehindEveryListingIsCopiedOrNamed(t *testing.T) {
+	knownbug.Open(t, "sync-from-misses-a-file-behind-every-listing")
+	begin(t).dodgeListings(1000)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -197,9 +198,10 @@ func (s *Source) locate(ctx context.Context, ids []uint64) (map[uint64][]string,
 }
 
 // search is locate for a release without exports, where it takes a look at every name.
+// A file may be renamed meanwhile, so it lists again for as long as that brings new names.
 func (s *Source) search(ctx context.Context, isWanted func(id uint64) bool) (map[uint64][]string, error) {
 	located := map[uint64][]string{}
-	for names, err := range s.pages(ctx) {
+	for names, err := range s.pagesUntilSettled(ctx) {
 		if err != nil {
 			return nil, err
 		}
@@ -218,4 +220,27 @@ func (s *Source) search(ctx context.Context, isWanted func(id uint64) bool) (map
 		}
 	}
 	return located, nil
+}
+
+// pagesUntilSettled yields each name once. Writers that keep making files cannot keep it from ending.
+func (s *Source) pagesUntilSettled(ctx context.Context) iter.Seq2[[]string, error] {
+	return func(yield func([]string, error) bool) {
+		seen := map[uint64]bool{}
+		isRepeated := func(name string) (was bool) {
+			key := xxhash.Sum64String(name)
+			was, seen[key] = seen[key], true
+			return was
+		}
+		for listing := range followTries {
+			before := len(seen)
+			for names, err := range s.pages(ctx) {
+				if !yield(slices.DeleteFunc(names, isRepeated), err) || err != nil {
+					return
+				}
+			}
+			if listing > 0 && len(seen) == before {
+				return
+			}
+		}
+	}
 }
