@@ -169,7 +169,7 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 	target := restore.IntoClusterBy(c.to, restore.Policy{
 		Spare: func(file *restore.File, found *client.Exported) restore.Result {
 			a := byName[file.AllNames()[0]]
-			if spared := c.spare(a, found); spared != "" {
+			if spared := c.spare(ctx, a, found); spared != "" {
 				return spared
 			} else if err := c.checkDisplaced(ctx, a.original, found); err != nil {
 				a.obstacle = err

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/restore"
 )
 
@@ -22,10 +23,10 @@ func (c *copier) isCopy(found *client.Exported) bool {
 
 // spare keeps a run that comes after the writers have moved from undoing their work. It returns nothing if the file may be replaced.
 // Times alone cannot tell such work, as the source may have renamed an old file over a young one.
-func (c *copier) spare(a *attempt, found *client.Exported) restore.Result {
+func (c *copier) spare(ctx context.Context, a *attempt, found *client.Exported) restore.Result {
 	later := found.Modified.After(a.Modified) || found.Named.After(a.Modified) && found.Named.After(a.Named)
 	switch {
-	case c.ledger.isRelabelled(found), (later || a.isRelabelledIn(found)) && !c.isCopy(found):
+	case c.ledger.isRelabelled(found), !c.isCopy(found) && (later || a.isRelabelledIn(found) && !c.isAsImported(ctx, a.original, found)):
 		return Newer
 	case c.Overwrite, slices.Contains(a.written, c.ledger.noteOf(found)), c.isCopy(found) && slices.ContainsFunc(found.AllNames(), c.account.hasWritten):
 		return ""
@@ -42,6 +43,28 @@ func (o *original) isRelabelledIn(found *client.Exported) bool {
 	ours, theirs := o.Lifetime, found.Lifetime
 	ownExpiry := !theirs.Ruled && (!theirs.At.Equal(ours.At) || theirs.TTL != ours.TTL || theirs.Slides != ours.Slides || ours.Ruled)
 	return ownExpiry || !maps.Equal(found.Tags, o.Tags) || found.TierSet.After(o.TierSet) || sameVersion && !maps.Equal(found.Headers, o.Headers)
+}
+
+// isAsImported reports whether a copy without a note has had no request but those that made its names, so that it is the source that has changed.
+// One that would outlive the source's file never counts, as a restore may have brought back a client's expiry.
+func (c *copier) isAsImported(ctx context.Context, o *original, found *client.Exported) bool {
+	names := found.AllNames()
+	if len(names) == 0 || found.CopyOf != "" || !outlasts(o.Lifetime, found.Lifetime) {
+		return false
+	}
+	info, err := copying.Pin(ctx, copying.FileOf(c.to, names[0]), found.Content)
+	return err == nil && info.Version == int64(len(names))
+}
+
+// outlasts is false if that depends on the file's times.
+func outlasts(a, b client.Lifetime) bool {
+	switch {
+	case a.TTL != 0:
+		return b.TTL != 0 && a.TTL >= max(b.TTL, b.LeastLife) && (a.Slides || !b.Slides)
+	case !a.At.IsZero():
+		return !b.At.IsZero() && !a.At.Before(b.At)
+	}
+	return true
 }
 
 func (c *copier) makeBuckets(ctx context.Context) (err error) {

@@ -78,11 +78,43 @@ func (m *move) copyWithoutNotes() {
 }
 
 func TestACopyWithoutANoteGetsTheSourcesNewExpiry(t *testing.T) {
-	knownbug.Open(t, "sync-from-spares-a-copy-without-a-note")
 	m := begin(t)
 	m.from.put("default/log", "a")
 	must(m.from.file("default/log").SetExpiry(t.Context(), client.AfterCreation(time.Hour)))
 	m.copyWithoutNotes()
 	must(m.from.file("default/log").SetExpiry(t.Context(), client.AfterCreation(9*time.Hour)))
 	m.sync(lastStep, results{})
+	m.to.each(func(name, _ string, file *client.Exported) {
+		if file.Lifetime.TTL != 9*time.Hour {
+			t.Errorf("%s has %+v", name, file.Description)
+		}
+	})
+}
+
+func TestAClientsChangeOfACopyWithoutANoteStays(t *testing.T) {
+	m, ctx := begin(t), t.Context()
+	for _, name := range []string{"default/brief", "default/cold", "default/lasting"} {
+		m.from.put(name, "a")
+	}
+	must(m.from.file("default/lasting").SetExpiry(ctx, client.AfterCreation(9*time.Hour)))
+	m.copyWithoutNotes()
+	must(m.to.file("default/brief").SetExpiry(ctx, client.AfterCreation(time.Hour)))
+	must(m.to.file("default/cold").SetTier(ctx, client.Cold))
+	must(m.from.file("default/lasting").SetExpiry(ctx, client.AfterCreation(time.Hour))) // A pinned copy looks like this once it has been restored.
+	m.sync(lastStep, results{"default/brief": migrate.Newer, "default/lasting": migrate.Newer})
+	m.to.each(func(name, _ string, file *client.Exported) {
+		if file.Cold != (name == "default/cold") {
+			t.Errorf("%s has %+v", name, file.Description)
+		}
+	})
+}
+
+func TestACopyWithoutANoteGivesWayToAnOlderFile(t *testing.T) {
+	knownbug.Open(t, "sync-from-spares-a-copy-without-a-note")
+	m := begin(t)
+	m.from.put("default/staged", "next")
+	m.from.put("default/index", "last")
+	m.copyWithoutNotes()
+	m.from.rename("default/staged", "default/index")
+	m.sync(lastStep, results{"default/staged": migrate.Deleted})
 }

@@ -66,7 +66,7 @@ func (c *copier) verify(ctx context.Context, a *attempt) error {
 			a.end(Newer, nil)
 		}
 	}
-	if spared := c.spare(a, &copied); a.flaw != nil && spared != "" {
+	if spared := c.spare(ctx, a, &copied); a.flaw != nil && spared != "" {
 		a.flaw = nil
 		a.end(spared, nil)
 	} else if a.flaw == nil && !ours && spared != Newer && !c.isCopy(&copied) {
