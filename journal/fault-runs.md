@@ -1480,3 +1480,12 @@ There, `test/api`, `s3`, `monitoring`, `backup`, `lifecycle`, `faults` and `upgr
 | the main job, 38011 | All 11 parts held |
 | the replaced history check, strict, 38012 | Four parts held. The fifth **FAILED** on nine appends through a mount that got `ENOSPC`. All were sent within about a second of a fault that filled every store, for which that error is promised. The check was not changed or run again |
 | seven simulations, 20 seeds each from 3301001 and 100 from 3302001 | Three of 840 **FAILED**: [a stopped root group](bugs/given-up-folder-stops-the-root-group.md), and [two storms](bugs/other-faults-exceed-the-budget.md) |
+
+## New seeds around the fix for given-up folders
+
+| commit | run | result |
+|---|---|---|
+| eaf6d8f9 | the same seven simulations, 100 seeds each from 4401001 | All passed |
+| ccbb8ec9 | `TestGivenUpHistory`, 800 seeds from 4402001, and `make models` | All passed. The models were not changed for the fix |
+| ccbb8ec9 | the other six, `TestWrongMetadata`, `TestForgetfulMachine` and `TestWrongFolders`, 200 seeds each from 4403001 | One of 1,800 **FAILED**: 4403128 of `TestReshaping` had [a storm](bugs/other-faults-exceed-the-budget.md) |
+| 07b84ad4 | the seven, 100 seeds each from 4404001 | All passed |

@@ -13,4 +13,14 @@ On a draft of another fix, seed 27 of `TestReshaping` went over its budget too, 
 
 **Why it is open.** No single saving was found that would be enough, as in [the earlier attempts](simulation-storms.md). An allowance for each restart would be a looser check, so the budget is unchanged.
 
-**Test.** `TestOnePowerCutAfterAnotherStaysWithinTheBudgets`, which is expected to fail. Four of its first 20 seeds do, and break no other promise up to then.
+**Longer pauses, built and left out.** While a group has no leader, calls to it are repeated up to 50 ms apart, until it counts as down. The test's 60 seeds were run with longer pauses:
+
+| | seeds over a budget |
+|---|--:|
+| as it is | 19 |
+| up to 250 ms once a call has waited for a second | 13 |
+| up to 250 ms from the start | 4 |
+
+Neither ends it, and the second would let each ordinary failover hold up a request for 200 ms more.
+
+**Test.** `TestOnePowerCutAfterAnotherStaysWithinTheBudgets`, which is expected to fail. The seeds that fail break no other promise up to then.
