@@ -246,6 +246,9 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		if ctx.Err() == nil {
 			leader.CompareAndSwap(believed, cmp.Or(response.Leader, after(node, c.Roster().Groups[group].Holders())))
 		}
+		if c.IsDown(group) && ctx.Value(onlyWhileUp{}) != nil {
+			break
+		}
 		backoff.Sleep(ctx, c.rt)
 	}
 	if lacksPanel {

@@ -5,12 +5,13 @@ import (
 	"fmt"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // ConfirmRules lets a shard's rules end the files that were due by a time, which its clock must have reached before the call.
 // If the root group has newer rules, the shard gets those first. See catalog/confirm.go.
 func (c *Client) ConfirmRules(ctx context.Context, shard uint32, asOf int64) error {
-	current, err := c.RefreshRoster(ctx)
+	current, err := c.refreshWhileUp(ctx)
 	if err != nil {
 		return fmt.Errorf("cannot tell what the newest rules mean for a file: %w", err)
 	}
@@ -20,4 +21,16 @@ func (c *Client) ConfirmRules(ctx context.Context, shard uint32, asOf int64) err
 		_, err = c.DoAll(ctx, shard, []*catalog.Command{{Kind: &catalog.Command_AdoptRules{AdoptRules: current.RuleSet}}, confirm})
 	}
 	return err
+}
+
+// onlyWhileUp marks the context of a call that makes no further attempt once its group is down.
+type onlyWhileUp struct{}
+
+// refreshWhileUp waits out an election, but no outage, as its request may hold permits that others need.
+// The heartbeats notice when the root group is back.
+func (c *Client) refreshWhileUp(ctx context.Context) (*roster.Roster, error) {
+	if err := c.CheckUp(roster.RootGroup); err != nil {
+		return nil, err
+	}
+	return c.RefreshRoster(context.WithValue(ctx, onlyWhileUp{}, true))
 }
