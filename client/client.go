@@ -76,8 +76,9 @@ type Client struct {
 func New(cluster Cluster, options Options) (*Client, error) {
 	options.RetryFor = cmp.Or(options.RetryFor, defaultRetryFor)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
-	if options.RetryFor+2*options.StallTimeout > maxRetryFor {
-		return nil, fmt.Errorf("RetryFor and twice StallTimeout exceed %s, so a write could be applied twice", maxRetryFor)
+	if longest := maxRetryFor - 2*options.StallTimeout; options.RetryFor > longest {
+		return nil, fmt.Errorf("with a stall timeout of %s, a request is retried for at most %s, not %s, or a write could be applied twice",
+			options.StallTimeout, longest, options.RetryFor)
 	}
 	if options.Transport == nil {
 		tlsConfig, err := cluster.TLSConfig()

@@ -13,3 +13,8 @@
 **Cost.** None.
 
 **Review.** Its test fails without the fix. Reading the fix found nothing.
+
+## Other commands
+
+A test of `tail -f` through a long outage got "RetryFor and twice StallTimeout exceed 9m0s", which does not tell a user of the command line what to write.
+The error and the manual now give the longest time, 8m30s. The script `mistakes.txtar` checks both sides of it. The limit stays, as a follower shares its client's with writes.
