@@ -63,5 +63,15 @@ That is the right answer after an attempt of over 1.5 s, which starvation is inf
 ## A rotation beside a mount's appends
 
 `TestNoAppendFailsHoweverOftenItsLogIsRotated` failed once on a busy machine: its own rename got 503, as overtaken by a later write. That is promised for a request that has stalled, but its time was not recorded.
-The test still fails on any refusal, and now says how long the rename took. Under 250 ms it is a bug, and under a second too unless the gateway stood still.
+The test went on failing on any refusal, but said how long the rename took. Under 250 ms it is a bug, and under a second too unless the gateway stood still.
 Beside 140 busy loops on three cores, one of four runs failed so. The gateway had not stood still, and one step of the rename had taken 1.13 s. Which one was not recorded, but [one was too long by design](bugs/waiting-write-is-refused-beside-renames.md).
+
+With that fixed, seven runs passed beside 140 busy loops. A build that logs each long step then ran while nodes were paused again and again, 60 ms apart:
+
+| paused | for | runs that failed |
+|---|---|---|
+| the gateway | 0.1 s; 0.3 s | none of 3; none of 3 |
+| all meta nodes | 0.6 s | none of 3 |
+| all meta nodes | 1.2 s | **3 of 3**, each just after a single commit of 1.16 s or more |
+
+The guarantees demand that refusal, so [the test was replaced](replaced-tests.md#a-rotation-after-a-commit-of-over-a-second).

@@ -13,7 +13,7 @@
 
 **Cost.** A gateway that is over half a second from the root group renames as it does without one. Behind a proxy, a client that gives up such a request now goes unnoticed, as with any other that keeps moving.
 
-**What remains.** A commit that takes over a second, or a pause of the gateway, still has a write refused, as promised. So [that test](../unit-flakes.md#a-rotation-beside-a-mounts-appends) can still fail on a starved machine.
+**What remains.** A commit that takes over a second, or a pause of the gateway, still has a write refused, as promised. [That test](../unit-flakes.md#a-rotation-beside-a-mounts-appends) now allows for such a commit.
 [Opening a slab](first-write-from-afar-counts-as-stalled.md) was mended later. In the outside test, on a very busy machine, two of nine puts still got 503. They were not traced.
 
 **Tests.** `TestLostRacesDoNotMakeADistantPutLate`, `TestTheWaitForASilentRootGroupDoesNotMakeARenameLate`, `TestRenamesThatGiveWayToEachOtherDoNotBecomeLate`.

@@ -165,9 +165,17 @@ func TestNoAppendFailsHoweverOftenItsLogIsRotated(t *testing.T) {
 	repeatDuring(t, func() {
 		for turn := range 80 {
 			log.Append(fmt.Appendln(nil, lines.Add(1)))
-			began := time.Now()
-			if answer := log.Do("POST", fmt.Sprintf("?rename=default/%s/log.%d", t.Name(), turn), nil); answer.Status != 200 {
-				t.Fatalf("after %v, the rename got %d: %s", time.Since(began), answer.Status, answer.Body)
+			for {
+				began := time.Now()
+				answer := log.Do("POST", fmt.Sprintf("?rename=default/%s/log.%d", t.Name(), turn), nil)
+				if answer.Status == 200 {
+					break
+				}
+				// The guarantees demand this refusal once a commit has taken a second.
+				// TestNoRotationOfABusyLogIsRefusedWhileCommitsTakeUnderASecond allows it no sooner.
+				if took := time.Since(began); took < time.Second || !bytes.Contains(answer.Body, []byte("a later one has made its change")) {
+					t.Fatalf("after %v, the rename got %d: %s", took, answer.Status, answer.Body)
+				}
 			}
 		}
 	}, func() error {
