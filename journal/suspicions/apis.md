@@ -16,7 +16,8 @@ Outside tests of 2bcc5d75 had seen these once, or only read them.
 | boto3's Version 2 URLs with `?tagging` are refused | The signer is at fault. Its debug log shows that it signs `/default/a?tagging?tagging` |
 | One wrong attribute of an OTLP resource fails the whole request | True, and no loss in silence: the answer is 400 and names the value |
 | A duration in a field `time` files a record under 1977 | True by reading, and left. The record is stored, and the documents give the order of the fields. No size tells nanoseconds of duration from seconds since 1970 |
-| A panic in the goroutine of a stream or a copy ends the gateway | Not tried: no trigger is known |
+| A panic in the goroutine of a stream or a copy ends the gateway | Did not show. For 90 s, about 300 streams and 8,800 copies, many of them cut, malformed or out of range, met deletes, truncations, renames and paused nodes on real processes. The gateway logged no panic. By reading, one in any goroutine but a connection's would end it, as a kill does |
+| Files that people write for the APIs are misread | Did not show in 213 variants of a bucket's rules, a lifecycle, a new key, `cluster.json`, `clients.json`, a token and a plan. Each was read as meant, or refused with its cause. An empty file of rules is a `PUT` without a body, and changes no rule |
 | A coarse clock with fine digits, plus nanoseconds that are counted up, makes equal batches look like retries | [Fixed](../bugs/counted-nanoseconds-pass-for-a-retry.md) |
 | A request for a public prefix that lay in a paused gateway lands after `PutPublicAccessBlock` | Seen once. That call stores nothing, so it is no later write that the request could undo |
 | An S3 invocation id that is reused with another destination or verb is carried out | Seen once, and left: a repeat is promised only for the same request |

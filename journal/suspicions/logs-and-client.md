@@ -2,7 +2,8 @@
 
 | suspicion | outcome |
 |---|---|
-| `tail` stays silent at a gateway that reaches no store | [fixed earlier](../bugs/grep-stays-with-a-gateway-that-reaches-no-store.md): a stream that breaks resumes elsewhere. Not tried again |
+| `tail` stays silent at a gateway that reaches no store | [fixed earlier](../bugs/grep-stays-with-a-gateway-that-reaches-no-store.md): a stream that breaks resumes elsewhere. On real processes, 30 runs of `tail`, `-f` and `-F` chose between such a gateway and a sound one. Each printed every line once. Some were silent for 15 to 21 s before they moved, and then kept up |
+| `tail -f` or `-F` goes wrong in an outage of over ten minutes | Neither hung or printed a wrong byte while all nodes were dead, or all meta nodes or gateways paused, for 11.5 minutes. Each ended with exit code 6, up to a minute after its `--retry-for`. So neither can outlast such an outage, and [the refusal of a longer time was unclear](../bugs/long-retry-is-refused.md#other-commands) |
 | `grep -q` fails despite a match | [fixed](../bugs/quiet-grep-fails-despite-a-match.md) |
 | `tail -F` prints a file again after a change of no byte | [fixed](../bugs/tail-prefix-prints-a-file-again.md) |
 | It does so after a `PATCH` at the end | [fixed](../bugs/tail-prefix-repeats-unchanged-lines.md) |

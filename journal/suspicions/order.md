@@ -7,7 +7,7 @@
 | A slow ingest holds up hung-up writes to other names, or persistent ffmpeg | [Fixed](../bugs/slow-ingest-ages-out-puts-to-other-names.md). Four persistent recordings of 12 s beside a stalled ingest were whole 1.4 s after their end |
 | A pipeline that is recognized late is passed | [Fixed](../bugs/late-pipeline-is-passed.md) behind a put. [Fixed](../bugs/write-on-an-answered-connection-is-passed.md) behind an append, and on an idle connection |
 | Given-up writes undo later ones behind a starved nginx or a paused haproxy | Did not show with the supplied files, without TLS, before one gateway. Each proxy was paused for 3.5 s, and run only in bursts of 3 ms: none of 800 files went back, after 3,356 given-up puts. `mode http` before two gateways was not tried again. A request that a proxy holds back whole reaches the gateway just as a new one would |
-| An ffmpeg stream once met a reset | Did not show in 12 streams at once on three busy cores, nor in the runs of `test/ffmpeg` |
+| An ffmpeg stream once met a reset | Did not show in 12 streams at once on three busy cores, nor in the runs of `test/ffmpeg`. Nor did it in 16 recordings whose source stood still for 1 or 130 s. After 330 s the gateway had closed the idle connections of the four persistent ones among eight more, and ffmpeg sent its segment again. All 24 were whole. The cause of the one sighting stays unknown |
 | `TestPutsOverHTTPSOutliveTheirSenders` once lost an unacknowledged put | Did not show in 31 runs on three busy cores |
 | An ingest's records lose their order if two of its names are links to one file | Showed. [Open](../bugs/ingest-regroups-records-of-two-links.md), with a test |
 | Tests of order were loosened after they had failed | [Put back, marked or replaced](../replaced-tests.md#tests-of-order-put-back-or-replaced). `TestALongPipelinedUploadKeepsItsTail` fails after 20 s without a new file, but has no limit on its whole sending |
