@@ -1531,3 +1531,26 @@ A second reader found these as strict or stricter, but the remaining cause in `T
 | `TestAFoundingDoesNotCostTheSquareOfItsStores` | Each of 20, 40, 80, 160 and 320 stores gets about 55, 62, 75, 81 and 83 calls. Only the questions grow. The test now also demands that the last doubling adds at most a third |
 | The simulation's old limit on steps | Not put back. With no fault at all, five replicas, three shards and twelve stores passed it in one of 30 seeds, with 126,165 steps, and came within a tenth of it in four more |
 | The 20 s of a bearable fault | Not put back, as [a control with no fault](bugs/contended-renames-wait-out-a-dead-rack.md#the-check-failed-without-a-fault-too) failed five times of five on slow disks. It holds wherever an append takes under 200 ms |
+
+## A second model's verdicts on what was not put back
+
+A model that wrote none of these changes read them, and ran the experiments.
+
+| test | verdict |
+|---|---|
+| `TestAFullRestoreLinksTheNamesThatAPartialOneHasBrought` | **Accepted.** Its first form demanded a replacement that [was shown to lose writes](bugs/restore-replaces-a-partial-copy.md). It still demands one exact result for each name, and the same links at the end, now of `--overwrite`. `TestAFullRestoreReplacesNoFileOfAPartialOne` adds a folder's inodes |
+| `TestADeleteWaitsForItsPutInAnotherConnectionsPipeline` | **Accepted, with an open bug.** It failed at once on both planted faults: no wait for pipelines, and none for unsent bytes. It passed 22 runs beside twelve busy loops on three cores. The one swap that it excuses is a known issue, but had no test. `TestNoDeletePassesAnUnsentPutOnAConnectionThatHasCarriedAnAnswer` is now marked for it |
+| `TestAnAppendOnAKeptConnectionSharesTheCommitOfAHungUpOne` | **Accepted, and its cause is now shown.** With its first client, 21 of 576 starved runs shared no commit. They were exactly those in which the gateway had begun the append before the client's close returned. All 576 kept the order, which `TestAKeptAppendWaitsForOneWhoseClientLeftDuringItsCommit` now demands of that case |
+| Seed 990141 of `TestReshaping` | **Put back.** It has another history by now, and takes two seconds |
+| `TestCells` | **Put back:** it runs no recovery. Without one, 100 of 100 seeds of that story passed, and no store objected. An earlier commit failed one of 50, and that cause was only inferred, so a new seed may yet show it |
+| `TestACellThatResumesAfterItsShardsHaveLeftAnswersNothingOld` | It is back already: it demands health, and restarts nothing |
+| The budgets for storms | **Not as strict** for large clusters. The flat limit has a marked test again, as [an open bug](bugs/simulation-storms.md#open-again-for-large-clusters) |
+| The length of a bearable fault | **Accepted.** [A control with no fault](bugs/contended-renames-wait-out-a-dead-rack.md#the-check-failed-without-a-fault-too) has shown the cause. The test is the old one unless the median append takes over 200 ms, and only there could a wait of 15 to 45 s pass. On three shared cores all five faults lasted 20 s, and all 2,488 writes ended in time |
+
+## A rotation after a commit of over a second
+
+Nobody else has checked this yet. `TestNoAppendFailsHoweverOftenItsLogIsRotated` failed on any refusal of its own renames, also on [one that the guarantees demand](unit-flakes.md#a-rotation-beside-a-mounts-appends).
+It now sends a rename again if that has taken a second and was refused as overtaken. Any other refusal fails it, as does any failed append or missing line, and it still makes 80 rotations.
+
+That alone would pass a rename that is refused for many short steps. So the simulated `TestNoRotationOfABusyLogIsRefusedWhileCommitsTakeUnderASecond` allows no refusal with commits of up to 0.9 s,
+which the old test met only by chance. It found [a bug](bugs/wait-for-a-hang-up-counts-as-a-stall.md).

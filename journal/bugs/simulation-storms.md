@@ -191,3 +191,8 @@ Seed 70028 of `TestLastMoment` on 7db8746a made 90,273 steps, 0.5 % over the clu
 All that time each meta node asked every store four times a second, as it would have until an operator came: 40,000 calls a second for 25 meta nodes and 400 stores.
 That pause now grows to a second while the answers name outdated groups. The stopped cluster makes about 1,400 steps a second, not 1,800. Most of the rest are repeats of requests, and of questions for the roster.
 The seed has another history since, so that it passes proves little, and one of its windows still uses over 80 % of a budget.
+
+## Open again, for large clusters
+
+The budgets miss two loops that the flat limit caught, so they are not as strict. That limit is back in `TestALargeClusterWithoutFaultsStaysWithinTheFlatLimitOnSteps`, which is expected to fail:
+six meta nodes with five replicas took 120,657 steps for 1,046 requests, with no fault. The four attempts above are what was tried.

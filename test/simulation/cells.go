@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -86,7 +85,6 @@ func (o *operator) goBackAcrossASplit() {
 			}
 		}
 		o.sleepBetween(0, oneOf(o.world, time.Second, 40*time.Second))
-		newcomers := o.panelMembersBut(former)
 		o.note("the machines go back to before the split")
 		swap()
 		heal()
@@ -99,39 +97,12 @@ func (o *operator) goBackAcrossASplit() {
 			heal()
 			continue
 		}
-		// The former panel knows of nothing later, so nothing later may have been acknowledged. Only a store
-		// that was entering a panel may yet object, for what it alone was told. A recovery silences that, and the checks allow it no loss.
+		// The former panel knows of nothing later, so nothing later may have been acknowledged.
 		o.record.exercised[wentOnAfterASplit]++
 		heal()
 		o.sleep(15 * time.Second)
-		o.allowObjectionsOf(newcomers)
-		o.retry(members.Operator.AcceptLoss)
 	}
 	o.over = true
-}
-
-// panelMembersBut returns the stores that some replica has in its panel, apart from the given ones.
-func (c *cluster) panelMembersBut(former []string) []string {
-	var all witness.Quorum
-	reports, _ := c.metaReports() // Without them, no objection is allowed.
-	for _, report := range reports {
-		for _, g := range report.GetGroups() {
-			all = all.And(g.Panel)
-		}
-	}
-	return slices.DeleteFunc(all.Stores(), func(store string) bool { return slices.Contains(former, store) })
-}
-
-// allowObjectionsOf keeps a recovery from hiding a stop for any other store.
-func (c *cluster) allowObjectionsOf(stores []string) {
-	reports, _ := c.metaReports() // The checks at the end notice a cluster that does not answer.
-	for _, report := range reports {
-		for _, g := range report.GetGroups() {
-			if g.Objection >= timeline.Objection_OBJECTION_OUTDATED && !slices.Contains(stores, g.ObjectingStore) {
-				c.world.Fail(fmt.Errorf("%s stops group %d, though it was entering no panel", g.ObjectingStore, g.Group))
-			}
-		}
-	}
 }
 
 func (c *cluster) metaReports() ([]*inspect.Report, error) {

@@ -1,10 +1,13 @@
 package simulation
 
-import "testing"
+import (
+	"errors"
+	"testing"
+)
 
-// A change to the product may give this seed another history. TestALaggingReplicaDoesNotMakeAWaitForAStoreAnOldCopy has its story.
+// A change to the product may give these seeds other histories. TestALaggingReplicaDoesNotMakeAWaitForAStoreAnOldCopy has their story.
 func TestALostStoreBesideAnOldMetaDiskStopsNoShardForGood(t *testing.T) {
-	if err := RunUpgrading(990115, nil).Err; err != nil {
+	if err := errors.Join(RunReshaping(990141, nil).Err, RunUpgrading(990115, nil).Err); err != nil {
 		t.Error(err)
 	}
 }
