@@ -1489,3 +1489,13 @@ There, `test/api`, `s3`, `monitoring`, `backup`, `lifecycle`, `faults` and `upgr
 | ccbb8ec9 | `TestGivenUpHistory`, 800 seeds from 4402001, and `make models` | All passed. The models were not changed for the fix |
 | ccbb8ec9 | the other six, `TestWrongMetadata`, `TestForgetfulMachine` and `TestWrongFolders`, 200 seeds each from 4403001 | One of 1,800 **FAILED**: 4403128 of `TestReshaping` had [a storm](bugs/other-faults-exceed-the-budget.md) |
 | 07b84ad4 | the seven, 100 seeds each from 4404001 | All passed |
+
+## Requests without a body at a paused gateway
+
+Seed 31006 had left open whether a deletion of tags is guarded. So 29 pairs of requests were tried on real processes. The first lay in a gateway under SIGSTOP, and the second went through another.
+They covered deletes, truncations, expiries, times, tiers, links, renames, copies, tags, the trash, aborts, and a bucket's existence, rules, CORS and settings. Each ran on new and kept connections, closed and open.
+
+Only [the abort](bugs/given-up-abort-drops-a-later-part.md) undid anything. With its fix all 116 held.
+
+The failure of seed 31006 was not repeated, but reading explains it. A gateway whose clock has stopped sees no pause, so it dates a request when it reads it. If it has heard the shard's time by then, the request looks new.
+A machine that is really suspended takes no packets. The request is then one that [the network holds back](../docs/api/order.md#where-the-order-is-unknown), with the same result.

@@ -153,6 +153,26 @@ func TestAnAbandonedPartOrCompletionReplacesNothingLater(t *testing.T) {
 	})
 }
 
+func TestAnAbandonedEndOfAnUploadDropsNoLaterPart(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 3}, func(c *rig.Cluster) {
+		const name = "default/name"
+		id, err := c.Files.BeginUpload(context.Background(), name, "", nil, entry.Tier_TIER_HOT)
+		c.Must(err)
+		putPart := func(number int64) {
+			_, err := c.Files.PutPart(context.Background(), *textRequest(0, name, "part", ""), id, number)
+			c.Must(err)
+		}
+		putPart(1)
+		abandoned, awaited := c.Abandoned(), c.Awaited()
+		putPart(2)
+		err = c.Files.AbortUpload(abandoned, files.Request{Name: name}, id)
+		c.Check(errors.Is(err, meta.ErrSuperseded), "a late abort got %v", err)
+		_, err = c.Files.CompleteUpload(abandoned, files.Request{Name: name}, id, &catalog.Assembly{Parts: []*catalog.ChosenPart{{Number: 1}}})
+		c.Check(errors.Is(err, meta.ErrSuperseded), "a late completion got %v", err)
+		c.Must(c.Files.AbortUpload(awaited, files.Request{Name: name}, id))
+	})
+}
+
 // The first attempts lie unread in a frozen gateway, behind a proxy that keeps their connections open.
 func TestARequestThatOutlivesItsReceiptIsRefused(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 3}, func(c *rig.Cluster) {

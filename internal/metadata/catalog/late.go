@@ -196,7 +196,7 @@ func (s *Shard) changeSuperseded(c *Change, e *entry.Entry) *Result {
 	return s.superseded(c, s.writesOf(c.Target.Name, s.pointerOf(c.Target), concernedSince(c)).With(changesOf(e)))
 }
 
-// noteChange has a file remember a change that is being made. A part has a record of its own.
+// noteChange has a file remember a change that is being made. Parts are judged by records of their own, but count against a late end of their upload.
 func (s *Shard) noteChange(e *entry.Entry, c *Change) {
 	switch arrival := s.arrival(c.BeganAt, c.Age, c.Timing); {
 	case c.Verb == Verb_VERB_SET_EXPIRY && c.Conditions.Any():
@@ -212,7 +212,7 @@ func (s *Shard) noteChange(e *entry.Entry, c *Change) {
 	case c.Verb == Verb_VERB_PUT && (!c.Timing.GetYields() || !s.yieldsTo(c, e.ExpiryChanges)):
 		// The expiry is now this put's, so no other may yield to it.
 		e.Writes, e.ReplacedExpiryChanges, e.ExpiryChanges = arrival.With(e.Writes), e.ReplacedExpiryChanges.With(e.ExpiryChanges), nil
-	case c.Verb != Verb_VERB_PUT_PART:
+	case c.Verb != Verb_VERB_PUT_PART || s.summary.Allows(protocol.Safeguards):
 		e.Writes = arrival.AddTo(e.Writes)
 	}
 }
