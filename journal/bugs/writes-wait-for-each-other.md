@@ -12,6 +12,6 @@
 On starved cores a write was also refused for the earlier one that it had waited for, because that had been read later. It now follows that one's stamp.
 And it could pass that one in the moment between its start and the reading of its body. A body that is in the buffer no longer counts as arriving. `TestEveryKindOfWriteWaitsForAnEarlierOneOnAKeptConnection` showed both, now and then.
 
-**What remains.** A write that is not awaited can still wait a minute for the unread body of a stalled upload. Pipelines with deletes can still hold each other up for seconds.
+**What remains.** A write that is not awaited can still [wait a minute](stalled-upload-holds-up-unawaited-writes.md) for the unread body of a stalled upload. [Pipelines with deletes](pipelines-with-deletes-wait-for-each-other.md) were mended later.
 
 **Tests.** `TestABodyThatIsNotReadHoldsUpNoAwaitedWriteToAnotherName` and `TestATurnThatIsMovedAheadStopsWaitingForThoseThatItHasPassed`. For the second row, `TestAnAppendOnAKeptConnectionSharesTheCommitOfAHungUpOne` covers only the commits.

@@ -1,11 +1,14 @@
 package httpserver
 
 import (
+	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/test/knownbug"
 )
 
@@ -43,7 +46,6 @@ func TestATurnThatIsMovedAheadStopsWaitingForThoseThatItHasPassed(t *testing.T) 
 }
 
 func TestHungUpAppendsOnTwoKeptConnectionsKeepTheirOrder(t *testing.T) {
-	knownbug.Open(t, "appends-on-two-kept-connections-swap")
 	s := serveShard(t, turnWait, nil)
 	one, other := s.answeredConnection(), s.answeredConnection()
 	_, _ = io.WriteString(one, withHeader(writeWithLength("POST", "name?first", 1), "Slow-Key", time.Second))
@@ -51,6 +53,73 @@ func TestHungUpAppendsOnTwoKeptConnectionsKeepTheirOrder(t *testing.T) {
 	_, _ = io.WriteString(other, withHeader(writeWithLength("POST", "name?second", 1), "Slow-Key", shortWait))
 	_ = other.Close()
 	s.wantWritten("/name", "first", "second")
+}
+
+// The gateway gets to them in another order, and their connections are of another age.
+func TestHungUpWritesOnThreeKeptConnectionsKeepTheirOrder(t *testing.T) {
+	for _, method := range []string{"POST", "PUT"} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			s := serveShard(t, turnWait, nil)
+			s.listsStalled.Store(true)
+			kept := []visitor{s.kept(), s.kept(), s.kept()}
+			for i, delay := range []time.Duration{3 * shortWait, 4 * shortWait, 2 * shortWait} {
+				write := withHeader(writeWithLength(method, fmt.Sprint("name?", i), 1), "Slow-Key", delay)
+				_, _ = io.WriteString(kept[i], withHeader(write, "Slow-Body", time.Duration(2-i)*shortWait/4))
+				_ = kept[i].Close()
+			}
+			s.wantWritten("/name", "0", "1", "2")
+		})
+	}
+}
+
+// The last append is read before its client has left.
+func TestAWriteWaitsForAPipelineThatHasNotBegun(t *testing.T) {
+	s := serveShard(t, turnWait, func(query string) int {
+		if query == "0" {
+			time.Sleep(shortWait)
+		}
+		return http.StatusOK
+	})
+	line := func(i int) string { return writeWithLength("POST", fmt.Sprint("name?", i), 1) }
+	s.hangUp(line(0))
+	s.hangUp(withHeader(line(1), "Slow-Body", 2*shortWait) + line(2) + line(3))
+	last := s.send(line(4))
+	s.awaitTurns(3)
+	time.Sleep(sender.Simultaneous)
+	_ = last.Close()
+	s.wantWritten("/name", "0", "1", "2", "3", "4")
+}
+
+// With a quarter of a second for each delete, they would take minutes.
+func TestPipelinesWithDeletesDoNotWaitForEachOther(t *testing.T) {
+	const pipelines, pairs = 3, 300
+	s := serveShard(t, turnWait, func(string) int {
+		time.Sleep(time.Millisecond)
+		return http.StatusOK
+	})
+	var clients []visitor
+	for range pipelines {
+		clients = append(clients, s.kept())
+	}
+	for i, client := range clients {
+		_ = client.SetDeadline(time.Now().Add(turnWait))
+		_, _ = io.WriteString(client, strings.Repeat(writeWithLength("PUT", i/2, 1)+writeWithLength("DELETE", i/2, 0), pairs))
+	}
+	for _, client := range clients {
+		for range 2 * pairs {
+			client.wantAnswer(t, http.StatusOK)
+		}
+	}
+}
+
+func TestABodyThatIsNotReadHoldsUpNoHungUpWriteToAnotherName(t *testing.T) {
+	knownbug.Open(t, "stalled-upload-holds-up-unawaited-writes")
+	s := serveShard(t, turnWait, nil)
+	s.hangUp(withHeader(writeWithLength("PUT", "other", 30_000), "Slow-Body", turnWait))
+	s.awaitTurns(1)
+	s.hangUp(writeWithLength("PUT", "name?only", 1))
+	s.wantWritten("/name", "only")
 }
 
 // The first append stays at its commit until the second has got to its own.

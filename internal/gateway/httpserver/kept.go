@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
@@ -67,14 +68,19 @@ func (t *turn) awaitKept(unawaited bool) []*session {
 	}
 	others, earlier := t.keptBeside(most)
 	asked := time.Now()
+	var writes []*turn
 	for _, other := range others {
 		write := t.awaitWriteOf(other, patience)
 		if late := other.lateWrite.Load(); late != nil && late.declaredName == t.declaredName && late.arrived.Before(t.arrived) {
 			t.follow(late)
 		}
-		if write == nil || !write.arrived.Before(t.arrived) {
-			continue
+		if write != nil && write.arrived.Before(t.arrived) {
+			writes = append(writes, write)
 		}
+	}
+	slices.SortFunc(writes, func(a, b *turn) int { return a.arrived.Compare(b.arrived) }) // They take their places in this order.
+	for _, write := range writes {
+		other := write.session
 		if write.rank > t.rank {
 			t.letIn(write)
 		}
@@ -176,12 +182,18 @@ func (t *turn) followsHangUp() bool {
 	return false
 }
 
-// awaitHangUps gives such an append its turn.
+// isHungUp reports whether the client of an append on a kept connection has left, after it had waited for each answer so far.
+func (t *turn) isHungUp() bool { return !t.session.pipelined && t.session.conn.age.Left() }
+
+// awaitHangUps gives either kind of append its turn.
 func (t *turn) awaitHangUps() {
 	l, a := t.session.line, t.session.conn.age
 	t.afterHangUp = true
 	l.update(t, func(t *turn) { l.seat(bystander{rank: t.rank, turn: t}) })
-	a.step()
+	if a.step(); t.isHungUp() {
+		t.awaitKept(true)
+		t.queues = t.mayQueue()
+	}
 	a.resume(t.awaitObstacles(time.Now()))
 }
 

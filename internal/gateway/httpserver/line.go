@@ -106,6 +106,8 @@ type turn struct {
 	// behind has, for each pipeline, the offset up to which its requests go first.
 	behind    map[*session]int64
 	wasBehind bool
+	// waits is set while it waits for another turn to change.
+	waits bool
 	// afterHangUp is set if it is an append on a kept connection that has had to take a turn.
 	afterHangUp bool
 	started     time.Time
