@@ -13,6 +13,7 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -80,23 +81,32 @@ func TestAnUploadThatHasStalledPassesOnlyWhatCameWhileItWasBeingSent(t *testing.
 	}
 }
 
-// None of its steps takes as long as a stall does.
+// copyBesideAPut makes a copy on a connection that stays open. None of its steps takes as long as a stall does.
+func copyBesideAPut(c *rig.Cluster) error {
+	putText(c, "default/source", "copy")
+	ctx := c.BehindAProxy()
+	source, err := c.Files.Open(ctx, "default/source", files.Whole)
+	c.Must(err)
+	defer source.Close()
+	var content strings.Builder
+	_, err = source.WriteTo(&content)
+	c.Must(err)
+
+	c.Sleep(sender.LongestStep / 2)
+	putText(c, yieldingName, "newer")
+	return changeIn(ctx, c, putOf(content.String(), ""))
+}
+
 func TestACopyBehindAProxyUndoesNoLaterWrite(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
-		putText(c, "default/source", "copy")
-		ctx := c.BehindAProxy()
-		source, err := c.Files.Open(ctx, "default/source", files.Whole)
-		c.Must(err)
-		defer source.Close()
-		var content strings.Builder
-		_, err = source.WriteTo(&content)
-		c.Must(err)
-
-		c.Sleep(sender.LongestStep / 2)
-		putText(c, yieldingName, "newer")
-		err = changeIn(ctx, c, putOf(content.String(), ""))
+		err := copyBesideAPut(c)
 		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, yieldingName) == "newer", "the copy got %v", err)
 	})
+}
+
+func TestAWaitingClientsCopyOutlastsALaterWrite(t *testing.T) {
+	knownbug.Open(t, "waiting-client-loses-its-copy-to-a-later-write")
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) { c.Must(copyBesideAPut(c)) })
 }
 
 func TestTheWaitForASilentRootGroupDoesNotMakeARenameLate(t *testing.T) {
