@@ -48,6 +48,9 @@ func (c *copier) copyFiles(ctx context.Context, files []*original) error {
 		if err := c.buckets.Reconsider(ctx, c.from.client, c.from.readings); err != nil { // It may have closed a prefix before it got these versions.
 			return fromSource(err)
 		}
+		if err := each(ctx, len(attempts), func(ctx context.Context, i int) error { return c.confirmPublicNames(ctx, attempts[i].original) }); err != nil {
+			return fromSource(err)
+		}
 		if err := c.put(ctx, attempts, try); err != nil {
 			return err
 		}

@@ -2,10 +2,13 @@ package migrate
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/copying"
 )
 
@@ -65,6 +68,34 @@ func (c *copier) dropLostNames(ctx context.Context, file *original) error {
 	file.listed = slices.DeleteFunc(file.listed, func(name string) bool { return slices.Contains(lost, name) })
 	c.postponed = append(c.postponed, lost...)
 	return fromSource(err)
+}
+
+// confirmPublicNames is for a source that does not show whether a prefix was closed when a file was described.
+// A name that it still has, now that the prefix has been found open, is public. Reading the bytes proves that only of the first.
+func (c *copier) confirmPublicNames(ctx context.Context, file *original) error {
+	if c.from.version >= protocol.Safeguards || file.err != nil || file.size > 0 && len(file.listed) == 1 {
+		return nil
+	}
+	for _, name := range file.listed {
+		if !c.from.isPublic(name) {
+			continue
+		}
+		info, err := copying.FileOf(c.from.client, name).Stat(ctx)
+		if errors.Is(err, client.ErrNotFound) || err == nil && !c.from.holds(info, file) {
+			file.err = client.ErrChanged
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isPublic goes by the settings at the start of the run. What is opened later stays private in the copy.
+func (s *Source) isPublic(name string) bool {
+	bucket, key, _ := strings.Cut(name, "/")
+	var settings client.BucketSettings
+	err := json.Unmarshal(s.documents[bucket], &settings)
+	return err != nil || slices.ContainsFunc(settings.PublicPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // lostNames returns those of some names that a version lacks. A release without exports can only say where they lead now.

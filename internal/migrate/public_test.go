@@ -1,8 +1,10 @@
 package migrate_test
 
 import (
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"fernhill.example/quarry/internal/migrate"
@@ -48,4 +50,50 @@ func TestAPrefixThatTheSourceClosesDuringARunGetsNoMoreFiles(t *testing.T) {
 	m.sync(lastStep, results{"site/www/private": restore.Failed})
 	m.to.want(map[string]string{"default/first": "a"})
 	m.sync(lastStep, results{})
+}
+
+// beforeVersion10 makes a cluster show neither its version nor since when a prefix is public.
+type beforeVersion10 struct{}
+
+func (beforeVersion10) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.RawQuery == "cluster" {
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"cluster": "old"}`))}, nil
+	}
+	response, err := http.DefaultTransport.RoundTrip(r)
+	if err == nil {
+		response.Header.Del("Quarry-Public-Since")
+	}
+	return response, err
+}
+
+func TestAReopenedPrefixOfAnOldSourceGetsNoNameThatWasOnlyPrivate(t *testing.T) {
+	m := begin(t)
+	m.from.bucket("site", `{"public_prefixes": ["www/"]}`)
+	m.from.put("site/secret", "private")
+	m.sync(migrate.Options{}, results{})
+	steps := []struct {
+		path string
+		do   func()
+	}{
+		{"/v1/files/site/", func() {
+			m.from.bucket("site", `{"public_prefixes": []}`)
+			m.from.link("site/secret", "site/www/link")
+			m.from.put("site/www/empty", "")
+		}},
+		{"/v1/buckets/site", func() {
+			m.from.remove("site/www/link")
+			m.from.remove("site/www/empty")
+			m.from.bucket("site", `{"public_prefixes": ["www/"]}`)
+		}},
+	}
+	m.toSource = watched{beforeVersion10{}, func(r *http.Request) {
+		if len(steps) > 0 && r.URL.Path == steps[0].path {
+			steps[0].do()
+			steps = steps[1:]
+		}
+	}}
+	if m.sync(migrate.Options{}, results{}); len(steps) > 0 {
+		t.Fatal("the prefix was not reopened")
+	}
+	m.to.want(map[string]string{"site/secret": "private"})
 }

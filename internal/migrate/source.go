@@ -197,7 +197,7 @@ func (s *Source) open(ctx context.Context, file *original) (io.ReadCloser, error
 	if err != nil {
 		return nil, err
 	}
-	if info := reader.Info(); info.FileID != file.id || info.Size < file.size || s.exports() && strconv.FormatInt(info.RewriteVersion, 10) != file.version {
+	if !s.holds(reader.Info(), file) {
 		return nil, errors.Join(client.ErrChanged, reader.Close())
 	}
 	if !s.exports() { // Another version's bytes must not get a name that was removed before they were written.
@@ -206,4 +206,9 @@ func (s *Source) open(ctx context.Context, file *original) (io.ReadCloser, error
 		}
 	}
 	return reader, nil
+}
+
+// holds reports whether a version begins with the bytes that were described, as far as the release shows that.
+func (s *Source) holds(info client.Info, file *original) bool {
+	return info.FileID == file.id && info.Size >= file.size && (!s.exports() || strconv.FormatInt(info.RewriteVersion, 10) == file.version)
 }
