@@ -38,8 +38,9 @@ func TestTheLastSoundCopyOfARotatedFileStays(t *testing.T) {
 		m.sync(lastStep, results{"default/log": restore.Failed, "default/log.1": restore.Failed})
 		m.to.want(map[string]string{"default/log": string(sound), "work/log": "tuesday", "work/log.1": "monday"})
 
+		m.from.bucket("default", `{"trash_seconds": 3600}`)
 		m.from.remove("default/log.1")
-		m.sync(lastStep, results{})
+		m.sync(lastStep, results{"default": "trash"})
 		m.to.want(map[string]string{"default/log": "tuesday", "work/log": "tuesday", "work/log.1": "monday"})
 	})
 }
