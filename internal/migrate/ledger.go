@@ -91,7 +91,7 @@ func (l *ledger) add(files []restore.File, keyOf func(string, int64, *client.Des
 // noteOf returns the note of a copy that nobody has changed, or nothing.
 func (l *ledger) noteOf(found *client.Exported) (note string) {
 	own := found.CopyOf
-	if own == entry.ChangedCopy || own == entry.RelabelledCopy {
+	if _, version := entry.SplitNote(own); version == entry.ChangedCopy || version == entry.RelabelledCopy {
 		own = ""
 	}
 	if len(l.notes) == 0 {
@@ -105,8 +105,10 @@ func (l *ledger) noteOf(found *client.Exported) (note string) {
 	return note
 }
 
-// isRelabelled reports whether a file is known as a copy whose settings a client has changed.
-func (l *ledger) isRelabelled(found *client.Exported) bool {
-	wasCopied := func(name string) bool { return l.notes[versionPrint(name, found.Size, &found.Description)] != "" }
-	return l.noteOf(found) == "" && (found.CopyOf == entry.RelabelledCopy || slices.ContainsFunc(found.AllNames(), wasCopied))
+// isRelabelled reports whether a file is known as a copy from a cluster, whose settings a client has changed.
+func (l *ledger) isRelabelled(found *client.Exported, cluster string) bool {
+	wasCopied := func(name string) bool {
+		return strings.HasPrefix(l.notes[versionPrint(name, found.Size, &found.Description)], cluster+"/")
+	}
+	return l.noteOf(found) == "" && (found.CopyOf == cluster+"/"+entry.RelabelledCopy || slices.ContainsFunc(found.AllNames(), wasCopied))
 }

@@ -26,7 +26,7 @@ func (c *copier) isCopy(found *client.Exported) bool {
 func (c *copier) spare(ctx context.Context, a *attempt, found *client.Exported) restore.Result {
 	later := found.Modified.After(a.Modified) || found.Named.After(a.Modified) && found.Named.After(a.Named)
 	switch {
-	case c.ledger.isRelabelled(found), !c.isCopy(found) && (later || a.isRelabelledIn(found) && !c.isAsImported(ctx, a.original, found)):
+	case c.ledger.isRelabelled(found, c.from.id), !c.isCopy(found) && (later || a.isRelabelledIn(found) && !c.isAsImported(ctx, a.original, found)):
 		return Newer
 	case c.Overwrite, slices.Contains(a.written, c.ledger.noteOf(found)), c.isCopy(found) && slices.ContainsFunc(found.AllNames(), c.account.hasWritten):
 		return ""

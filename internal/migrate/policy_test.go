@@ -6,6 +6,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/migrate"
+	"fernhill.example/quarry/internal/restore"
 	"fernhill.example/quarry/test/knownbug"
 )
 
@@ -56,6 +57,18 @@ func TestACopyWithAClientsSettingsOutlastsAnotherFileInTheSource(t *testing.T) {
 		m.sync(lastStep, results{names[0]: migrate.Newer, names[1]: migrate.Newer, names[2]: migrate.Newer, names[3]: migrate.Newer})
 		m.to.want(map[string]string{names[0]: "a", names[1]: "a", names[2]: "a+", names[3]: "a+", names[4]: "later", names[5]: "later", "default/rotated": "a"})
 	})
+}
+
+func TestAChangedCopyFromElsewhereIsBroughtUpToDate(t *testing.T) {
+	m, ctx, then := begin(t), t.Context(), time.Now().Add(-time.Minute)
+	restored := client.Import{Name: "default/log", Size: 1, CopyOf: restore.NoteOn("elsewhere", 1), Description: client.Description{Created: then, Modified: then}}
+	must(m.from.ImportBatch(ctx, []client.Import{restored}, [][]byte{[]byte("a")}))
+	must(m.from.file("default/log").SetExpiry(ctx, client.AfterCreation(9*time.Hour)))
+	m.sync(migrate.Options{}, results{})
+	m.from, m.to = m.to, m.from
+	must(m.from.file("default/log").Append(ctx, []byte("b")))
+	m.sync(lastStep, results{})
+	m.to.want(map[string]string{"default/log": "ab"})
 }
 
 func TestAFileThatWasFoundEqualCountsAsACopy(t *testing.T) {
