@@ -1554,3 +1554,9 @@ It now sends a rename again if that has taken a second and was refused as overta
 
 That alone would pass a rename that is refused for many short steps. So the simulated `TestNoRotationOfABusyLogIsRefusedWhileCommitsTakeUnderASecond` allows no refusal with commits of up to 0.9 s,
 which the old test met only by chance. It found [a bug](bugs/wait-for-a-hang-up-counts-as-a-stall.md).
+
+## A long pipeline whose client is made to pause
+
+Nobody else has checked this yet. `TestAClientThatReadsOnlyAtTheEndOfALongPipelineGetsAllItsAnswers` stood still once on four busy cores. A pause of 0.6 s in its client's sending does the same every time:
+the gateway then answers, as it promises to, and 30 MB of unread answers fill the sockets. The first handler now waits until the client has sent all, so no pause can show.
+Its workload, limits and checks are the same. It passes with that pause, and still fails if held answers cannot overflow into a file.

@@ -10,7 +10,7 @@
 That alone left 34 of 150 sets of four out of order, and puts could swap in the same way: a write let the earlier ones in by the age of their connections. It now goes by their arrival.
 None of 380 sets then swapped. Such appends share their commits. Without that, 4,000 to one file took 5.2 s, and not 0.4.
 
-**Bounds.** The append looks at 32 kept connections, and only if its close has arrived by then. See [what remains](unawaited-order-has-bounds.md).
+**Bounds.** The append looks at 32 kept connections, and only if its close has arrived by then. Appends on 30 connections kept their order, and those on 4,000 did not. See [what remains](unawaited-order-has-bounds.md).
 
 **Cost.** One more system call for each append on a kept connection.
 

@@ -6,6 +6,9 @@
 
 **Cause.** Each of those fixes bounds its work and its wait, so that clients which wait are not held up. The guarantee has no such bounds.
 
-**Open.** No fix was tried. A write that is still on its client's machine cannot be told from one that was sent later.
+**An attempt** had each such append look at all unfinished first writes of its address. The marked test passed. But beside 4,000 connections that had sent one byte,
+the median append of a client that waits took 11 ms, and not 2.5 (two runs each). It also took the line's mutex, which feeds [the stall of new connections](../the-stall-of-new-connections.md). That was not kept.
+
+**Open.** No wider look would keep the whole guarantee. A write that is still on its client's machine cannot be told from one that was sent later.
 
 **Test.** `TestAKeptAppendWaitsForAHungUpOneBeyondManyOpenConnections`, which is expected to fail.

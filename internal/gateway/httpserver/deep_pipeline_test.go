@@ -44,10 +44,12 @@ func wantAnswersToAFullPipeline(t *testing.T, awaitedFirst int) {
 func TestAClientThatReadsOnlyAtTheEndOfALongPipelineGetsAllItsAnswers(t *testing.T) {
 	t.Parallel()
 	const writes = 3 * 1024
-	allServed := make(chan string, 1)
+	allSent, allServed := make(chan struct{}, 1), make(chan string, 1)
 	withPipeline(t, func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		switch r.URL.Path {
+		case "/0":
+			<-allSent // A busy machine could make the client pause, and a client that pauses is answered.
 		case "/1124":
 			time.Sleep(5*time.Second + 2*pause)
 		case fmt.Sprint("/", writes-1):
@@ -61,6 +63,7 @@ func TestAClientThatReadsOnlyAtTheEndOfALongPipelineGetsAllItsAnswers(t *testing
 		}
 		_ = client.SetDeadline(time.Now().Add(3 * time.Minute))
 		_, _ = io.WriteString(client, wire.String())
+		allSent <- struct{}{}
 		select {
 		case <-allServed:
 		case <-time.After(2 * time.Minute):
