@@ -102,7 +102,7 @@ func (f folder) compare(ctx context.Context, file *File, name string) (bool, err
 		return false, err
 	}
 	defer local.Close()
-	return file.equals(ctx, copying.Bytes{Reader: local})
+	return file.equals(ctx, aroundHoles(local, file))
 }
 
 // link counts an equal file as present unless it may replace it. A run that had only some of the names has made that, and it may be in use.
