@@ -17,7 +17,7 @@ func (s *Selection) PrepareFor(target client.Identity) error {
 	if copying.SkipsMending(s.point.state.Protocol, target.Version) {
 		s.mendBy = rules
 	}
-	if target.ID != s.Cluster { // In their own, such a bucket is missing only if somebody has deleted it.
+	if s.intoOwn = target.ID == s.Cluster; !s.intoOwn { // In their own, such a bucket is missing only if somebody has deleted it.
 		s.addDecidingBuckets(rules)
 	}
 	return nil
@@ -28,6 +28,14 @@ func (s *Selection) describe(f *file) client.Description {
 		return *f.Description
 	}
 	return copying.Mended(*f.Description, s.mendBy)
+}
+
+// describeBeside presumes no rename if it meets that very file, whose cluster has seen which links were renamed.
+func (s *Selection) describeBeside(f selected, found *client.Exported) client.Description {
+	if s.mendBy == nil || !s.intoOwn || found.FileID != f.id {
+		return s.describe(f.file)
+	}
+	return copying.MendedKnowing(*f.Description, s.mendBy, found.RulingNames)
 }
 
 // addDecidingBuckets adds those in which the files get no name, but whose rules or trashes count for them. Without its rule, a file would be permanent.

@@ -91,6 +91,8 @@ type Selection struct {
 	gathering *gathering
 	// mendBy has the point's rules if its files are to be mended.
 	mendBy *entry.RuleSet
+	// intoOwn says that the target is the cluster that was backed up.
+	intoOwn bool
 }
 
 type selected struct {
@@ -176,6 +178,7 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 			}}
 			file.CopyOf = restore.NoteOn(s.Cluster, f.id, "backup", f.rewrite, f.Size, f.Modified.UnixNano())
 			file.HasTwinAt = func(_ context.Context, names []string) (bool, error) { return s.hasTwinAt(f.file, names), nil }
+			file.AsKnownTo = func(found *client.Exported) client.Description { return s.describeBeside(f, found) }
 			file.Times = f.timesOf(f.Size, timeindex.Run{First: f.Description.Created.Unix(), Last: f.Modified.Unix()})
 			if file.Names, file.GuestNames, file.Modified = f.names, f.guestNames, f.Modified; !yield(file, nil) {
 				return

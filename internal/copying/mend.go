@@ -1,6 +1,7 @@
 package copying
 
 import (
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/client"
@@ -14,8 +15,13 @@ func SkipsMending(source, target uint32) bool {
 }
 
 // Mended returns the description that an upgrade of the source, which has these rules, would have left (see [entry.Entry.Mend]).
-// All guest names count as plain links, as no description shows which of them were renamed.
+// No description shows which guest names were renamed. All count as such, so that the copy does not expire first.
 func Mended(d client.Description, rules *entry.RuleSet) client.Description {
+	return MendedKnowing(d, rules, d.GuestNames)
+}
+
+// MendedKnowing is [Mended] for a caller that knows which guest names were renamed.
+func MendedKnowing(d client.Description, rules *entry.RuleSet, renamed []string) client.Description {
 	life := &d.Lifetime
 	if d.TrashAs != "" || life.SlidesAs != "" || len(d.RulingNames) > 0 { // The source has been upgraded meanwhile.
 		return d
@@ -23,11 +29,18 @@ func Mended(d client.Description, rules *entry.RuleSet) client.Description {
 	// Any name may have come by a rename, so no link has the file's id as its generation.
 	e := &entry.Entry{Id: 1, RuledAs: life.RuledAs, Ingested: life.Ingested}
 	for i, name := range d.AllNames() {
-		e.Links = append(e.Links, &entry.Link{Name: name, Guest: i >= len(d.Names)})
+		link := &entry.Link{Name: name, Guest: i >= len(d.Names)}
+		if slices.Contains(renamed, name) {
+			link.Origin = e.Id
+		}
+		e.Links = append(e.Links, link)
+	}
+	if e.ExpirySource = entry.ExpirySource_EXPIRY_SOURCE_REQUEST; life.Ruled {
+		e.ExpirySource = entry.ExpirySource_EXPIRY_SOURCE_RULES
 	}
 	expiresByRule := life.Ruled && life.TTL != 0
 	if expiresByRule {
-		e.Expiry, e.ExpirySource = &entry.Expiry{Ttl: int64(life.TTL), LeastLife: int64(life.LeastLife)}, entry.ExpirySource_EXPIRY_SOURCE_RULES
+		e.Expiry = &entry.Expiry{Ttl: int64(life.TTL), LeastLife: int64(life.LeastLife)}
 		if life.Slides {
 			e.Expiry.Anchor = entry.Anchor_ANCHOR_MODIFIED
 		}
@@ -36,6 +49,11 @@ func Mended(d client.Description, rules *entry.RuleSet) client.Description {
 		life.TTL, life.LeastLife, life.Slides = time.Duration(e.Expiry.GetTtl()), time.Duration(e.Expiry.GetLeastLife()), e.Expiry.Slides()
 		life.RuledAs, life.SlidesAs = e.RuledAs, e.SlidesAs
 	}
-	d.TrashAs = e.TrashAs
+	d.TrashAs, d.RulingPresumed = e.TrashAs, e.RulingPresumed
+	for _, link := range e.Links {
+		if link.Ruling {
+			d.RulingNames = append(d.RulingNames, link.Name)
+		}
+	}
 	return d
 }

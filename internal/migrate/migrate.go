@@ -62,7 +62,7 @@ const (
 	Trash      Omission = "the deleted files in the trash of these buckets: restore those in the source that you want, and run this again"
 	Details    Omission = "times of creation, fractions of seconds, whether a request or a rule has set an expiry, and S3's checksums and part boundaries, as the source's release does not show them"
 	Anchors    Omission = `whether a request has set an expiry, and whether that moves with each write: these expire at the moment that they would now, and each write puts that off, until "quarry expire" says otherwise`
-	GuestRules Omission = "whether these links from other buckets were made by a rename: they count as plain links, so their own buckets' rules do not decide how long the files live"
+	GuestRules Omission = "whether these links from other buckets were made by a rename: they count as renamed, so their own buckets' rules can keep the files, but not end them"
 )
 
 // copier is one run.

@@ -31,6 +31,15 @@ func (f *File) CheckCopy(found *client.Description) error {
 	return nil
 }
 
+func (f *File) asKnownTo(found *client.Exported) *File {
+	known := *f
+	if f.AsKnownTo != nil {
+		known.Description = f.AsKnownTo(found)
+		known.Names, known.GuestNames = f.Names, f.GuestNames
+	}
+	return &known
+}
+
 // sameAttributes is for a run that may replace the copy, and allows for nothing.
 func (f *File) sameAttributes(found *client.Description) bool {
 	return f.CheckCopy(found) == nil && f.Cold == found.Cold && sameSpans(f.Lifetime, found.Lifetime) && f.sameTrash(found)

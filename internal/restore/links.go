@@ -40,16 +40,16 @@ func (c *cluster) staysBehind(file *File, found *client.Exported) bool {
 }
 
 // leadWithPresentName puts a name first that seems to have the file already, so that the others are linked to that.
-// A guest name cannot lead, as no link would give the file back its owner. A first name whose file is to be replaced stays first.
+// A guest name cannot lead, as no link would give the file back its owner.
 func (c *cluster) leadWithPresentName(ctx context.Context, file *File) error {
 	if len(file.Names) < 2 {
 		return nil
 	}
 	found, err := c.describe(ctx, file.Names...)
 	present := slices.IndexFunc(found, func(there *client.Exported) bool {
-		return isFile(there) && file.resembles(there) && (file.isNotedIn(there) || file.CheckCopy(&there.Description) == nil)
+		return isFile(there) && file.resembles(there) && (file.isNotedIn(there) || file.asKnownTo(there).CheckCopy(&there.Description) == nil)
 	})
-	if present > 0 && (!isFile(found[0]) || c.Spare(file, found[0]) != "") {
+	if present > 0 {
 		file.Names = slices.Concat(file.Names[present:present+1], file.Names[:present], file.Names[present+1:])
 	}
 	return err

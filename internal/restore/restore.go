@@ -45,6 +45,8 @@ type File struct {
 	Open func(context.Context) io.Reader
 	// HasTwinAt, if set, reports whether the source has another file of this size and time of modification under one of some names.
 	HasTwinAt func(ctx context.Context, names []string) (bool, error)
+	// AsKnownTo, if set, returns the description without those presumptions that a file in the target can settle.
+	AsKnownTo func(found *client.Exported) client.Description
 
 	// sum is that of the bytes, once they have been read to their end.
 	sum *atomic.Pointer[copying.Sum]

@@ -117,7 +117,7 @@ func TestOverwritingSparesOtherNamesAndNeedsAllBytes(t *testing.T) {
 	must(t, err)
 	file := oldFile([]byte("old"), a, b)
 	wantRestore(t, restore.IntoCluster(c, restore.Keep), map[string]restore.Result{a: restore.Taken, b: restore.Restored}, file)
-	wantRestore(t, restore.IntoCluster(c, restore.Overwrite), map[string]restore.Result{a: restore.Restored, b: restore.Restored}, file)
+	wantRestore(t, restore.IntoCluster(c, restore.Overwrite), map[string]restore.Result{a: restore.Restored, b: restore.Present}, file)
 	for name, want := range map[string]string{a: "old", b: "old", bucket + "/other": "live"} {
 		if _, content := export(t, c, name); string(content) != want {
 			t.Errorf("%s has %q", name, content)

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,5 +116,20 @@ func TestAFullRestoreReplacesNoFileOfAPartialOne(t *testing.T) {
 	wantRestore(t, cluster, map[string]restore.Result{own: restore.Present, guest: restore.Present}, whole)
 	if found, _ := export(t, c, guest); found.Lifetime.TTL != 0 {
 		t.Errorf("the permanent copy now has %+v", found.Lifetime)
+	}
+}
+
+func TestAFirstNameThatAnotherFileHasTakenComesBackAsALink(t *testing.T) {
+	c, bucket := begin(t)
+	a, b, target := bucket+"/a", bucket+"/b", restore.IntoCluster(c, restore.Overwrite)
+	wantRestore(t, target, map[string]restore.Result{a: restore.Restored, b: restore.Restored}, oldFile([]byte("content"), a, b))
+	before, _ := export(t, c, b)
+	wrote(t)(c.File(bucket, "a").Rename(t.Context(), c.File(bucket, "c")))
+	wrote(t)(c.File(bucket, "a").Put(t.Context(), strings.NewReader("another")))
+	for _, result := range []restore.Result{restore.Restored, restore.Present} {
+		wantRestore(t, target, map[string]restore.Result{a: result, b: restore.Present}, oldFile([]byte("content"), a, b))
+	}
+	if found, content := export(t, c, a); found.FileID != before.FileID || len(found.Names) != 3 || string(content) != "content" {
+		t.Errorf("file %d has become %d, with %q and the names %v", before.FileID, found.FileID, content, found.Names)
 	}
 }

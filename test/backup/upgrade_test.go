@@ -49,6 +49,11 @@ func TestTheLastReleasesStateAndBackupOutliveAnUpgrade(t *testing.T) {
 		wantExit(t, fresh, 0, "restore", place)
 		snapshotOf(t, connect(t, fresh)).wantSame(t, want)
 	}
+	for _, name := range []string{"logs/linked", "logs/linked-too", "default/guest"} { // The old point does not show that this link was never renamed.
+		file := before.Files[name]
+		file.RulingNames, file.RulingPresumed = []string{"default/guest"}, true
+		before.Files[name] = file
+	}
 	wantRestored(before)
 
 	limited := testcluster.Endpoint{URL: cluster.Gateways[0], Token: reader.Token}
