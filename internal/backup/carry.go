@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/restore"
 )
 
 // borrowedRewrite is the rewrite version of bytes that have been another file's. No cluster gives it out, and jq can still count that far.
@@ -66,6 +67,9 @@ func (r *round) findLastGood(ctx context.Context, h *history, point id, lacking 
 		}
 	}
 	earlier := newState()
+	choose := func(id uint64, f *file) {
+		found[id], r.chain.carriedShown[id] = f, slices.ContainsFunc(f.Description.Names, restore.PublicIn(earlier.Buckets).Shows)
+	}
 	earlier.departing = func(id uint64, f *file) {
 		if earlier.Protocol < r.chain.state.Protocol { // Its description lacks what is new.
 			f.Stamp = 0
@@ -73,14 +77,14 @@ func (r *round) findLastGood(ctx context.Context, h *history, point id, lacking 
 		if f.names() == nil || earlier.Cluster != r.chain.state.Cluster || r.chain.state.files[id].names() != nil {
 			return
 		} else if _, isLacking := found[id]; isLacking {
-			found[id] = f
+			choose(id, f)
 			return
 		}
 		for _, name := range f.Description.Names {
 			if heir, other := owners[name], found[owners[name]]; heir != 0 && (other == nil || other.rewrite == borrowedRewrite && other.seen < f.seen) {
 				borrowed := *f
 				borrowed.rewrite, borrowed.AsOf, borrowed.Stamp = borrowedRewrite, 0, 0
-				found[heir] = &borrowed
+				choose(heir, &borrowed)
 			}
 		}
 	}

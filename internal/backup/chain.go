@@ -35,6 +35,8 @@ type chain struct {
 	latest, newestPoint id
 	// sought has the unread files for which the other chains have been searched.
 	sought map[uint64]bool
+	// carriedShown says of each version that was carried over since the last point whether it was public in its own.
+	carriedShown map[uint64]bool
 	// pending has the lines since the head, and oldestPack the oldest pack that they name.
 	pending    indexBody
 	oldestPack id
@@ -49,7 +51,7 @@ type chain struct {
 
 // beginChain needs no earlier index.
 func (a *Archive) beginChain(h *history) *chain {
-	c := &chain{archive: a, state: newState(), mark: h.prunedBefore, sought: map[uint64]bool{}}
+	c := &chain{archive: a, state: newState(), mark: h.prunedBefore, sought: map[uint64]bool{}, carriedShown: map[uint64]bool{}}
 	c.state.brief = true
 	c.notice(h)
 	return c
@@ -104,6 +106,7 @@ func (c *chain) save(ctx context.Context, kind kind, h header) error {
 	c.head, c.pending, c.oldestPack, c.savedAt = name, indexBody{}, "", c.archive.now()
 	if kind == pointKind {
 		c.state.header, c.newestPoint = h, name.id
+		clear(c.carriedShown)
 	}
 	return nil
 }

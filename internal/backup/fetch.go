@@ -154,6 +154,7 @@ func (f *fetcher) take(wanted *client.Wanted, file *client.Exported, bytes io.Re
 	}
 	f.progress++
 	f.round.changed.Add(1)
+	f.round.noteSighting(file)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/restore"
 )
 
 // keepLastGood follows the fetch, in which some files may have proved to have lost bytes.
@@ -25,10 +26,13 @@ func (r *round) keepLastGood(ctx context.Context) error {
 func (r *round) relabelUnread(ctx context.Context, unread []*client.Exported) (err error) {
 	var whole *state // The chain's own has only the names.
 	var lines []line
+	lastPublic := restore.PublicIn(r.chain.state.Buckets)
 	for _, now := range unread {
 		f := r.chain.state.files[now.FileID]
 		if f.names() == nil {
 			continue
+		} else if f.rewrite != now.RewriteVersion {
+			r.noteStandIn(f, now, lastPublic)
 		}
 		v := &version{Size: f.Size, Modified: now.Modified, AsOf: f.AsOf}
 		if f.Stamp != now.Stamp && f.Stamp != relabelled(now.Stamp) {

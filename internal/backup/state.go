@@ -45,7 +45,7 @@ type state struct {
 	brief bool
 	// damage has the indexes that are lost. The files may then be older, fewer or more than they should.
 	damage []error
-	// departing, if set, sees each file that is about to be dropped.
+	// departing, if set, sees each file that is about to be dropped, while the header is still that of the point before.
 	departing func(id uint64, f *file)
 }
 
@@ -179,11 +179,11 @@ func (a *Archive) replay(ctx context.Context, h *history, last id, s *state) err
 			clear(s.files)
 			s.header = x.header
 		}
-		if x.name.kind != stepKind && x.Buckets != nil {
-			s.header = x.header
-		}
 		for _, l := range x.files {
 			s.apply(l, x.blocks)
+		}
+		if x.name.kind != stepKind && x.Buckets != nil {
+			s.header = x.header
 		}
 	}
 	return nil

@@ -50,8 +50,8 @@ func TestALocalFileIsComparedWithoutReadingItsHoles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for b, result := range map[byte]Result{'x': Taken, 0: Present} {
-		_, err = local.WriteAt([]byte{b}, size/4)
+	for i, result := range []Result{Taken, Present} { // A byte in a hole differs, and a stored zero does not.
+		_, err = local.WriteAt([]byte{"x\x00"[i]}, size/4)
 		change(err)
 		want(result)
 	}

@@ -33,6 +33,33 @@ func (p prefixes) within(others prefixes) prefixes {
 	return slices.DeleteFunc(slices.Clone(p), func(prefix string) bool { return !others.cover(prefix) })
 }
 
+// Public has the public prefixes of some buckets.
+type Public map[string]prefixes
+
+// PublicIn takes the buckets' documents.
+func PublicIn[Document ~[]byte](documents map[string]Document) Public {
+	public := Public{}
+	for bucket, document := range documents {
+		public[bucket] = publicPrefixes(json.RawMessage(document))
+	}
+	return public
+}
+
+// Shows reports whether a name lies under a public prefix.
+func (p Public) Shows(name string) bool {
+	bucket, key, _ := strings.Cut(name, "/")
+	return p[bucket].cover(key)
+}
+
+// Hiding returns a bucket's document without the public prefixes of a key.
+func Hiding(document []byte, key string) []byte {
+	left := slices.DeleteFunc(publicPrefixes(document), func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+	if len(left) == 0 {
+		return withSetting(document, "public_prefixes", nil)
+	}
+	return withSetting(document, "public_prefixes", left)
+}
+
 // withoutOpenings leaves public only what is so in both documents.
 func withoutOpenings(document, current json.RawMessage) json.RawMessage {
 	wanted, open := publicPrefixes(document), publicPrefixes(current)

@@ -87,3 +87,97 @@ func TestAPrefixThatIsClosedAndReopenedDuringARoundIsPublicOnlyInTheNext(t *test
 	}
 	must(t, errors.Join(hide(), reopen()))
 }
+
+// oldSite is a cluster of the last release, which does not show since when its two prefixes have been public.
+type oldSite struct {
+	*client.Client
+	t       *testing.T
+	cluster *testcluster.Cluster
+}
+
+func startOldSite(t *testing.T) oldSite {
+	t.Parallel()
+	cluster := startLastRelease(t)
+	s := oldSite{connect(t, cluster), t, cluster}
+	must(t, s.publish("always/", "site/"))
+	wrote(t)(s.File("default", "always/index").Put(t.Context(), strings.NewReader("index")))
+	return s
+}
+
+func (s oldSite) publish(prefixes ...string) error {
+	return s.ChangeBucketSettings(s.t.Context(), "default", client.BucketSettings{PublicPrefixes: prefixes})
+}
+
+// backUpHiding has a private file under site/ between two readings of the settings, so many times.
+// It returns the point, and the warnings.
+func (s oldSite) backUpHiding(times int) (_ *backup.Selection, warnings string) {
+	t, ctx, secret := s.t, s.t.Context(), s.File("default", "site/passwords")
+	var mu sync.Mutex
+	var hidden bool
+	var failure error
+	gateways, err := client.LoadCluster(filepath.Join(s.cluster.Dir, "cluster.json"))
+	must(t, err)
+	watched, err := client.New(gateways, client.Options{Transport: afterEach(func(r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		if r.URL.Path == "/v1/buckets/default" && !hidden && times > 0 {
+			closeErr := s.publish("always/")
+			_, err := secret.Put(ctx, strings.NewReader("secret"))
+			hidden, times, failure = true, times-1, errors.Join(failure, closeErr, err)
+		} else if r.URL.Path == "/v1/buckets" && hidden {
+			hidden, failure = false, errors.Join(failure, secret.Delete(ctx), s.publish("always/", "site/"))
+		}
+	})})
+	must(t, err)
+	archive, err := backup.OpenOrCreate(ctx, store.Folder(t.TempDir()), nil)
+	must(t, err)
+	job := &backup.Job{Archive: archive, Client: watched, RetryFor: time.Minute, Warn: func(err error) { warnings += err.Error() }}
+	_, err = job.Round(ctx)
+	must(t, errors.Join(err, failure))
+	point, err := archive.Point(ctx, time.Time{})
+	must(t, err)
+	return point.Select(""), warnings
+}
+
+func TestAPointOfVersion9DropsAFileThatWasThereOnlyWhileItsPrefixWasClosed(t *testing.T) {
+	all, warnings := startOldSite(t).backUpHiding(1)
+	if !strings.Contains(string(all.Buckets["default"]), "site/") || all.Bytes != int64(len("index")) || warnings != "" {
+		t.Errorf("a point has %d bytes and %s, after the warnings %q", all.Bytes, all.Buckets["default"], warnings)
+	}
+}
+
+func TestAPointOfVersion9ClosesAndNamesAPrefixThatStaysInDoubt(t *testing.T) {
+	all, warnings := startOldSite(t).backUpHiding(1000)
+	if settings := string(all.Buckets["default"]); strings.Contains(settings, "site/") || !strings.Contains(settings, "always/") || !strings.Contains(warnings, "site/passwords") {
+		t.Errorf("a point has %d bytes and %s, after the warnings %q", all.Bytes, settings, warnings)
+	}
+}
+
+func TestALastGoodVersionIsPublicOnlyIfItHasBeen(t *testing.T) {
+	t.Parallel()
+	cluster, place := testcluster.Start(t, small), t.TempDir()
+	c, ctx, keys := connect(t, cluster), t.Context(), []string{"always/page", "site/page", "draft"}
+	must(t, c.ChangeBucketSettings(ctx, "default", client.BucketSettings{PublicPrefixes: []string{"always/", "www/"}}))
+	for _, key := range keys {
+		wrote(t)(c.File("default", key).Put(ctx, strings.NewReader("good")))
+	}
+	backUp(t, cluster, place)
+	cluster.PauseRepack(t)
+	for _, key := range keys {
+		rotten := testcluster.Content(key, 100)
+		wrote(t)(c.File("default", key).Put(ctx, strings.NewReader(string(rotten))))
+		loseBytes(t, cluster, rotten)
+	}
+	wrote(t)(c.File("default", "draft").Rename(ctx, c.File("default", "www/page")))
+	must(t, c.ChangeBucketSettings(ctx, "default", client.BucketSettings{PublicPrefixes: []string{"always/", "site/", "www/"}}))
+	for _, full := range []string{"--full=false", "--full=false", "--full"} {
+		said := wantExit(t, cluster, 10, "backup", place, "--retry-for", "2m", full)
+		archive, err := backup.OpenOrCreate(ctx, store.Folder(place), nil)
+		must(t, err)
+		point, err := archive.Point(ctx, time.Time{})
+		must(t, err)
+		if settings := string(point.Select("").Buckets["default"]); !strings.Contains(settings, `["always/"]`) || !strings.Contains(said, "private") {
+			t.Errorf("a point has %s, after %q", settings, said)
+		}
+	}
+}
