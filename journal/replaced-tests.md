@@ -1560,3 +1560,11 @@ which the old test met only by chance. It found [a bug](bugs/wait-for-a-hang-up-
 Nobody else has checked this yet. `TestAClientThatReadsOnlyAtTheEndOfALongPipelineGetsAllItsAnswers` stood still once on four busy cores. A pause of 0.6 s in its client's sending does the same every time:
 the gateway then answers, as it promises to, and 30 MB of unread answers fill the sockets. The first handler now waits until the client has sent all, so no pause can show.
 Its workload, limits and checks are the same. It passes with that pause, and still fails if held answers cannot overflow into a file.
+
+## Two results of a restore that fixes have changed
+
+Both comparisons stay exact. Neither change has had a second reader yet.
+
+- `TestOverwritingSparesOtherNamesAndNeedsAllBytes` demanded `restored` for a name that had the file already, which was [the bug](bugs/restore-cannot-bring-back-a-first-name.md). It demands `present`.
+- `TestTheLastReleasesStateAndBackupOutliveAnUpgrade` demanded that a plain link of version 9 come back without a say. Its point cannot be told from that of [a renamed link](bugs/old-copy-takes-a-moved-name-for-a-link.md), so it demands the presumed say.
+  The old demand lives on in the marked `TestAPlainLinkFromAnOldBackupKeepsNoFile`.

@@ -12,7 +12,7 @@ A renamed and ingested log from that backup did not follow its first rule.
 
 **Fix.** The description does not tell its version, but the backup's point and the source cluster do. If that is below 10 and the target's is not, `restore` and `sync --from` run the upgrade's own mending on each description, under the source's rules.
 A target below 10 mends the files at its own upgrade. For a file whose trash is unknown, `--prefix` also makes the bucket with the longest one.
-[Renamed links stay open](old-copy-takes-a-moved-name-for-a-link.md). By reading, a point of version 10 can also carry the old description of a file whose bytes the cluster has lost, and that one is not mended.
+[Renamed links](old-copy-takes-a-moved-name-for-a-link.md) came later. A last good version from before the finish was suspected of staying unmended, and is not: the next round gives it the cluster's present description, also with `--full`. `TestALastGoodVersionFromBeforeTheFinishIsMended` passed without a change.
 
 **Cost.** As after an upgrade, such files [may live too long](upgrade-keeps-some-renamed-files-too-long.md). So may an ingested log that was only linked, as a description does not show which name came first.
 

@@ -15,7 +15,7 @@ Likewise, a linked file that had been renamed into another bucket kept its short
 - A file that has only guests left does not say which bucket's trash it had. The name of its rule is no proof, as the file may have left that bucket, or the bucket may be another team's by now. So it goes to the trash of its link, whose keys could read it anyway, for as long as the longest trash that may have been its own.
 
 **Cost.** Each shard walks through its files once. Such files [may live too long](upgrade-keeps-some-renamed-files-too-long.md). A file with only guests is not listed in its own bucket's trash, and the admin of its link's bucket can purge it.
-[Copies of unmended files](copies-of-version-9-are-not-mended.md) get all of this but the say of a renamed link.
+[Copies of unmended files](copies-of-version-9-are-not-mended.md) get all of this too.
 
 **Tests.** `TestAFileThatVersion9HasRenamedFollowsItsFirstRule`, `TestAFileThatHasLostARuleFollowsAllThatMayBeIt`, `TestALinkedFileThatVersion9HasMovedComesUnderItsNewBucket`, `TestAnIngestAtVersion9HidesNoLostRule`,
 `TestAFileThatVersion9HasLeftWithGuestsGoesToATrash`, `TestAnUpgradeMendsIncompleteRecordsAndABackupKeepsThat` with the last release's program, and the model of `TestUpgrading`.

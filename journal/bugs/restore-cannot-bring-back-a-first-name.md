@@ -6,8 +6,8 @@
 
 **Cause.** The bytes went under the first free name, without a look at the later ones.
 
-**Fix.** A name that seems to have the file goes first, and the others are linked to it. The file keeps its id, and any names that it has gained since. If `--overwrite` replaces another file under the first name, the file is still written anew for all its names.
+**Fix.** A name that seems to have the file goes first, and the others are linked to it. The file keeps its id, and any names that it has gained since. At first there was an exception if `--overwrite` had to replace another file under the first name. That wrote the file anew, and parted it from its newer names. The exception is gone.
 
 **Cost.** One request for each file that has several names in its own bucket.
 
-**Tests.** `TestALostFirstNameComesBackAsALink`, `TestANewLinkThatSortsFirstJoinsTheCopy`.
+**Tests.** `TestALostFirstNameComesBackAsALink`, `TestAFirstNameThatAnotherFileHasTakenComesBackAsALink`, `TestANewLinkThatSortsFirstJoinsTheCopy`.

@@ -8,7 +8,7 @@
 
 **Fix.** From version 10 on, the root group records for each public prefix the revision since which it has been open. Both commands count a prefix as public only if their first reading had that revision.
 One revision for all settings would have needed no new record, but any change of any bucket's rules would then have closed every prefix in that point.
-A cluster before version 10 records nothing that shows the break, so there the fix begins with `quarry upgrade finish`.
+A cluster before version 10 records nothing that shows the break, and needed [another fix](restore-of-version-9-publishes-under-a-reopened-prefix.md).
 
 **Cost.** A few bytes for each public prefix. A prefix that is replaced by a wider one during a round is closed in that point.
 

@@ -18,6 +18,6 @@
 
 Three ways to tell them apart were worked through, and each would lose a file of the right column. A rule for the whole bucket would bound what the lost name can get, but that name may lie in another bucket.
 A file's shard is that of its first name, but two names can share one. A version of 2 shows a single rename, but a restore begins the count anew.
-A file that is kept can still be deleted, so the mending keeps both.
+A file that is kept can still be deleted, so the mending keeps both. A [copy](old-copy-takes-a-moved-name-for-a-link.md) does not even show whether a link was renamed, so there plain links keep files too.
 
-**Tests.** `TestAMendedGuestKeepsAFileButDoesNotEndIt`, `TestMendingGivesNoGuestThePowerToEndAPermanentFile`, and the marked `TestMendingKeepsTheExpiryOfALogThatWasRotatedUnderOneRule` and `TestARenamedGuestDoesNotShieldAFileFromItsOwnersExisting`.
+**Tests.** `TestAMendedGuestKeepsAFileButDoesNotEndIt`, `TestMendingGivesNoGuestThePowerToEndAPermanentFile`, and the marked `TestAPlainLinkFromAnOldBackupKeepsNoFile`, `TestMendingKeepsTheExpiryOfALogThatWasRotatedUnderOneRule` and `TestARenamedGuestDoesNotShieldAFileFromItsOwnersExisting`.
