@@ -9,5 +9,6 @@
 **Fix.** From version 10 on, a part counts there too (`noteChange`).
 
 **Cost.** An abort whose client does not wait is dropped if a part that began later has been stored. That upload stays until its time is up.
+And after a pause, [a pipelined completion is refused](pipelined-completion-is-refused-for-its-own-parts.md).
 
 **Test.** `TestAnAbandonedEndOfAnUploadDropsNoLaterPart`.

@@ -141,6 +141,18 @@ func TestAnAppendOnAKeptConnectionSharesTheCommitOfAHungUpOne(t *testing.T) {
 	s.wantWritten("/name", "first", "second")
 }
 
+func TestAHungUpAppendOnAKeptConnectionWaitsForAWholePipeline(t *testing.T) {
+	knownbug.Open(t, "unawaited-order-has-bounds")
+	s := serveShard(t, turnWait, nil)
+	pipeline, last := s.kept(), s.kept()
+	line := func(i int) string { return writeWithLength("POST", fmt.Sprint("name?", i), 1) }
+	_, _ = io.WriteString(pipeline, withHeader(line(0), "Slow-Body", time.Second)+withHeader(line(1), "Slow-Body", shortWait))
+	_ = pipeline.Close()
+	_, _ = io.WriteString(last, withHeader(line(2), "Slow-Key", shortWait))
+	_ = last.Close()
+	s.wantWritten("/name", "0", "1", "2")
+}
+
 func TestAKeptAppendWaitsForAHungUpOneBeyondManyOpenConnections(t *testing.T) {
 	knownbug.Open(t, "unawaited-order-has-bounds")
 	s := serveShard(t, turnWait, nil)
