@@ -1,11 +1,17 @@
 package mount
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/client"
 )
 
 func TestAReaderBeyondTheMountsLimitHoldsNoStream(t *testing.T) {
@@ -40,5 +46,29 @@ func TestAHiddenPieceThatMayContinueAnotherVersionFails(t *testing.T) {
 		if s.mayMix(0, pieceBytes, came) || s.mayMix(pieceBytes, 1, came) != shared || s.mayMix(pieceBytes, 1, came.Add(time.Hour)) {
 			t.Error("wrong for a handle that is shared:", shared)
 		}
+	}
+}
+
+func TestAHiddenCallIsNotContinuedWithAnotherThreadsVersion(t *testing.T) {
+	var version atomic.Int64
+	m := mountOf(t, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		describeSeven(w)
+		w.Header().Set("Quarry-Size", fmt.Sprint(2*pieceBytes))
+		w.Header().Set("Quarry-Rewrite-Version", fmt.Sprint(version.Load()))
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(make([]byte, 2*pieceBytes)))
+	})))
+	s := cursors{shared: true, current: cursor{file: m.open.acquire(m, location{"default", "log"}, "7", 7)}}
+	defer s.close()
+	for range 2 {
+		if _, err := s.read(reading{into: make([]byte, pieceBytes)}, call{}); err != nil {
+			t.Fatal(err)
+		}
+		for i := range s.hidden { // So a slow machine lets none lapse.
+			s.hidden[i].at = time.Now().Add(time.Hour)
+		}
+		version.Add(1)
+	}
+	if _, err := s.read(reading{into: make([]byte, 1), offset: pieceBytes}, call{}); !errors.Is(err, client.ErrChanged) {
+		t.Error("the first call's second piece gives", err)
 	}
 }

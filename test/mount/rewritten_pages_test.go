@@ -71,6 +71,17 @@ func TestOnlyASeekFreesSendfileOfItsVersion(t *testing.T) {
 	wantPage(t, file, next+int64(os.Getpagesize()), "d")
 }
 
+// The mount sees a jump back here, to a page that was read ahead and then dropped.
+func TestSendfileKeepsItsVersionWhereItWasReadAhead(t *testing.T) {
+	t.Parallel()
+	file, rewrite := rewritable(t)
+	wantPage(t, file, 0, "a")
+	rewrite("b")
+	if got, err := sendPage(t, file, int64(os.Getpagesize())); strings.Contains(got, "b") || got == "" && !errors.Is(err, syscall.ESTALE) {
+		t.Fatalf("without a seek, the next page begins with %.8q: %v", got, err)
+	}
+}
+
 func TestASeekFindsTheEndAfterAnAppendToAFileThatAnotherHostHasEmptied(t *testing.T) {
 	t.Parallel()
 	stored := shared.Get(t).File(t, t.Name()+"/log")
