@@ -6,7 +6,9 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +25,8 @@ type departure struct {
 	m      *Mount
 	prefix string
 	last   folderState
+	// after is when the folder was last known to have the prefix. That is by this host's clock, so an earlier rename counts if it has taken a known file along.
+	after time.Time
 }
 
 // check gives ESTALE if it finds that marker, and errTooManyKeys if it may have missed it.
@@ -72,22 +76,28 @@ func (d departure) checkAll(ctx context.Context, keys []client.Entry) error {
 	checks.SetLimit(listingsAtOnce)
 	for _, entry := range keys {
 		elsewhere := strings.HasSuffix(entry.Key, "/") && !strings.HasPrefix(d.prefix, entry.Key)
-		if elsewhere && (entry.Folder || !entry.Modified.Before(earliest)) {
-			checks.Go(func() error { return d.checkFolder(ctx, entry.Key) })
+		own := entry.FileID == d.last.files[0].FileID
+		if elsewhere && (entry.Folder || own || !entry.Modified.Before(earliest) && !d.m.unmoved.has(entry)) {
+			checks.Go(func() error { return d.checkFolder(ctx, entry) })
 		}
 	}
 	return checks.Wait()
 }
 
-// checkFolder gives ESTALE if the folder, or one above it, has gone to a prefix.
-func (d departure) checkFolder(ctx context.Context, other string) error {
+// checkFolder gives ESTALE if the folder, or one above it, has become the one that is listed.
+func (d departure) checkFolder(ctx context.Context, entry client.Entry) error {
+	other := entry.Key
 	marker, err := d.m.file(other).Stat(ctx)
 	if isElsewhere(err) {
 		return nil
 	} else if err == nil && d.last.marked && marker.FileID == d.last.files[0].FileID {
 		return syscall.ESTALE
 	}
-	origins := noteOf(marker).placesAlong(d.prefix)
+	note := noteOf(marker)
+	if err == nil && marker.FileID == entry.FileID && len(note.formerPlaces) == 0 {
+		d.m.unmoved.add(entry)
+	}
+	origins := note.placesAlong(d.prefix)
 	if len(origins) == 0 {
 		return err
 	}
@@ -97,7 +107,7 @@ func (d departure) checkFolder(ctx context.Context, other string) error {
 	switch {
 	case err != nil, len(first) > 0 && first[0].Modified.Before(since.Add(-clockSlack)):
 		return err
-	case len(first) == 0, first[0].Modified.After(since):
+	case len(first) == 0, first[0].Modified.After(latest(since, d.after)):
 		return syscall.ESTALE
 	}
 	for _, origin := range origins { // The clocks cannot tell.
@@ -109,3 +119,24 @@ func (d departure) checkFolder(ctx context.Context, other string) error {
 }
 
 func byTime(a, b client.Entry) int { return a.Modified.Compare(b.Modified) }
+
+// unmovedMarkers has the times of those that tell of no rename, by their ids. It cannot go stale, as a rename changes that time.
+type unmovedMarkers struct {
+	mu    sync.Mutex
+	times map[string]time.Time
+}
+
+func (u *unmovedMarkers) add(marker client.Entry) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.times == nil || len(u.times) > 4*departureKeys {
+		u.times = map[string]time.Time{}
+	}
+	u.times[marker.FileID] = marker.Modified
+}
+
+func (u *unmovedMarkers) has(marker client.Entry) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.times[marker.FileID].Equal(marker.Modified)
+}

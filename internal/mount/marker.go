@@ -21,6 +21,8 @@ type folderState struct {
 	// files has the marker, or else the first files below the folder. Their keys lack the prefix.
 	files []client.Entry
 	note  markerNote
+	// asked is when the mount began to ask, by its own clock.
+	asked time.Time
 	// left says that the folder has since been found to have gone. Only its marker can bring it back.
 	left bool
 }
@@ -40,7 +42,8 @@ func (s folderState) sharesFileWith(files []client.Entry) bool {
 }
 
 // stateOf takes the last state of the folder that had the prefix, or nil.
-func (m *Mount) stateOf(ctx context.Context, prefix string, last *folderState) (folderState, error) {
+func (m *Mount) stateOf(ctx context.Context, prefix string, last *folderState) (state folderState, _ error) {
+	defer func(asked time.Time) { state.asked = asked }(time.Now())
 	if marker, err := m.file(prefix).Stat(ctx); !errors.Is(err, client.ErrNotFound) {
 		return markedBy(marker), err
 	}

@@ -59,6 +59,7 @@ type Mount struct {
 	retries secondTries
 	threads threads
 	sights  sightBudget
+	unmoved unmovedMarkers
 	// streams counts those that cursors hold.
 	streams atomic.Int64
 	// renames is shared by those in progress, so that an open file can wait for them.

@@ -172,7 +172,7 @@ func (d *folder) Rename(ctx context.Context, name string, parent fs.InodeEmbedde
 	defer d.m.tree.use(d, target)()
 	from, fromErrno := d.keyToChange(ctx, name)
 	to, errno := target.keyToAdd(ctx, newName)
-	if errno = cmp.Or(fromErrno, errno); errno == 0 && target != d {
+	if errno = cmp.Or(fromErrno, errno); errno == 0 {
 		errno = d.m.errno(d.mark())
 	}
 	if errno != 0 {

@@ -90,6 +90,7 @@ func (d *folder) checkContinues(ctx context.Context, prefix string, last, state 
 	}
 	kept := state.sharesFileWith(last.files) || state.marked && d.m.stillHasOneOf(ctx, prefix, own)
 	cameBack := kept && !last.marked && slices.Contains(places, placeDigest(prefix))
+	rename := departure{m: d.m, prefix: prefix, last: last, after: latest(last.asked, d.lastMove())}
 	switch {
 	case last.left, state.note.fresh, len(places) > 0 && !cameBack, last.permanent() && (state.marked && !kept || !state.exists):
 		return syscall.ESTALE
@@ -98,7 +99,7 @@ func (d *folder) checkContinues(ctx context.Context, prefix string, last, state 
 	case kept: // It has been given a marker, unless that file was moved back into its successor. A stopped shard must not lock it.
 		search, cancel := context.WithTimeout(ctx, adoptionWait)
 		defer cancel()
-		if err := (departure{d.m, prefix, last}).check(search); errors.Is(err, syscall.ESTALE) {
+		if err := rename.check(search); errors.Is(err, syscall.ESTALE) {
 			return err
 		}
 		return ctx.Err()
@@ -115,7 +116,7 @@ func (d *folder) checkContinues(ctx context.Context, prefix string, last, state 
 	} else if err := above.checkSame(ctx); err != nil {
 		return err
 	}
-	err := departure{d.m, prefix, last}.check(ctx)
+	err := rename.check(ctx)
 	if !errors.Is(err, errTooManyKeys) {
 		return err
 	} else if last.permanent() && !d.m.stillHasOneOf(ctx, prefix, own) {

@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // tree guards the places of all folders. The library has a tree too, but changes it only after a call
@@ -20,6 +21,8 @@ type place struct {
 	// users counts the calls that rely on its prefix, in it or below it. While it is moving, no more begin.
 	users  int
 	moving bool
+	// moved is when this mount last renamed it, or zero.
+	moved time.Time
 }
 
 // prefix also reports whether the folder still has a place. A program may be in one that has none.
@@ -79,6 +82,17 @@ func (d *folder) moveTo(parent *folder, name string) {
 		replaced.parent = nil
 	}
 	d.parent, d.name, parent.inner[name] = parent, name, d
+	d.moved = time.Now()
+}
+
+// lastMove is when this mount last renamed the folder, or one above it.
+func (d *folder) lastMove() (moved time.Time) {
+	d.m.tree.mu.Lock()
+	defer d.m.tree.mu.Unlock()
+	for ; d != nil; d = d.parent {
+		moved = latest(moved, d.moved)
+	}
+	return moved
 }
 
 // use keeps this mount from renaming some folders, or any above them, until done is called. Calls of it must not nest.

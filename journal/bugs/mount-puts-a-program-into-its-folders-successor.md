@@ -14,7 +14,7 @@
 
 1. A marker tells whether `mkdir` has made it, or a rename has brought it. Either is another folder's.
 2. The folder above must be the same.
-3. A bounded search looks for the marker that a rename has left: by its id, or by its note and a time after that of the folder's oldest file. Earlier rotations have the same note, so within a second a known file must be found there too.
+3. A bounded search looks for the marker that a rename has left: by its id, or by its note and a time after that of the folder's oldest file. Earlier rotations have the same note, so if the time is [before the last look](mount-takes-a-predecessors-rename-for-its-own.md), a known file must be found there too.
 
 The verdict stays until the folder's own marker is back.
 

@@ -15,4 +15,4 @@ Any piece of 256 bytes may have a sequel, at any later time. To be safe, the mou
 
 **Cost.** One look into `/proc` for each piece, and a stream for each interrupted call.
 
-**Tests.** `TestThreadsThatShareADescriptorEachReadOneVersion`, `TestThreadsThatSubmitReadsInTurnKeepOneVersion`, `TestAHiddenPieceThatMayContinueAnotherVersionFails`. `TestAReadvThatStallsBesideAnotherThreadKeepsItsVersion` passes, and its twin `TestAHiddenReadvThatStallsBesideAnotherThreadKeepsItsVersion` is expected to fail.
+**Tests.** `TestThreadsThatShareADescriptorEachReadOneVersion`, `TestThreadsThatSubmitReadsInTurnKeepOneVersion`, `TestAHiddenPieceThatMayContinueAnotherVersionFails`, `TestAHiddenCallIsNotContinuedWithAnotherThreadsVersion`. `TestAReadvThatStallsBesideAnotherThreadKeepsItsVersion` passes, and its twin `TestAHiddenReadvThatStallsBesideAnotherThreadKeepsItsVersion` is expected to fail.

@@ -137,6 +137,7 @@ func TestAProgramStaysInAFolderWhoseFilesComeAndGo(t *testing.T) {
 	for name, story := range map[string]struct{ before, meanwhile string }{
 		"plain":                  {":", ":"},
 		"after-a-rotation":       {"put d/old; mv $b/d $b/e", "touch $b/e; rm $b/e/old"},
+		"predecessor-moved-on":   {"put d/old; mv $b/d $b/e; put d/0; test -d d", "mv $b/e $b/f; test -e 0"},
 		"file-moved-out":         {"mkdir $b/e", "mv $b/d/0 $b/e; put d/0"},
 		"given-a-marker":         {":", "del d/0; put d/x; mv $b/d/x $b/d/0"},
 		"renamed-and-back":       {":", "mv $b/d $b/e; mv $b/e $b/d; test -e 0"},
@@ -153,6 +154,42 @@ func TestAProgramStaysInAFolderWhoseFilesComeAndGo(t *testing.T) {
 				mount(t, cluster).dir, story.before, story.meanwhile), "new\n2\nnew\n4\n")
 		})
 	}
+}
+
+func TestAProgramStaysBelowAFolderThatItsMountHasPutInAnothersPlace(t *testing.T) {
+	t.Parallel()
+	mount(t, shared.Get(t)).want(httpCalls(t, shared.Get(t))+`put d/i/f; put next/i/f; top=$PWD; cd next/i
+		mv $top/d $top/e; mv $top/next $top/d; del d/i/f; put d/i/g; ls`, "g\n")
+}
+
+func TestSearchesReadAMarkerAgainOnlyAfterItsRename(t *testing.T) {
+	t.Parallel()
+	var reads atomic.Int64
+	cluster := shared.Get(t)
+	gateway, calls := proxyTo(t, cluster), httpCalls(t, cluster)
+	gateway.ModifyResponse = func(answer *http.Response) error {
+		if strings.HasSuffix(answer.Request.URL.Path, t.Name()+"/d/") && answer.StatusCode == http.StatusOK {
+			reads.Add(1)
+		}
+		return nil
+	}
+	a, b := mountBehind(t, cluster, httptest.NewServer(gateway)), mount(t, cluster)
+	b.shell(calls + "put d/f; put spool/0")
+	inside := a.open("d", os.O_RDONLY)
+	b.shell(": >d/g")
+	if a.shell(calls + "cd spool; for i in 1 2 3; do put spool/$i; del spool/$((i-1)); cat $i; done"); reads.Load() > 1 {
+		t.Errorf("the marker was read %d times", reads.Load())
+	}
+	b.shell(calls + "mv d e; put d/log")
+	if names, err := inside.Readdirnames(0); err == nil {
+		t.Error("the successor is listed:", names)
+	}
+}
+
+func TestAProgramStaysInAnEmptiedFolderThatAnotherHostMakesAgain(t *testing.T) {
+	knownbug.Open(t, "mount-strands-a-program-at-mkdir-p")
+	cluster := shared.Get(t)
+	mount(t, cluster).shell(httpCalls(t, cluster) + "put d/f; cd d; del d/f; mkdir -p " + mount(t, cluster).path("d") + "; ls")
 }
 
 func TestAProgramStaysInAFolderThatOutlastsItsMarker(t *testing.T) {
