@@ -16,6 +16,26 @@
 
 The host withheld 50 core-seconds from the first run of 2bcc5d75. An upload now computes an MD5 and is read back; those two were not timed apart.
 
+## Again, on 0ab7c845
+
+This series came after the changes to the order of requests. The appends ran for 15 s with `--quick`, and `compare/sync.py` had 100,000 small files and four of 256 MiB. No request failed.
+
+| | 2bcc5d75 | 0ab7c845 |
+|---|---|---|
+| 5,000 appends a second: p50, ms | 8.4, 7.5, 6.5 | 7.4, 7.2, 6.5 |
+| p99, ms | 20.2, 12.8, 10.1 | 12.9, 12.4, 10.6 |
+| 50,000 a second: p50, ms | 55.3, 16.5, 13.1 | 15.0, 15.2, 13.8 |
+| p99, ms | 496, 31, 24 | 31, 40, 27 |
+| ingest, thousands of records a second | 97, 102, 106 | 102, 96, 101 |
+| a first `sync` of the small files: up, s | 3.7, 3.0, 3.1 | 9.8, 8.2, 8.5 |
+| down, s | 8.5, 7.4, 7.8 | 16.9, 14.0, 15.2 |
+| of the large ones: up, s | 1.56, 1.25, 1.31 | 2.11, 1.95, 2.05 |
+| down, s | 1.60, 0.60, 0.62 | 1.31, 0.94, 1.28 |
+| the small ones, unchanged: up, s | 1.26, 0.97, 1.01 | 1.20, 0.86, 1.07 |
+
+The host withheld 253 core-seconds from the first run of 2bcc5d75, and 8 to 23 from the others. Ingest was offered 100,000 records a second in both series, so they show only that it keeps up.
+The first series had few small files, and so understated what `sync` pays for each.
+
 ## The mount
 
 The benchmarks of `test/mount` ran in the same way.
