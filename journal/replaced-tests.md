@@ -1545,7 +1545,7 @@ A model that wrote none of these changes read them, and ran the experiments.
 | `TestCells` | **Put back:** it runs no recovery. Without one, 100 of 100 seeds of that story passed, and no store objected. An earlier commit failed one of 50, and that cause was only inferred, so a new seed may yet show it |
 | `TestACellThatResumesAfterItsShardsHaveLeftAnswersNothingOld` | It is back already: it demands health, and restarts nothing |
 | The budgets for storms | **Not as strict** for large clusters. The flat limit has a marked test again, as [an open bug](bugs/simulation-storms.md#open-again-for-large-clusters) |
-| The length of a bearable fault | **Accepted.** [A control with no fault](bugs/contended-renames-wait-out-a-dead-rack.md#the-check-failed-without-a-fault-too) has shown the cause. The test is the old one unless the median append takes over 200 ms, and only there could a wait of 15 to 45 s pass. On three shared cores all five faults lasted 20 s, and all 2,488 writes ended in time |
+| The length of a bearable fault | **Accepted.** [A control with no fault](bugs/contended-renames-wait-out-a-dead-rack.md#the-check-failed-without-a-fault-too) has shown the cause. The test is the old one unless the median append takes over 200 ms, and only there could a wait of 15 to 45 s pass. On three shared cores all five faults lasted 20 s, and all 2,488 writes ended in time. It also passed beside twelve busy loops, with one fault of 35 s. One append, begun too late in its fault to be judged, then took 21.6 s beside the rack that was cut off, and was not traced |
 
 ## A rotation after a commit of over a second
 

@@ -6,8 +6,10 @@
 
 **Cause.** Since [a rule needs the root group's confirmation](stopped-shard-expires-files-by-the-old-rule.md), each such listing asked that group for ten seconds. It kept its share of the limit on listings meanwhile, for which others wait five.
 
-**Fix.** `ConfirmRules` stops asking once the root group has been silent for longer than any election, which is four seconds. From then on it fails at once.
+**Fix.** A listing stops asking once the root group has been silent for longer than any election, which is four seconds. From then on it fails at once.
 
-**Cost.** A due file gets its 503 sooner, and until the gateway's first heartbeat after the root group's return.
+The first fix did so for every request. Appends whose clients had left were then dropped if their shard came back just before the root group.
 
-**Test.** `TestListingsOfADueFileHoldUpNoOtherBucketWithoutTheRootGroup`.
+**Cost.** Such a listing gets its 503 sooner, and until the gateway's first heartbeat after the root group's return.
+
+**Tests.** `TestListingsOfADueFileHoldUpNoOtherBucketWithoutTheRootGroup`, `TestAnAppendToADueFileWaitsForTheRootGroupsReturn`.

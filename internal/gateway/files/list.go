@@ -77,7 +77,7 @@ func (ls *lister) list(ctx context.Context, l Listing, root, after string) (list
 		return nil, false, err
 	}
 	defer permit.Release()
-	ctx, cancel := ls.rt.WithTimeout(ctx, listingTimeout)
+	ctx, cancel := ls.rt.WithTimeout(meta.ImpatientForRules(ctx), listingTimeout)
 	defer cancel()
 	limit, query := min(l.Limit, MaxListed), &catalog.List{Prefix: root + l.Prefix, Delimiter: l.Delimiter}
 	confined := keyring.From(ctx).Scoped()

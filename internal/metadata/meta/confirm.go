@@ -11,7 +11,7 @@ import (
 // ConfirmRules lets a shard's rules end the files that were due by a time, which its clock must have reached before the call.
 // If the root group has newer rules, the shard gets those first. See catalog/confirm.go.
 func (c *Client) ConfirmRules(ctx context.Context, shard uint32, asOf int64) error {
-	current, err := c.refreshWhileUp(ctx)
+	current, err := c.refreshRules(ctx)
 	if err != nil {
 		return fmt.Errorf("cannot tell what the newest rules mean for a file: %w", err)
 	}
@@ -26,9 +26,18 @@ func (c *Client) ConfirmRules(ctx context.Context, shard uint32, asOf int64) err
 // onlyWhileUp marks the context of a call that makes no further attempt once its group is down.
 type onlyWhileUp struct{}
 
-// refreshWhileUp waits out an election, but no outage, as its request may hold permits that others need.
+type impatient struct{}
+
+// ImpatientForRules has ConfirmRules wait out an election, but no outage. It is for a read that holds permits which others need.
 // The heartbeats notice when the root group is back.
-func (c *Client) refreshWhileUp(ctx context.Context) (*roster.Roster, error) {
+func ImpatientForRules(ctx context.Context) context.Context {
+	return context.WithValue(ctx, impatient{}, true)
+}
+
+func (c *Client) refreshRules(ctx context.Context) (*roster.Roster, error) {
+	if ctx.Value(impatient{}) == nil {
+		return c.RefreshRoster(ctx)
+	}
 	if err := c.CheckUp(roster.RootGroup); err != nil {
 		return nil, err
 	}
