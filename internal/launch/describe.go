@@ -92,6 +92,9 @@ func rewriteDescription(path string, authority *config.Authority, next client.Cl
 				return err
 			}
 		}
+		if clients.Inherited.Gateways != "" { // That digest covers the CA.
+			clients.Inherited.Gateways = inheriting(clients.Cluster).Inherited.Gateways
+		}
 	}
 	return writeBoth(path, next, clients)
 }

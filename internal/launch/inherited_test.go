@@ -54,3 +54,25 @@ func TestClientsFollowTheOperatorsAddressesUntilTheirOwnAreEdited(t *testing.T) 
 		}
 	})
 }
+
+func TestClientsStillFollowTheOperatorsAddressesAfterTheCAIsRenewed(t *testing.T) {
+	dir, authority := afterRemovalOfGateway2(t)
+	path := filepath.Join(dir, ClusterFile)
+	authority.Member("gateway-2").Removed = false
+	before := Describe(authority)
+	before.Gateways = []string{"https://retired"}
+	must(t, WriteDescription(dir, before))
+	authority.Member("gateway-2").Removed = true
+	must(t, rewriteDescription(path, authority, Describe(authority)))
+
+	edited := load(t, dir, ClusterFile)
+	if edited.CA == before.CA {
+		t.Fatal("the removal has left the CA as it was")
+	}
+	edited.Gateways = []string{"https://present"}
+	must(t, config.WriteJSON(path, edited))
+	must(t, rewriteDescription(path, authority, edited))
+	if got := load(t, dir, ClientsFile).Gateways; !slices.Equal(got, edited.Gateways) {
+		t.Errorf("clients get %v", got)
+	}
+}
