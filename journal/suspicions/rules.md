@@ -13,3 +13,4 @@
 | A file escapes the trash once a link in another bucket is its last name | [Fixed](../bugs/linked-file-escapes-the-trash.md), [also for files that lost their own name in an earlier release](../bugs/files-renamed-before-the-finish-expire-early.md) |
 | A put through a leftover name keeps no copy of a moved file | [Fixed](../bugs/leftover-name-gets-round-the-trash.md) |
 | A `write` key gets round the trash by shortening an expiry | True, and no promise is broken: a file's own expiry ends it in the trash too, and that key may as well overwrite it |
+| A delete of a last name missed the trash during an upgrade | The file had another name, from [a link whose repeat had wrongly got 409](../bugs/repeat-is-refused-before-the-finish.md). That is fixed |

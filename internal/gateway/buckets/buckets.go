@@ -113,9 +113,10 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if put.Settings, err = s.checkSettings(ctx, call.Settings); err != nil {
 		return err
 	}
+	var refused error
 	if rules != nil {
-		if err := s.checkBeforeSafeguards(ctx, put); err != nil {
-			return err
+		if refused = s.checkBeforeSafeguards(ctx, put); refused != nil && !errors.Is(refused, roster.ErrRefused) {
+			return refused
 		}
 		put.Rules = (&entry.RuleSet{Rules: rules}).CloneVT()
 		for _, rule := range put.Rules.Rules {
@@ -129,7 +130,13 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	defer permit.Release()
 	receipt := keyring.NewReceipt(ctx, s.rt, fmt.Sprintf("put %s %d", call.Bucket, expected), call.IdempotencyKey, rpc.Marshal(put))
 	command := &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt, Subject: call.subject(), FilesFollow: true}
+	if refused != nil { // It may repeat a call from before the bucket had a trash, so it only asks.
+		command = &roster.Command{Receipt: receipt}
+	}
 	then, first, err := s.meta.ChangeRosterOnce(ctx, command)
+	if refused != nil && err == nil && first == nil {
+		return refused
+	}
 	for err == nil && first == nil && expected != roster.Expected_EXPECTED_PRESENT && then.LeftoversOf(call.Bucket) != nil {
 		if err = s.discardLeftovers(ctx, then.LeftoversOf(call.Bucket)); err == nil {
 			then, first, err = s.meta.ChangeRosterOnce(ctx, command)

@@ -73,6 +73,8 @@ type Request struct {
 	assembly *catalog.Assembly
 	// sender is the key that the request came with, or nil for the cluster's own.
 	sender *keyring.Key
+	// receipt is that of an earlier attempt at a link or a rename, if its check has met one.
+	receipt *catalog.Receipt
 	// yielded is set once a put has been stored under a later change's expiry or tier.
 	yielded bool
 }
@@ -113,7 +115,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		}
 		w.recycle()
 	}()
-	var receipt *catalog.Receipt
+	receipt := request.receipt
 	if request.Body != nil || request.Prepare != nil {
 		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
 			return nil, err

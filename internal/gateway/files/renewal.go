@@ -57,7 +57,7 @@ func (r *renewal) renew() {
 	if term.Over(entry.ShardOfName(r.name, r.meta.Shards())) {
 		return
 	}
-	receipt, err := r.recall(&term)
+	receipt, err := r.recall(context.Background(), r.name, r.key, &term)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -73,15 +73,15 @@ func (r *renewal) renew() {
 	}
 }
 
-// recall looks for the receipt in the name's shard, and in those that the name leads or has lately led to.
-func (r *renewal) recall(term *meta.Term) (*catalog.Receipt, error) {
-	if r.key == nil {
+// recall looks for a key's receipt in a name's shard, and in those that the name leads or has lately led to.
+func (ro *router) recall(ctx context.Context, name string, key []byte, term *meta.Term) (*catalog.Receipt, error) {
+	if key == nil {
 		return nil, nil
 	}
-	shards := []uint32{entry.ShardOfName(r.name, r.meta.Shards())}
+	shards := []uint32{entry.ShardOfName(name, ro.meta.Shards())}
 	for i := 0; i < len(shards); i++ {
-		recall := &catalog.Recall{Key: r.key, Name: r.name, Deadline: term.Times(shards[i]).Deadline}
-		result, err := r.meta.Do(context.Background(), shards[i], &catalog.Command{Kind: &catalog.Command_Recall{Recall: recall}})
+		recall := &catalog.Recall{Key: key, Name: name, Deadline: term.Times(shards[i]).Deadline}
+		result, err := ro.meta.Do(ctx, shards[i], &catalog.Command{Kind: &catalog.Command_Recall{Recall: recall}})
 		switch {
 		case err != nil:
 			return nil, err

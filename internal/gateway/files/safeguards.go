@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -57,10 +59,25 @@ func (s *Service) checkBeforeSafeguards(ctx context.Context, request *Request) e
 	case err != nil || info.ExpiresAt == 0:
 		return err
 	case mixesAnchors:
-		return s.NeedSafeguards(ctx, "a new name for a file that expires, among rules with both anchors,")
+		return s.refuseUnlessRepeat(ctx, request, "a new name for a file that expires, among rules with both anchors,")
 	case info.OtherNames > 0:
-		return s.NeedSafeguards(ctx, "the rename of a linked file that expires into another bucket")
+		return s.refuseUnlessRepeat(ctx, request, "the rename of a linked file that expires into another bucket")
 	default:
 		return nil
 	}
+}
+
+// refuseUnlessRepeat is NeedSafeguards for a request that may have been carried out already, when the rules or its file were different.
+func (s *Service) refuseUnlessRepeat(ctx context.Context, request *Request, what string) error {
+	refused := s.NeedSafeguards(ctx, what)
+	if request.IdempotencyKey == "" || !errors.Is(refused, roster.ErrRefused) {
+		return refused
+	}
+	request.sender = keyring.From(ctx)
+	key, term := s.hashKey(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
+	receipt, err := s.recall(ctx, request.Name, key[:], &term)
+	if request.receipt = receipt; receipt != nil {
+		return nil
+	}
+	return cmp.Or(err, refused)
 }
