@@ -9,4 +9,4 @@
 **Still open.** `mv d e; rm -r e; mkdir d` leaves the same keys. Going on would there let the program delete another folder's files, which is worse than a failure.
 [A predecessor's later rename](mount-takes-a-predecessors-rename-for-its-own.md) can have the same effect. A time for each former place in the note would mend that, and was not tried.
 
-**Tests.** `TestAProgramStaysInAnEmptiedFolderThatAnotherHostMakesAgain` is expected to fail.
+**Tests.** `TestAProgramStaysInAnEmptiedFolderThatAnotherHostMakesAgain` and `TestAnIdleProgramStaysInAFolderWhosePredecessorMovesOn` are expected to fail.

@@ -192,6 +192,12 @@ func TestAProgramStaysInAnEmptiedFolderThatAnotherHostMakesAgain(t *testing.T) {
 	mount(t, cluster).shell(httpCalls(t, cluster) + "put d/f; cd d; del d/f; mkdir -p " + mount(t, cluster).path("d") + "; ls")
 }
 
+func TestAnIdleProgramStaysInAFolderWhosePredecessorMovesOn(t *testing.T) {
+	knownbug.Open(t, "mount-strands-a-program-at-mkdir-p")
+	cluster := shared.Get(t)
+	mount(t, cluster).shell(httpCalls(t, cluster) + "top=$PWD; put d/old; mv d e; put d/f; cd d; mv $top/e $top/f; del d/f; put d/g; ls")
+}
+
 func TestAProgramStaysInAFolderThatOutlastsItsMarker(t *testing.T) {
 	t.Parallel()
 	h := mount(t, shared.Get(t))
