@@ -1549,22 +1549,29 @@ A model that wrote none of these changes read them, and ran the experiments.
 
 ## A rotation after a commit of over a second
 
-Nobody else has checked this yet. `TestNoAppendFailsHoweverOftenItsLogIsRotated` failed on any refusal of its own renames, also on [one that the guarantees demand](unit-flakes.md#a-rotation-beside-a-mounts-appends).
+`TestNoAppendFailsHoweverOftenItsLogIsRotated` failed on any refusal of its own renames, also on [one that the guarantees demand](unit-flakes.md#a-rotation-beside-a-mounts-appends).
 It now sends a rename again if that has taken a second and was refused as overtaken. Any other refusal fails it, as does any failed append or missing line, and it still makes 80 rotations.
 
 That alone would pass a rename that is refused for many short steps. So the simulated `TestNoRotationOfABusyLogIsRefusedWhileCommitsTakeUnderASecond` allows no refusal with commits of up to 0.9 s,
 which the old test met only by chance. It found [a bug](bugs/wait-for-a-hang-up-counts-as-a-stall.md).
 
+A second model **accepted the two together**. The simulated one failed when a step of 0.8 s was made to count as a stall. The mount's test was only read.
+
 ## A long pipeline whose client is made to pause
 
-Nobody else has checked this yet. `TestAClientThatReadsOnlyAtTheEndOfALongPipelineGetsAllItsAnswers` stood still once on four busy cores. A pause of 0.6 s in its client's sending does the same every time:
+`TestAClientThatReadsOnlyAtTheEndOfALongPipelineGetsAllItsAnswers` stood still once on four busy cores. A pause of 0.6 s in its client's sending does the same every time:
 the gateway then answers, as it promises to, and 30 MB of unread answers fill the sockets. The first handler now waits until the client has sent all, so no pause can show.
 Its workload, limits and checks are the same. It passes with that pause, and still fails if held answers cannot overflow into a file.
 
+A second model repeated both experiments, with the same results, and **accepted** it. By reading, the test now needs socket buffers that hold all its requests, as Linux's defaults do.
+
 ## Two results of a restore that fixes have changed
 
-Both comparisons stay exact. Neither change has had a second reader yet.
+Both comparisons stay exact.
 
 - `TestOverwritingSparesOtherNamesAndNeedsAllBytes` demanded `restored` for a name that had the file already, which was [the bug](bugs/restore-cannot-bring-back-a-first-name.md). It demands `present`.
 - `TestTheLastReleasesStateAndBackupOutliveAnUpgrade` demanded that a plain link of version 9 come back without a say. Its point cannot be told from that of [a renamed link](bugs/old-copy-takes-a-moved-name-for-a-link.md), so it demands the presumed say.
   The old demand lives on in the marked `TestAPlainLinkFromAnOldBackupKeepsNoFile`.
+
+A second model **accepted the first**, which fails with the fix undone. It **accepted the second, with an open bug**: the old demand was right, so the new one is exact but pins a worse result.
+That is the price of not losing a renamed file, and is [a known issue](bugs/upgrade-keeps-some-renamed-files-too-long.md). No fault was planted for it.
