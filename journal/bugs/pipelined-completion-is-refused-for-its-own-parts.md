@@ -6,6 +6,6 @@
 
 **Cause.** Parts now count against the end of their upload, and after a pause their stamps may be later than its earliest arrival. Other writes leave a stamp for the rest of their pipeline to follow. Parts take no turn, and leave none.
 
-**Open.** No fix was tried. A part could leave its stamp without taking a turn. The earlier fix was kept, as it trades the loss of an acknowledged part for a refusal.
+**Open.** An attempt had each part leave its stamp under the name of its object, without taking a turn. The test still failed, and the reason was not found. The earlier fix was kept, as it trades the loss of an acknowledged part for a refusal.
 
 **Test.** `TestACompletionIsNotRefusedForThePartsOfItsOwnPipeline`, which is expected to fail.

@@ -12,6 +12,6 @@ the median append of a client that waits took 11 ms, and not 2.5 (two runs each)
 **Open.** No wider look would keep the whole guarantee. A write that is still on its client's machine cannot be told from one that was sent later.
 
 An outside test found one more bound. A hung-up append on a kept connection waits only for the current write of an earlier pipeline, and landed inside it in 10 of 10 files.
-`awaitHangUps` could wait for pipelines as a put does. That has not been tried.
+`awaitHangUps` could wait for pipelines as a put does. With that, the marked test passed 20 times. It was not kept, as it has had no whole run of the other tests and no check for deadlocks.
 
 **Tests.** `TestAKeptAppendWaitsForAHungUpOneBeyondManyOpenConnections` and `TestAHungUpAppendOnAKeptConnectionWaitsForAWholePipeline`, which are expected to fail.
