@@ -64,8 +64,10 @@ func (m *Mount) moveFolder(claimed context.Context, d *folder, from, to string, 
 	for pass := range renamePasses {
 		names, err := m.namesToMove(from, to, moved)
 		switch {
-		case err != nil, len(names) == 0 && pass > 0:
+		case err != nil:
 			return err
+		case len(names) == 0 && pass > 0:
+			return m.dateRename(to)
 		case len(names) == 0:
 			return syscall.ENOENT
 		case pass == 0:
@@ -113,6 +115,22 @@ func (m *Mount) moveMarker(d *folder, from, to string, names []string, condition
 		return nil, err
 	}
 	return names, m.rename(from, to, conditions...)
+}
+
+// dateRename makes a moved marker's Modified the end of its folder's rename. Another mount may have seen
+// the old folder since the marker moved, and would take an earlier rename for a predecessor's.
+func (m *Mount) dateRename(to string) error {
+	marker, err := m.file(to).Stat(m.ctx)
+	if err == nil && marker.Size == 0 {
+		same := client.IfFileID(marker.FileID)
+		if _, err = m.file(to).Truncate(m.ctx, 0, same, client.IfSize(0)); err == nil && !marker.Mtime.IsZero() {
+			_, err = m.file(to).SetMtime(m.ctx, marker.Mtime, same)
+		}
+	}
+	if isElsewhere(err) {
+		return nil
+	}
+	return err
 }
 
 func (m *Mount) moveAll(claimed context.Context, from, to string, names []string) error {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
@@ -86,6 +87,24 @@ func TestNoKindOfRotationPutsAProgramIntoTheSuccessor(t *testing.T) {
 			wantNoWayInAfter(mount(t, cluster), b, story.folder, calls+story.rotation)
 		})
 	}
+}
+
+func TestAProgramThatEntersDuringARenameDoesNotGetIntoTheSuccessor(t *testing.T) {
+	t.Parallel()
+	cluster, signals := shared.Get(t), t.TempDir()
+	gateway, calls := proxyTo(t, cluster), httpCalls(t, cluster)
+	mover := mountBehind(t, cluster, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for r.URL.Query().Has("rename") && strings.HasSuffix(r.URL.Path, "/d/i/f") && t.Context().Err() == nil {
+			if _, err := os.Stat(signals + "/entered"); err == nil {
+				break
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		gateway.ServeHTTP(w, r)
+	})))
+	a, b := mount(t, cluster), mount(t, cluster)
+	b.shell(calls + fmt.Sprintf("put d/i/f; (mv %[1]s/d %[1]s/e; touch %[2]s/moved) >/dev/null 2>&1 & until test -d e; do sleep 0.1; done", mover.dir, signals))
+	wantNoWayInAfter(a, b, "d/i", calls+fmt.Sprintf("touch %[1]s/entered; until test -e %[1]s/moved; do sleep 0.1; done; mv e/i/f e/i/g; put d/i/log", signals))
 }
 
 func TestAFolderThatWasFoundGoneDoesNotComeBackWithItsName(t *testing.T) {
