@@ -1499,3 +1499,27 @@ Only [the abort](bugs/given-up-abort-drops-a-later-part.md) undid anything. With
 
 The failure of seed 31006 was not repeated, but reading explains it. A gateway whose clock has stopped sees no pause, so it dates a request when it reads it. If it has heard the shard's time by then, the request looks new.
 A machine that is really suspended takes no packets. The request is then one that [the network holds back](../docs/api/order.md#where-the-order-is-unknown), with the same result.
+
+## An outside record on eaf6d8f9
+
+Its checker was corrected again for equal bodies and full stores, and a second model read that. Several runs upgraded 2bcc5d75 under faults.
+
+| seeds | result |
+|---|---|
+| 41005, 41007, 41008, 41011, 41015, 41020 to 41022 | Held; 41015 once the stores' marks were removed, as the status advised |
+| 41003 | Caught all planted bugs |
+| 41001, 41002, 41006, 41009, 41012 | **FAILED** or ended by the checker's own errors |
+| 41004, 41010 | **FAILED**: a write landed though its repeat got 412, probably by the unanswered attempt. Not traced |
+| 41013, 41017 | **FAILED**: a mount gave `ENOSPC` for about a second after the stores had room again |
+| 41014 | A reused client token renamed again, at an unknown stage of the upgrade. Not traced |
+| 41016 | **FAILED**: [a repeat got 409](bugs/repeat-is-refused-before-the-finish.md) |
+| 41018 | **FAILED** on one expiry. By reading its story, the model had missed which rule gave the life |
+
+## The checks on 2e8be0e5
+
+| check | result |
+|---|---|
+| the 95 outside cases | 94 were right, and `copy-that-lacks-two-writes-stops` wrong |
+| the main job, 48011 | All 11 parts held |
+| the corrected history check, strict, 48012 | All five parts held |
+| seven simulations, 30 seeds each from 4801001 | All passed |
