@@ -12,6 +12,8 @@ const (
 	Trash
 	// Safeguards changes how commands are applied where the version before it could lose data or answer wrongly.
 	Safeguards
+	// LiveArchive is the version after the last release. Each of its features is asked for by a name of its own.
+	LiveArchive
 
 	// afterNewest stays last.
 	afterNewest
@@ -34,6 +36,24 @@ const (
 	ObjectTags = Trash
 	// CompressedRows lets appends be rows of one command although they are compressed differently.
 	CompressedRows = Trash
+)
+
+// These features come with the version LiveArchive.
+const (
+	// KeptRefusals has a 412 bind every attempt with the same idempotency key and conditions.
+	KeptRefusals = LiveArchive
+
+	// GuardedMoves refuses an S3 delete by a key that was served an earlier version of the file.
+	GuardedMoves = LiveArchive
+
+	// SlidingRules has a rule without an anchor count from a file's last append.
+	SlidingRules = LiveArchive
+
+	// PublicAccessBlocks lets a bucket store S3's public access block.
+	PublicAccessBlocks = LiveArchive
+
+	// RefusedPipelines refuses a bulk request that names a pipeline, unless its bucket ignores them.
+	RefusedPipelines = LiveArchive
 )
 
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.
