@@ -1575,3 +1575,20 @@ Both comparisons stay exact.
 
 A second model **accepted the first**, which fails with the fix undone. It **accepted the second, with an open bug**: the old demand was right, so the new one is exact but pins a worse result.
 That is the price of not losing a renamed file, and is [a known issue](bugs/upgrade-keeps-some-renamed-files-too-long.md). No fault was planted for it.
+
+## Marked tests that asked for what no system can do
+
+These known issues are limits, or were promises that went too far. Nothing was fixed. Each now stands on the page about its subject, and a test pins what does hold.
+
+| issue | why it cannot be otherwise | the marked test | what is pinned |
+|---|---|---|---|
+| `three-unnoticed-wrong-folders-lose-files` | The history equals that of three right disks until the operator drops them | both removed | The two `TestTheRunbookSavesFilesFrom…` play the same stories, and get every byte back |
+| `removed-meta-nodes-vouch-for-each-other` | A thief sends the same bytes as the true node | replaced | A gateway that has heard of the removal never believes that node again, also after a restart |
+| `older-files-trust-a-removed-gateway` | A client cannot refuse what it has not heard of | removed | `TestAClientWithOnlyTheCARefusesARemovedGatewaysCertificate` |
+| `removed-meta-node-seals-objections` | An honest store that knows better looks the same | removed | `TestExcludingAStoreEndsWhatARemovedMetaNodesKeyCanDo` |
+| `resumed-meta-nodes-mislead-stores` | The last stores to know of a lost write look the same | removed | `TestARecoveryLosesNothingAfterResumedMetaNodesHaveMisledStores` |
+| `lagging-replica-stops-other-shards` | A backup that was taken while the replica lagged looks the same | rewritten | The shard is unavailable, the status names the node, and starting it ends the wait |
+| `copy-that-lacks-two-writes-stops` | Going on would risk writes that the newest folders lack | rewritten | The cluster stops, says why, and has all three appends on the newest folders |
+| `caught-rename-blocks-its-destination` | It is two-phase commit | rewritten | The names are unavailable, another name is not, and all are unchanged afterwards |
+| `small-read-of-overlapping-writes-fetches-megabytes` | Each piece lies in a frame of its own | rewritten | A frame for each overwrite at most, and 512 KiB after the repack |
+| `long-body-makes-small-reads-large` | Such a chunk has one MAC | rewritten | No more than that chunk |

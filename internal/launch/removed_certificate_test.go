@@ -11,7 +11,6 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // afterRemovalOfGateway2 returns the folder of a cluster whose two gateways shared a host.
@@ -83,13 +82,5 @@ func TestAClientWithOnlyTheCARefusesARemovedGatewaysCertificate(t *testing.T) {
 	}
 	if trusts(t, trust, dir, "gateway-2") {
 		t.Error("a client with the newest CA takes the thief for the cluster")
-	}
-}
-
-func TestAClientWithOlderFilesRefusesARemovedGatewaysCertificate(t *testing.T) {
-	knownbug.Open(t, "older-files-trust-a-removed-gateway")
-	dir, authority := afterRemovalOfGateway2(t)
-	if trusts(t, trustOnly(t, authority.CA), dir, "gateway-2") {
-		t.Error("a client with the first CA takes the thief for the cluster")
 	}
 }

@@ -14,25 +14,26 @@ func TestTheListAndTheMarksNameTheSameBugs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page, err := os.ReadFile("../../README.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-
 	listed := map[string]bool{}
-	for _, match := range issueLine.FindAllStringSubmatch(string(page), -1) {
-		bug := match[1]
-		if listed[bug] {
-			t.Errorf("README.md lists %s twice", bug)
+	for _, name := range []string{"README.md", "test/README.md"} {
+		page, err := os.ReadFile("../../" + name)
+		if err != nil {
+			t.Fatal(err)
 		}
-		listed[bug] = true
-		if !slices.ContainsFunc(marks, func(m Mark) bool { return m.Bug == bug }) {
-			t.Errorf("README.md lists %s, but no test is marked with it", bug)
+		for _, match := range issueLine.FindAllStringSubmatch(string(page), -1) {
+			bug := match[1]
+			if listed[bug] {
+				t.Errorf("%s is listed twice", bug)
+			}
+			listed[bug] = true
+			if !slices.ContainsFunc(marks, func(m Mark) bool { return m.Bug == bug }) {
+				t.Errorf("%s lists %s, but no test is marked with it", name, bug)
+			}
 		}
 	}
 	for _, mark := range marks {
 		if !listed[mark.Bug] {
-			t.Errorf("%s in %s is marked with %s, which README.md does not list", mark.Test, mark.Folder, mark.Bug)
+			t.Errorf("%s in %s is marked with %s, which neither README.md nor test/README.md lists", mark.Test, mark.Folder, mark.Bug)
 		}
 	}
 }

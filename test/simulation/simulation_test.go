@@ -162,7 +162,7 @@ func TestWrongFolders(t *testing.T) {
 func TestOutages(t *testing.T) {
 	count := seedsToRun()
 	if *seedCount == 0 && *firstSeed == 0 {
-		count /= 16 // None under the race detector, as each takes seconds without it.
+		count = max(count/16, 1) // Each takes seconds.
 	}
 	ran, exercised := runSeeds(t, count, RunOutages)
 	for _, kind := range outages() {
@@ -202,6 +202,9 @@ func runSeeds(t *testing.T, count int, run func(uint64, io.Writer) Result) (ran 
 			t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run '%s$' -seed %d -log", seed, result.Err, t.Name(), seed)
 		}
 	})
+	if ran == 0 {
+		t.Error("no seed has run")
+	}
 	t.Logf("%d seeds, %d failed, %.1f simulated hours", ran, failed, simulated.Hours())
 	for _, what := range slices.Sorted(maps.Keys(exercised)) {
 		t.Logf("%10d  %s", exercised[what], what)

@@ -12,7 +12,6 @@ import (
 
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -106,18 +105,9 @@ func TestOldFilesOutliveDisksThatWentMissingHoursApart(t *testing.T) {
 	})
 }
 
-func TestOldFilesOutliveStoresThatRanOnBackups(t *testing.T) {
-	knownbug.Open(t, "three-unnoticed-wrong-folders-lose-files")
-	runOnBackups(t, false)
-}
-
+// All stores start on copies of their folders, one of which is too recent to be noticed. The file is repacked or rescued onto those.
 func TestTheRunbookSavesFilesFromStoresThatRanOnBackups(t *testing.T) {
 	t.Parallel()
-	runOnBackups(t, true)
-}
-
-// All stores start on copies of their folders, one of which is too recent to be noticed. The file is repacked or rescued onto those.
-func runOnBackups(t *testing.T, copiesSlabs bool) {
 	for _, shardStops := range []bool{false, true} {
 		t.Run(fmt.Sprint("shard stops: ", shardStops), func(t *testing.T) {
 			rig.Play(t, rig.Shape{Metas: 3, Shards: 2}, func(c *rig.Cluster) {
@@ -136,7 +126,7 @@ func runOnBackups(t *testing.T, copiesSlabs bool) {
 						other := folders[store]
 						folders[store] = c.Copy(store)
 						left := c.Disks[store]
-						if c.Restore(store, other); mended && copiesSlabs {
+						if c.Restore(store, other); mended {
 							bringSlabsAlong(c, left, store)
 						}
 						c.Start(store)

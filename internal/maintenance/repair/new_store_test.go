@@ -15,7 +15,6 @@ import (
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -143,11 +142,6 @@ func bringSlabsAlong(c *rig.Cluster, wrong *sim.Disk, store string) {
 func TestOldFilesOutliveADrainOntoANewStoreWithoutItsDisk(t *testing.T) {
 	t.Parallel()
 	drainOntoMissingDisks(t, 3, false)
-}
-
-func TestOldFilesOutliveDrainsOntoThreeNewStoresWithoutTheirDisks(t *testing.T) {
-	knownbug.Open(t, "three-unnoticed-wrong-folders-lose-files")
-	drainOntoMissingDisks(t, 0, false)
 }
 
 func TestTheRunbookSavesFilesFromThreeNewStoresWithoutTheirDisks(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -40,11 +39,6 @@ func misleadEachPair(t *testing.T, then func(c *rig.Cluster, found func() bool))
 			})
 		}
 	}
-}
-
-func TestTheNewestFoldersStartAfterMetaNodesHaveResumedFromMemory(t *testing.T) {
-	knownbug.Open(t, "resumed-meta-nodes-mislead-stores")
-	misleadEachPair(t, func(c *rig.Cluster, found func() bool) { c.Until("the file", time.Minute, found) })
 }
 
 func TestARecoveryLosesNothingAfterResumedMetaNodesHaveMisledStores(t *testing.T) {

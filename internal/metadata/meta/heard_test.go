@@ -2,12 +2,13 @@ package meta_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -49,8 +50,9 @@ func TestABackupThatWasTakenWhileAReplicaLaggedStartsNoShard(t *testing.T) {
 	}
 }
 
-func TestAWholeShardRestartsBesideABusyOneWhoseLastReplicaLags(t *testing.T) {
-	knownbug.Open(t, "lagging-replica-stops-other-shards")
+// To the nodes that run, this looks as the backup above does.
+func TestAWholeShardWaitsBesideOneWhoseLastReplicaLagsUntilAnotherReturns(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, sixMetasShape, func(c *rig.Cluster) {
 		lagInShardFive(c)
 		for range 3 { // The stores have the last one only as a tail.
@@ -63,6 +65,12 @@ func TestAWholeShardRestartsBesideABusyOneWhoseLastReplicaLags(t *testing.T) {
 			c.Start(name)
 		}
 		c.Sleep(time.Minute)
+		_, err := c.Files.Stat(context.Background(), c.NameIn(2))
+		c.Check(errors.Is(err, meta.ErrUnavailable), "a look at the whole shard ended with %v", err)
+		c.Check(says(c, "meta-1")(), "the status names no node to start: %v", status(c).Problems)
+		c.Start("meta-1")
+		c.Sleep(time.Minute)
 		c.Stat(c.NameIn(2))
+		c.Stat(c.NameIn(5))
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/commit"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -51,14 +50,6 @@ func forgeWithRemovedKey(c *rig.Cluster) {
 		takesAWrite(c)
 		c.Sleep(time.Second)
 	}
-}
-
-func TestARemovedMetaNodesKeySealsNoObjection(t *testing.T) {
-	knownbug.Open(t, "removed-meta-node-seals-objections")
-	rig.Play(t, withASpareMetaNode, func(c *rig.Cluster) {
-		forgeWithRemovedKey(c)
-		c.Check(takesAWrite(c), "the metadata has stopped")
-	})
 }
 
 func TestExcludingAStoreEndsWhatARemovedMetaNodesKeyCanDo(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/store"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -78,15 +77,21 @@ func TestAGatewayThatReachesNobodyButTwoRemovedMetaNodesBelievesNoCommit(t *test
 	})
 }
 
-func TestAGatewayThatReachesNobodyButTheRemovedOnlyReplicaBelievesNoCommit(t *testing.T) {
-	knownbug.Open(t, "removed-meta-nodes-vouch-for-each-other")
+func TestAGatewayThatHasHeardOfTheOnlyReplicasRemovalNeverBelievesItAgain(t *testing.T) {
 	rig.Play(t, rig.Shape{Metas: 2}, func(c *rig.Cluster) {
 		leaveAloneWithRemovedMeta(c, "meta-1")
+		c.Heal()
+		c.Until("the gateway to hear of the removal", time.Minute, func() bool {
+			return c.Assembled("gateway-2").Meta.Roster().Node("meta-1") == nil
+		})
 		for _, n := range c.Meta.Roster().Nodes {
 			c.Cut("gateway-2", n.Name)
 		}
 		c.Sleep(time.Minute)
 		c.Check(c.Assembled("gateway-2").Meta.Confirmed(context.Background()) != nil, "the gateway believes the removed node")
+		c.CutPower("gateway-2")
+		c.Start("gateway-2")
+		checkThatNoCommitIsBelieved(c)
 	})
 }
 
