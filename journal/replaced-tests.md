@@ -1592,3 +1592,9 @@ These known issues are limits, or were promises that went too far. Nothing was f
 | `caught-rename-blocks-its-destination` | It is two-phase commit | rewritten | The names are unavailable, another name is not, and all are unchanged afterwards |
 | `small-read-of-overlapping-writes-fetches-megabytes` | Each piece lies in a frame of its own | rewritten | A frame for each overwrite at most, and 512 KiB after the repack |
 | `long-body-makes-small-reads-large` | Such a chunk has one MAC | rewritten | No more than that chunk |
+
+## Two tests made strict again
+
+- A bearable fault in `TestPromisesHoldWhileTheClusterChanges` and `TestPromisesHoldInCells` lasts 20 s again, whatever the machine. It had grown to a minute with the appends' pace, so a write that waited 50 s for a dead rack could pass.
+  The price is that these tests need a machine on which an append takes well under half a second.
+- `TestOutages` ran no seed under the race detector, and passed. It runs at least one, and every test of seeds fails if it has run none.

@@ -26,7 +26,7 @@ func TestPromisesHoldInCells(t *testing.T) {
 func (n *nemesis) cellFaults() []fault {
 	return []fault{
 		{"kill a cell", func() func() { return n.kill(n.cells(2)[1]...) }},
-		{bear + "a dead rack, of two cells", func() func() { return n.killFor(n.siege(), n.rack("rack-1")...) }},
+		{bear + "a dead rack, of two cells", func() func() { return n.killFor(siege, n.rack("rack-1")...) }},
 		{"cut off a cell and a gateway", func() func() { return n.cutOff(append(n.cells(2)[0], n.any("gateway"))...) }},
 		{"empty a meta disk", func() func() { return n.empty(n.leader()) }},
 		{"a storm while the cells merge", func() func() { return n.during(n.storm, "drain", "meta-2") }},

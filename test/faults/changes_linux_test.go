@@ -13,21 +13,13 @@ const (
 	// bear begins the name of a fault through which the cluster promises to serve.
 	bear = "bear "
 
-	// shortestSiege is long enough to tell a write that waits for an election, or
+	// siege is long enough to tell a write that waits for an election, or
 	// for a client's timeout, from one that waits for the end of the fault.
-	shortestSiege = 20 * time.Second
-	// With no fault at all, a contended rename can take as long as 35 appends in a row.
-	appendsInASiege = 100
+	siege = 20 * time.Second
 
 	// repairWait is how long a store is down before it is repaired around.
 	repairWait = time.Minute
 )
-
-// siege is the length of a bearable fault. It grows only on a machine so slow that an append takes over 200 ms,
-// and is settled before the fault, which thus has no say in it. It ends before a repair could free a write that waits.
-func (n *nemesis) siege() time.Duration {
-	return min(max(shortestSiege, appendsInASiege*n.recorder.Pace()), repairWait)
-}
 
 // changes takes a cluster of three racks from three replicas to five and back,
 // and through several stores, while nodes and racks fail. Most of the faults
@@ -40,14 +32,14 @@ func (n *nemesis) changes() []fault {
 			n.add("meta", "rack-2")
 			n.kill(n.leader())()
 		})},
-		{bear + "a dead rack, of 3 replicas", func() func() { return n.killFor(n.siege(), n.rack("rack-3")...) }},
+		{bear + "a dead rack, of 3 replicas", func() func() { return n.killFor(siege, n.rack("rack-3")...) }},
 		{"empty the stores of a rack", now(func() { n.emptyAll(n.inRack("rack-2", "store")) })},
 		{"kill all on the way to 5 replicas", func() func() {
 			n.each(n.inRack("rack-2", "store"), (*node).Vouch) // They have healed without, but later drains would wait.
 			return n.during(func() { n.kill(n.cluster.Nodes...)() }, "replicas", "5")
 		}},
-		{bear + "two dead meta nodes of 5", func() func() { return n.killFor(n.siege(), n.metasByLeads()[:2]...) }},
-		{bear + "a rack that is cut off", func() func() { return n.cutOffFor(n.siege(), n.rack("rack-1")...) }},
+		{bear + "two dead meta nodes of 5", func() func() { return n.killFor(siege, n.metasByLeads()[:2]...) }},
+		{bear + "a rack that is cut off", func() func() { return n.cutOffFor(siege, n.rack("rack-1")...) }},
 		{"kill a store that is drained", now(func() {
 			n.add("store", "rack-1")
 			n.during(n.kill(n.cluster.Node("store-1")), "drain", "store-1")()
@@ -55,7 +47,7 @@ func (n *nemesis) changes() []fault {
 		})},
 		{"replace a dead store", now(func() { n.replaceDead("store-2") })},
 		{"replace a dead meta node", now(func() { n.replaceDead("meta-1") })},
-		{bear + "a paused rack", func() func() { return n.pause(n.siege(), n.rack("rack-2")...) }},
+		{bear + "a paused rack", func() func() { return n.pause(siege, n.rack("rack-2")...) }},
 		{"roll back a store with fragments", func() func() { return n.rollBack(n.cluster.Node("store-3")) }},
 		{"a storm on the way to 3 replicas", now(n.during(n.storm, "replicas", "3"))},
 		{"a storm while a meta node drains", now(n.during(n.storm, "drain", "meta-2"))},
@@ -64,7 +56,7 @@ func (n *nemesis) changes() []fault {
 			n.cluster.ChangeNodes(n.t, "remove", "meta-2")
 			n.cluster.ChangeNodes(n.t, "remove", "store-6")
 		})},
-		{bear + "a dead rack, after shrinking", func() func() { return n.killFor(n.siege(), n.rack("rack-1")...) }},
+		{bear + "a dead rack, after shrinking", func() func() { return n.killFor(siege, n.rack("rack-1")...) }},
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
-	"slices"
 	"sync"
 	"time"
 )
@@ -17,11 +16,7 @@ type Recorder struct {
 	mutex sync.Mutex
 	file  *os.File
 	err   error
-	// appends holds how long the latest appends took, of those that needed one attempt.
-	appends []time.Duration
 }
-
-const pacingAppends = 63
 
 // Create starts a history file.
 func Create(path string) (*Recorder, error) {
@@ -42,19 +37,6 @@ func (r *Recorder) Record(event Event) {
 	if r.err == nil {
 		r.err = json.NewEncoder(r.file).Encode(event)
 	}
-	if op := event.Op; op != nil && op.Kind == Append && op.Acknowledged() && op.Doubts == 0 {
-		r.appends = append(r.appends[max(0, len(r.appends)+1-pacingAppends):], op.End-op.Call)
-	}
-}
-
-// Pace is the median time of the latest appends, or zero before the first.
-func (r *Recorder) Pace() time.Duration {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.appends) == 0 {
-		return 0
-	}
-	return slices.Sorted(slices.Values(r.appends))[len(r.appends)/2]
 }
 
 // Close ends the file.
