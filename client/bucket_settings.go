@@ -11,6 +11,10 @@ type BucketSettings struct {
 	// IngestKey is the template that names the file of each ingested log record. An empty
 	// one restores the default, "logs/{service}/{date}/{hour}.log".
 	IngestKey *string `json:"ingest_key,omitempty"`
+	// IgnorePipelines stores the documents of a bulk request that names an ingest pipeline of Elasticsearch, as they were sent.
+	// It lets a shipper work that cannot leave its pipeline out. It is off by default, as a pipeline may be what
+	// removes secrets: set it if none of yours does. See journal/ingest-keeps-what-it-acknowledges.md.
+	IgnorePipelines *bool `json:"ignore_pipelines,omitempty"`
 	// PublicPrefixes begin the keys that anyone may read by name, without a token. The prefix ""
 	// is the whole bucket. A list that is empty and not nil removes them all.
 	// They let a player fetch the segments of a stream by plain URLs. There are none by default, as files are private:

@@ -6,6 +6,7 @@ import (
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/copying"
+	"fernhill.example/quarry/internal/restore"
 )
 
 // PrepareFor makes sure that a cluster will keep the files by the rules and trashes that decided in their own.
@@ -20,6 +21,7 @@ func (s *Selection) PrepareFor(target client.Identity) error {
 	if s.intoOwn = target.ID == s.Cluster; !s.intoOwn { // In their own, such a bucket is missing only if somebody has deleted it.
 		s.addDecidingBuckets(rules)
 	}
+	restore.CarryPipelines(s.Buckets, s.point.state.Protocol, target.Version)
 	return nil
 }
 

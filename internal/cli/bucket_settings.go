@@ -18,6 +18,7 @@ import (
 func (a *app) bucketSettingsCommand() *cobra.Command {
 	var ingestKey, trash, quota string
 	var prefixes, origins []string
+	var ignorePipelines bool
 	cmd := &cobra.Command{
 		Use:   "settings BUCKET",
 		Short: "Show a bucket's settings, or change those that are given",
@@ -34,6 +35,9 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 			} else if template != "" {
 				changes.IngestKey = &template
 			}
+			if cmd.Flags().Changed("ignore-pipelines") {
+				changes.IgnorePipelines = &ignorePipelines
+			}
 			var prefixErr, originErr, trashErr, quotaErr error
 			changes.PublicPrefixes, prefixErr = listSetting("public-prefix", prefixes)
 			changes.CORSOrigins, originErr = listSetting("cors-origin", origins)
@@ -45,7 +49,7 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 			if all := slices.Index(changes.PublicPrefixes, wholeBucket); all >= 0 {
 				changes.PublicPrefixes[all] = ""
 			}
-			if changes.IngestKey != nil || prefixes != nil || origins != nil || trash != "" || quota != "" {
+			if changes.IngestKey != nil || changes.IgnorePipelines != nil || prefixes != nil || origins != nil || trash != "" || quota != "" {
 				if err := c.ChangeBucketSettings(cmd.Context(), args[0], changes); err != nil {
 					return fmt.Errorf("%s: %w", args[0], err)
 				}
@@ -58,6 +62,9 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 			settings.TrashSeconds = cmp.Or(settings.TrashSeconds, new(int64))
 			return a.print(cmd, settings, func(w io.Writer) {
 				fmt.Fprintf(w, "ingest key\t%s\n", *settings.IngestKey)
+				if *cmp.Or(settings.IgnorePipelines, new(bool)) {
+					fmt.Fprintln(w, "pipelines\tignored")
+				}
 				showList(w, "public prefix", settings.PublicPrefixes)
 				showList(w, "CORS origin", settings.CORSOrigins)
 				fmt.Fprintf(w, "trash\t%s\n", formatTrash(*settings.TrashSeconds))
@@ -66,6 +73,8 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 		}),
 	}
 	cmd.Flags().StringVar(&ingestKey, "ingest-key", "", "the `template` that names the file of each ingested log record, or default or none for "+ingest.DefaultTemplate)
+	// client.BucketSettings says why this is off by default.
+	cmd.Flags().BoolVar(&ignorePipelines, "ignore-pipelines", false, "store bulk requests that name an ingest pipeline, without running it; --ignore-pipelines=false refuses them")
 	// These four are off by default: client.BucketSettings says what each gains, and when to set it (journal/media.md,
 	// journal/trash.md, journal/quotas.md).
 	cmd.Flags().StringArrayVar(&prefixes, "public-prefix", nil, "let anyone read the keys that begin with this `prefix`, or with '*' all. Repeat it to give the whole list, or say none")

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 func (a *app) upgradeCommand() *cobra.Command {
@@ -29,8 +30,16 @@ wait for "quarry status" to succeed in between. Any node can be put back until y
 }
 
 func (a *app) finishUpgrade(cmd *cobra.Command, c *client.Client, _ []string) error {
+	before, err := c.Identity(cmd.Context())
+	if err != nil {
+		return err
+	}
 	if err := c.FinishUpgrade(cmd.Context()); err != nil {
 		return err
+	}
+	if before.Version < protocol.RefusedPipelines {
+		warnf(cmd, `every bucket now has ignore_pipelines, and so goes on storing bulk requests that name a pipeline, without running it; `+
+			`new buckets refuse those, and so do others after "quarry bucket settings BUCKET --ignore-pipelines=false"`)
 	}
 	status, err := poll(cmd, c.Status, func(status client.Status) (string, bool) {
 		// Another gateway may answer, and not have heard yet.

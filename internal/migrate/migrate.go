@@ -98,6 +98,9 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 		return errors.New("the source is this very cluster: name the new one with --cluster")
 	}
 	c.ledger, c.dropsNotes = readLedger(options.Ledgers, own.ID), own.Version < protocol.Safeguards
+	if from.earlier == nil { // Those releases took no bulk requests.
+		restore.CarryPipelines(from.documents, from.version, own.Version)
+	}
 	c.mends = copying.SkipsMending(from.version, own.Version)
 	if c.account, err = from.openAccount(ctx); err != nil {
 		return err

@@ -134,7 +134,7 @@ func (b *bucket) make(ctx context.Context, c *client.Client, existing Existing) 
 }
 
 // defaults are the values that take each setting back.
-var defaults = map[string]string{"ingest_key": `""`, "public_prefixes": "[]", "cors_origins": "[]", "trash_seconds": "0", "quota_bytes": "0"}
+var defaults = map[string]string{"ingest_key": `""`, "public_prefixes": "[]", "cors_origins": "[]", "trash_seconds": "0", "quota_bytes": "0", ignorePipelines: "false"}
 
 // withDefaults spells out the settings that only the current document has, as a bucket keeps those that a request leaves out.
 func withDefaults(document, current json.RawMessage) json.RawMessage {
@@ -164,8 +164,10 @@ func withSetting(document json.RawMessage, setting string, value any) json.RawMe
 	return document
 }
 
-// IsBare reports whether a bucket's document has no rules and no settings.
-func IsBare(document json.RawMessage) bool { return sameJSON(document, []byte(`{"rules": []}`)) }
+// IsBare reports whether a bucket's document has no rules, and no settings but the one that an upgrade gives to all.
+func IsBare(document json.RawMessage) bool {
+	return sameJSON(withSetting(document, ignorePipelines, nil), []byte(`{"rules": []}`))
+}
 
 func sameJSON(a, b []byte) bool {
 	var first, second any

@@ -2017,9 +2017,11 @@ type BucketSettings struct {
 	// The revision that first gave it a trash, which tells it from earlier buckets of its name. It needs protocol.Safeguards.
 	TrashSince uint64 `protobuf:"varint,1000,opt,name=trash_since,json=trashSince,proto3" json:"trash_since,omitempty"`
 	// For each public prefix, the revision since which it has been so without a break. One from before protocol.Safeguards has none, or zero.
-	PublicSince   []uint64 `protobuf:"varint,1001,rep,packed,name=public_since,json=publicSince,proto3" json:"public_since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PublicSince []uint64 `protobuf:"varint,1001,rep,packed,name=public_since,json=publicSince,proto3" json:"public_since,omitempty"`
+	// Bulk requests that name a pipeline are stored without it, and not refused. It needs protocol.RefusedPipelines.
+	IgnorePipelines *bool `protobuf:"varint,1150,opt,name=ignore_pipelines,json=ignorePipelines,proto3,oneof" json:"ignore_pipelines,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BucketSettings) Reset() {
@@ -2106,6 +2108,13 @@ func (x *BucketSettings) GetPublicSince() []uint64 {
 		return x.PublicSince
 	}
 	return nil
+}
+
+func (x *BucketSettings) GetIgnorePipelines() bool {
+	if x != nil && x.IgnorePipelines != nil {
+		return *x.IgnorePipelines
+	}
+	return false
 }
 
 // Texts is a list that can be absent as well as empty.
@@ -2855,7 +2864,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\x12\x1a\n" +
-	"\bdisabled\x18\a \x01(\bR\bdisabled\"\x8b\x03\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xd1\x03\n" +
 	"\x0eBucketSettings\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
 	"\n" +
@@ -2867,10 +2876,12 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"quotaBytes\x88\x01\x01\x12 \n" +
 	"\vtrash_since\x18\xe8\a \x01(\x04R\n" +
 	"trashSince\x12\"\n" +
-	"\fpublic_since\x18\xe9\a \x03(\x04R\vpublicSinceB\r\n" +
+	"\fpublic_since\x18\xe9\a \x03(\x04R\vpublicSince\x12/\n" +
+	"\x10ignore_pipelines\x18\xfe\b \x01(\bH\x03R\x0fignorePipelines\x88\x01\x01B\r\n" +
 	"\v_ingest_keyB\x10\n" +
 	"\x0e_trash_secondsB\x0e\n" +
-	"\f_quota_bytes\"\x1d\n" +
+	"\f_quota_bytesB\x13\n" +
+	"\x11_ignore_pipelines\"\x1d\n" +
 	"\x05Texts\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\tR\x05items\"\xe1\x01\n" +
 	"\aRuleSet\x12\x1a\n" +

@@ -55,7 +55,12 @@ func (s *RuleSet) HasRoomFor(bucket string, change *BucketSettings) bool {
 			next.Settings[i] = settings.CloneVT()
 			next.Settings[i].PublicSince = nil
 		}
+		if settings.IgnorePipelines != nil { // Nor must this, which an upgrade adds to all buckets.
+			next.Settings[i] = next.Settings[i].CloneVT()
+			next.Settings[i].IgnorePipelines = nil
+		}
 	}
+	next.Settings = slices.DeleteFunc(next.Settings, func(s *BucketSettings) bool { return s.EqualVT(&BucketSettings{Bucket: s.Bucket}) })
 	return next.SizeVT() <= MaxSettingsBytes
 }
 

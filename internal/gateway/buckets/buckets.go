@@ -113,6 +113,9 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if put.Settings, err = s.checkSettings(ctx, call.Settings); err != nil {
 		return err
 	}
+	if put.Settings, err = s.checkPipelines(ctx, put.Settings); err != nil {
+		return err
+	}
 	var refused error
 	if rules != nil {
 		if refused = s.checkBeforeSafeguards(ctx, put); refused != nil && !errors.Is(refused, roster.ErrRefused) {

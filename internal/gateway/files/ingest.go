@@ -10,10 +10,12 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // MaxIngestBytes bounds a body of log records, once it is decompressed.
@@ -29,6 +31,8 @@ var (
 // Ingest is the settings by which a request's log records are given to files.
 type Ingest struct {
 	Settings *entry.BucketSettings
+	// RefusesPipelines is false for any bucket until the cluster has protocol.RefusedPipelines.
+	RefusesPipelines bool
 	// next is the revision after theirs. It is zero if they need no check.
 	next uint64
 	// gate, if set, holds back the commits of appends.
@@ -45,14 +49,24 @@ func (i *Ingest) rulesBelow() uint64 {
 // CachedIngest returns a bucket's settings as the gateway knows them. The shards check that those are current.
 func (s *Service) CachedIngest(ctx context.Context, bucket string) (*Ingest, error) {
 	err := s.checkBucket(ctx, bucket)
-	rules := s.meta.Roster().RuleSet
-	return &Ingest{Settings: rules.SettingsOf(bucket), next: rules.GetRevision() + 1}, err
+	cached := s.meta.Roster()
+	by := ingestBy(cached, bucket)
+	by.next = cached.RuleSet.GetRevision() + 1
+	return by, err
+}
+
+func ingestBy(r *roster.Roster, bucket string) *Ingest {
+	settings := r.RuleSet.SettingsOf(bucket)
+	return &Ingest{Settings: settings, RefusesPipelines: r.Allows(protocol.RefusedPipelines) && !settings.GetIgnorePipelines()}
 }
 
 // CurrentIngest asks the root group for a bucket's settings.
 func (s *Service) CurrentIngest(ctx context.Context, bucket string) (*Ingest, error) {
 	current, err := RosterWith(ctx, s.meta, bucket)
-	return &Ingest{Settings: current.GetRuleSet().SettingsOf(bucket)}, err
+	if err != nil {
+		return nil, err
+	}
+	return ingestBy(current, bucket), nil
 }
 
 // MayBeStale reports whether the settings have yet to be checked.

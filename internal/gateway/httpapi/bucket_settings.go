@@ -15,16 +15,17 @@ const maxPublicPrefixes = 100
 
 // settingsJSON is what a bucket has beside its rules. A setting that a request leaves out stays as it is.
 type settingsJSON struct {
-	IngestKey      *string  `json:"ingest_key,omitempty"`
-	PublicPrefixes []string `json:"public_prefixes,omitempty"`
-	CORSOrigins    []string `json:"cors_origins,omitempty"`
-	TrashSeconds   *uint32  `json:"trash_seconds,omitempty"`
-	QuotaBytes     *int64   `json:"quota_bytes,omitempty"`
+	IngestKey       *string  `json:"ingest_key,omitempty"`
+	IgnorePipelines *bool    `json:"ignore_pipelines,omitempty"`
+	PublicPrefixes  []string `json:"public_prefixes,omitempty"`
+	CORSOrigins     []string `json:"cors_origins,omitempty"`
+	TrashSeconds    *uint32  `json:"trash_seconds,omitempty"`
+	QuotaBytes      *int64   `json:"quota_bytes,omitempty"`
 }
 
 // changes checks the settings of a request, and returns nil if it has none.
 func (s settingsJSON) changes() (*entry.BucketSettings, error) {
-	changes := &entry.BucketSettings{IngestKey: s.IngestKey, TrashSeconds: s.TrashSeconds, QuotaBytes: s.QuotaBytes}
+	changes := &entry.BucketSettings{IngestKey: s.IngestKey, IgnorePipelines: s.IgnorePipelines, TrashSeconds: s.TrashSeconds, QuotaBytes: s.QuotaBytes}
 	if template := changes.GetIngestKey(); template != "" {
 		if err := ingest.CheckTemplate(template); err != nil {
 			return nil, err
@@ -69,6 +70,9 @@ func describeSettings(settings *entry.BucketSettings) settingsJSON {
 	s := settingsJSON{PublicPrefixes: settings.GetPublicPrefixes().GetItems(), CORSOrigins: settings.GetCorsOrigins().GetItems()}
 	if settings.GetIngestKey() != "" {
 		s.IngestKey = settings.IngestKey
+	}
+	if settings.GetIgnorePipelines() {
+		s.IgnorePipelines = settings.IgnorePipelines
 	}
 	if settings.GetTrashSeconds() != 0 {
 		s.TrashSeconds = settings.TrashSeconds

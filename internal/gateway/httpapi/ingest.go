@@ -15,7 +15,7 @@ const ingestPath, otlpPath, lokiPath, bulkPath = "/v1/ingest/", "v1/logs", "loki
 
 var (
 	ingestOptions = []string{"key"}
-	// elasticOptions are what Elasticsearch's clients add to a URL. None of them means anything for a file.
+	// elasticOptions are what Elasticsearch's clients add to a URL. Only the pipeline means anything here.
 	elasticOptions = []string{
 		"key", "refresh", "timeout", "pipeline", "routing", "filter_path", "pretty", "human", "error_trace", "format", "v", "local", "master_timeout",
 		"wait_for_active_shards", "wait_for_status", "require_alias", "require_data_stream", "list_executed_pipelines", "include_source_on_error",
@@ -76,7 +76,7 @@ func ingests(protocol *ingest.Protocol) func(*exchange) error {
 
 func (x *exchange) ingestBulk() error {
 	_, index, _ := cutIngestPath(x.r.URL.Path)
-	return x.ingest(ingest.Bulk(index))
+	return x.ingest(ingest.Bulk(index, x.query.Get("pipeline")))
 }
 
 func (x *exchange) ingest(protocol *ingest.Protocol) error {

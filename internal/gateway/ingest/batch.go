@@ -37,6 +37,8 @@ type batch struct {
 	undated bool
 	// fineTimes is fed only by the protocols whose records have a field for their time.
 	fineTimes fineTimes
+	// pipeline is one that a document was meant to pass through.
+	pipeline string
 
 	files  []*file
 	byKey  map[string]*file

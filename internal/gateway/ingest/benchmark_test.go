@@ -10,7 +10,7 @@ import (
 var shipped = []struct {
 	name     string
 	protocol *Protocol
-}{{"ndjson", Lines}, {"bulk", Bulk("")}, {"otlp", OTLP}, {"otlp-json", OTLP}, {"loki", Loki}, {"loki-json", Loki}}
+}{{"ndjson", Lines}, {"bulk", Bulk("", "")}, {"otlp", OTLP}, {"otlp-json", OTLP}, {"loki", Loki}, {"loki-json", Loki}}
 
 const runRecords, recordLength = 100, 300
 

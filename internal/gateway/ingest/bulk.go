@@ -8,11 +8,11 @@ import (
 	"slices"
 )
 
-// Bulk returns Elasticsearch's bulk API, for a URL that names this index or none.
-func Bulk(index string) *Protocol {
+// Bulk returns Elasticsearch's bulk API, for a URL that names this index and this pipeline. Either may be empty.
+func Bulk(index, pipeline string) *Protocol {
 	return &Protocol{
 		Name: "bulk " + index, serviceNames: []string{"service", "service.name", "service_name", "_index"}, timeNames: usualTimeNames,
-		decode: func(b *batch, body []byte, _ string) error { return decodeBulk(b, b.text(body), index) }, answer: answerBulk,
+		decode: func(b *batch, body []byte, _ string) error { return decodeBulk(b, b.text(body), index, pipeline) }, answer: answerBulk,
 	}
 }
 
@@ -35,9 +35,9 @@ var (
 type bulkAction struct {
 	line []byte
 	kind int
-	// index and id are JSON, or nil.
-	index, id []byte
-	valid     bool
+	// index, id and pipeline are JSON, or nil.
+	index, id, pipeline []byte
+	valid               bool
 }
 
 func parseAction(line []byte) bulkAction {
@@ -54,11 +54,22 @@ func parseAction(line []byte) bulkAction {
 				action.index = value
 			case string(name) == "_id":
 				action.id = value
+			case string(name) == "pipeline":
+				action.pipeline = value
 			}
 		}
 	}
 	action.valid = in.end() == nil && members == 1
 	return action
+}
+
+// pipelineOr returns the action's own pipeline, or else the request's.
+func (a *bulkAction) pipelineOr(usual string) string {
+	const mostBytes = 256
+	if own := textOf(a.pipeline); len(own) > 0 {
+		return string(own[:min(len(own), mostBytes)])
+	}
+	return usual
 }
 
 // isDocument reports whether a line is a JSON object that cannot be a misspelt action, whose only member is an object.
@@ -71,7 +82,7 @@ func isDocument(line []byte) bool {
 	return in.end() == nil && (members > 1 || hasOthers)
 }
 
-func decodeBulk(b *batch, text []byte, index string) error {
+func decodeBulk(b *batch, text []byte, index, pipeline string) error {
 	var action bulkAction
 	var stored, usualIndex []byte
 	if index != "" {
@@ -81,6 +92,9 @@ func decodeBulk(b *batch, text []byte, index string) error {
 		if !bytes.Equal(line, action.line) {
 			if action = parseAction(line); action.index == nil {
 				action.index = usualIndex
+			}
+			if named := action.pipelineOr(pipeline); namesPipeline(named) {
+				b.pipeline = named
 			}
 		}
 		b.report.actions = append(b.report.actions, uint8(action.kind))

@@ -32,5 +32,5 @@ var bulkExamples = []example{
 	)}, nil},
 }
 
-func TestBulk(t *testing.T) { checkExamples(t, Bulk("usual"), bulkExamples) }
-func FuzzBulk(f *testing.F) { fuzzDecoder(f, Bulk("usual"), ndjsonType, bulkExamples, bytes.Clone) }
+func TestBulk(t *testing.T) { checkExamples(t, Bulk("usual", ""), bulkExamples) }
+func FuzzBulk(f *testing.F) { fuzzDecoder(f, Bulk("usual", ""), ndjsonType, bulkExamples, bytes.Clone) }

@@ -64,7 +64,7 @@ var senders = map[string]sender{
 	"nested":   {Lines, jsonType, inText(`{"a":{"b":1},"m":"MARK","o":{"n":1}}`), joinedBy("[", ",", "]")},
 	"strings":  {Lines, jsonType, inText(`"a MARK b"`), joinedBy("[", ",", "]")},
 	"indented": {Lines, jsonType, inText("{\n  \"a\": [\n    500\n  ],\n  \"m\": \"MARK\",\n  \"o\": {\n    \"n\": 1\n  }\n}"), joinedBy("", "\n", "\n")},
-	"bulk":     {Bulk(""), ndjsonType, inText(indexIt + "\n" + `{"m":"MARK","n":1}`), joinedBy("", "\n", "\n")},
+	"bulk":     {Bulk("", ""), ndjsonType, inText(indexIt + "\n" + `{"m":"MARK","n":1}`), joinedBy("", "\n", "\n")},
 	"Loki":     {Loki, jsonType, inText(`{"stream":{"a":"b"},"values":[["1","MARK",{"c":"d"}]]}`), joinedBy(`{"streams":[`, ",", "]}")},
 	"old Loki": {Loki, jsonType, inText(`{"ts":"2030-01-01T10:00:00Z","line":"MARK"}`), joinedBy(`{"streams":[{"entries":[`, ",", "]}]}")},
 	"OTLP": {

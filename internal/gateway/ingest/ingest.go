@@ -90,7 +90,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := a.sort(ctx, ours); err != nil {
 		return err
 	}
-	if err := a.checkReach(keyring.From(ctx)); err != nil {
+	if err := cmp.Or(a.checkReach(keyring.From(ctx)), a.checkPipeline()); err != nil {
 		return err
 	}
 	if bytes := a.batch.report.memoryBytes(); bytes > 0 {

@@ -41,7 +41,7 @@ func TestARetryIsRoutedLikeTheFirstAttempt(t *testing.T) {
 		setTemplate(c, "{service}-{hour}")
 		for hour := range 3 {
 			c.Must(send(c, ingest.Lines, hour, "k", "a line"))
-			c.Must(send(c, ingest.Bulk("bulk"), hour, "k", "{\"index\":{}}\n{}"))
+			c.Must(send(c, ingest.Bulk("bulk", ""), hour, "k", "{\"index\":{}}\n{}"))
 			if hour == 1 {
 				setTemplate(c, "other")
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // Apply returns the roster after a command. A command that cannot be carried
@@ -14,6 +15,10 @@ func (r *Roster) Apply(command *Command) *Roster {
 	next.ClusterVersion = max(cmp.Or(r.ClusterVersion, command.GetFoundingVersion()), command.GetLeastVersion())
 	if !next.change(command) {
 		return r
+	}
+	// A cluster without a version is new, or of a release that took no bulk requests.
+	if r.ClusterVersion != 0 && !r.Allows(protocol.RefusedPipelines) && next.Allows(protocol.RefusedPipelines) {
+		next.keepIgnoringPipelines()
 	}
 	next.SealSalt = cmp.Or(command.SealSalt, r.SealSalt)
 	if isEdit(command) {

@@ -35,3 +35,12 @@ func (r *Roster) setSettings(command *Command, bucket string, settings *entry.Bu
 	}
 	r.RuleSet.Settings = r.RuleSet.SettingsWith(bucket, settings)
 }
+
+// keepIgnoringPipelines comes with protocol.RefusedPipelines, so that the upgrade stops no shipper that worked before it.
+func (r *Roster) keepIgnoringPipelines() {
+	before := r.RuleSet
+	r.RuleSet = &entry.RuleSet{Revision: before.GetRevision() + 1, Rules: before.GetRules(), Followed: before.GetFollowed(), Unannounced: before.GetUnannounced()}
+	for _, bucket := range r.Buckets {
+		r.RuleSet.Settings = append(r.RuleSet.Settings, before.Changed(bucket, &entry.BucketSettings{IgnorePipelines: new(true)}))
+	}
+}
