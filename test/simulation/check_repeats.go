@@ -1,19 +1,32 @@
 package simulation
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
 
-// checkRepeats holds that a key's first success is the answer to each repeat,
+	"fernhill.example/quarry/internal/gateway/files"
+)
+
+// binds reports whether an operation's answer is a failure of its conditions that no other attempt may outlive.
+// In a run with an upgrade, a gateway that is cut off may not know of that promise for long.
+func (r *record) binds(o *operation) bool {
+	return o.request.IdempotencyKey != "" && errors.Is(o.err, files.ErrConditionFailed) && r.finishing == interval{}
+}
+
+// checkRepeats holds that a key's first success, or the failure of its conditions, is the answer to each repeat,
 // whatever has become of the name since.
 func (r *record) checkRepeats() error {
 	for _, o := range r.operations {
 		for _, again := range o.repeats {
-			if !again.conclusive() {
-				continue
-			}
-			if !again.info.EqualVT(o.info) {
+			switch {
+			case !again.conclusive():
+			case !again.info.EqualVT(o.info) || r.binds(o) && !errors.Is(again.err, files.ErrConditionFailed):
 				return fmt.Errorf("a repeat got another answer, {%v} %v, than %v", again.info, again.err, o) //nolint:errorlint // Not a cause.
+			case r.binds(o):
+				r.exercised["check: repeat of a refusal"]++
+			default:
+				r.exercised["check: repeat of a success"]++
 			}
-			r.exercised["check: repeat of a success"]++
 		}
 	}
 	return nil

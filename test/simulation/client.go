@@ -38,7 +38,7 @@ func (c *cluster) conclude(o *operation, first answer) {
 			break
 		}
 		sent := c.record.nextEvent()
-		if o.answer = c.attempt(o); o.refused() && unsure {
+		if o.answer = c.attempt(o); o.refused() && unsure && !c.record.binds(o) {
 			// No earlier attempt had taken effect, or this one would have got its
 			// answer. But one of them still may.
 			late := *o
@@ -66,7 +66,7 @@ func (c *cluster) keyIsSpent(o *operation) bool {
 	return c.long && c.world.Elapsed() >= o.during.from+catalog.IdempotencyWindow
 }
 
-// repeat sends a change again that has succeeded.
+// repeat sends a change again that has succeeded, or whose refusal binds.
 func (c *cluster) repeat(o *operation) {
 	if c.keyIsSpent(o) {
 		return

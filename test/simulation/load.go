@@ -80,7 +80,7 @@ func (l *load) finished() error {
 
 // work is one client.
 func (l *load) work(family int, profile profile) {
-	var succeeded []*operation
+	var decided []*operation
 	for l.sleepIntoBurst(); l.world.Elapsed() < l.end; l.sleepIntoBurst() {
 		for l.world.Chance(profile.activity) {
 			o := profile.draw(l.world, family)
@@ -90,11 +90,11 @@ func (l *load) work(family int, profile profile) {
 				l.director.Go(func() { l.perform(o) })
 			case l.world.Chance(0.05):
 				l.appendBatch(family, profile)
-			case len(succeeded) > 0 && l.world.Chance(0.05):
-				l.repeat(oneOf(l.world, succeeded...))
+			case len(decided) > 0 && l.world.Chance(0.05):
+				l.repeat(oneOf(l.world, decided...))
 			default:
-				if l.perform(o); o.request.IdempotencyKey != "" && o.err == nil {
-					succeeded = append(succeeded, o)
+				if l.perform(o); o.request.IdempotencyKey != "" && o.err == nil || l.record.binds(o) {
+					decided = append(decided, o)
 				}
 			}
 		}

@@ -53,7 +53,7 @@ type operation struct {
 	dawdled  time.Duration
 	attempts int
 	answer
-	// repeats are the answers that the same key got after the first success.
+	// repeats are the answers that the same key got after its success, or after a refusal that binds.
 	repeats []answer
 }
 

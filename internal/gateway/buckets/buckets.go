@@ -5,12 +5,18 @@ package buckets
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -133,6 +139,9 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	defer permit.Release()
 	receipt := keyring.NewReceipt(ctx, s.rt, fmt.Sprintf("put %s %d", call.Bucket, expected), call.IdempotencyKey, rpc.Marshal(put))
 	command := &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt, Subject: call.subject(), FilesFollow: true}
+	if len(call.Match) > 0 && s.meta.Roster().Allows(protocol.KeptRefusals) {
+		command.RefusalKey = binary.BigEndian.AppendUint64(slices.Clone(receipt.Key), xxhash.Sum64String(strings.Join(call.Match, ",")))
+	}
 	if refused != nil { // It may repeat a call from before the bucket had a trash, so it only asks.
 		command = &roster.Command{Receipt: receipt}
 	}
@@ -151,6 +160,8 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 		}
 	}
 	switch {
+	case errors.Is(err, meta.ErrUnmet):
+		return files.ErrConditionFailed
 	case err != nil, first != nil && rules == nil && call.Settings == nil:
 		return err
 	case first != nil:

@@ -149,6 +149,7 @@ func (s *Service) groupByName(ctx context.Context, all []Append, batched []batch
 		if b.key, b.term = s.hashKey(b.request), keyedTerm; a.IdempotencyKey == "" {
 			b.term = keylessTerm
 		}
+		b.terms = s.termsOf(b.request)
 		b.identify()
 		writes = append(writes, group.add(b, attempt, i))
 	}

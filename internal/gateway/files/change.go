@@ -33,6 +33,8 @@ type Request struct {
 	Conditions   *catalog.Conditions
 	// DestinationConditions must hold for the file that has a link's or a rename's new name, or for its absence.
 	DestinationConditions *catalog.Conditions
+	// Stated, if set, are the conditions as the client has put them, for a door that makes others of them. A 412 binds the attempts that state the same.
+	Stated string
 	// Offset is where to overwrite, or to truncate.
 	Offset int64
 	// Expiry is nil for that of the bucket's rules, and entry.Permanent for none.
@@ -108,7 +110,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 	w := spareWrites.Get().(*write)
 	*w = write{router: s.router, request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
 	w.route.target.Pointer, w.route.lost = request.pointer, request.pointer
-	w.key, w.term = s.hashKey(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
+	w.key, w.terms, w.term = s.hashKey(request), s.termsOf(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
 	defer func() {
 		if w.body.release(); err != nil && !w.uncertain {
 			sender.NoteRefused(ctx)

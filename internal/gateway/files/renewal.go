@@ -19,8 +19,8 @@ const renewalPause, renewalRetry = 30 * time.Second, 5 * time.Second
 type renewal struct {
 	*router
 	name string
-	// key is nil if the write cannot be a repeat.
-	key []byte
+	// key is nil if the write cannot be a repeat, and refusalKey if no 412 can bind it.
+	key, refusalKey []byte
 
 	mu      sync.Mutex
 	term    meta.Term
@@ -32,7 +32,7 @@ type renewal struct {
 func (ro *router) beginRenewal(w *write) *renewal {
 	r := &renewal{router: ro, name: w.request.Name, term: w.term}
 	if w.request.IdempotencyKey != "" {
-		r.key = w.key[:]
+		r.key, r.refusalKey = w.key[:], w.refusalKey()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -57,7 +57,7 @@ func (r *renewal) renew() {
 	if term.Over(entry.ShardOfName(r.name, r.meta.Shards())) {
 		return
 	}
-	receipt, err := r.recall(context.Background(), r.name, r.key, &term)
+	receipt, err := r.recall(context.Background(), r.name, r.key, r.refusalKey, &term)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -74,13 +74,13 @@ func (r *renewal) renew() {
 }
 
 // recall looks for a key's receipt in a name's shard, and in those that the name leads or has lately led to.
-func (ro *router) recall(ctx context.Context, name string, key []byte, term *meta.Term) (*catalog.Receipt, error) {
+func (ro *router) recall(ctx context.Context, name string, key, refusalKey []byte, term *meta.Term) (*catalog.Receipt, error) {
 	if key == nil {
 		return nil, nil
 	}
 	shards := []uint32{entry.ShardOfName(name, ro.meta.Shards())}
 	for i := 0; i < len(shards); i++ {
-		recall := &catalog.Recall{Key: key, Name: name, Deadline: term.Times(shards[i]).Deadline}
+		recall := &catalog.Recall{Key: key, RefusalKey: refusalKey, Name: name, Deadline: term.Times(shards[i]).Deadline}
 		result, err := ro.meta.Do(ctx, shards[i], &catalog.Command{Kind: &catalog.Command_Recall{Recall: recall}})
 		switch {
 		case err != nil:

@@ -75,7 +75,7 @@ func (s *Service) refuseUnlessRepeat(ctx context.Context, request *Request, what
 	}
 	request.sender = keyring.From(ctx)
 	key, term := s.hashKey(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
-	receipt, err := s.recall(ctx, request.Name, key[:], &term)
+	receipt, err := s.recall(ctx, request.Name, key[:], nil, &term)
 	if request.receipt = receipt; receipt != nil {
 		return nil
 	}

@@ -77,6 +77,9 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 		replaced = replaced.Confined()
 	}
 	decide.Unmet = decide.Unmet || !w.request.DestinationConditions.Met(replaced)
+	if decide.Unmet && w.terms != 0 {
+		decide.Found = replaced
+	}
 	result, err := c.decide(ctx, w, decide)
 	if err == nil && result.Outcome == catalog.Outcome_OUTCOME_DONE {
 		race.end() // Nobody need wait while it tidies up.
@@ -86,6 +89,8 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 		return result, err
 	case decide.Unmet:
 		return nil, &UnmetError{replaced}
+	case result.Info != nil: // Another attempt has found the destination so.
+		return nil, &UnmetError{result.Info}
 	default:
 		return nil, ErrConditionFailed // The source has changed since the transaction began.
 	}

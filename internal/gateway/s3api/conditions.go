@@ -1,7 +1,9 @@
 package s3api
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -57,4 +59,25 @@ func explainCondition(c *catalog.Conditions, err error) error {
 		return files.ErrNotFound
 	}
 	return err
+}
+
+// statedConditions is for a copy or a completion, whose commit has other conditions than the client's. It is empty without an id or a condition.
+func (x *exchange) statedConditions() string {
+	if x.idempotencyKey() == "" || !x.hasConditions() {
+		return ""
+	}
+	stated := fmt.Sprintf("%q %q", x.idempotencyKey(), x.header("X-Amz-Copy-Source"))
+	for name := range strings.FieldsSeq(matchHeaders + sourceHeaders) {
+		stated += fmt.Sprintf(" %q", x.r.Header.Values(name))
+	}
+	return stated
+}
+
+// bindRefusal passes on the error of a copy that has not come to its commit. If that is a 412, the shard must know of it first.
+// The part is zero unless the copy is one.
+func (x *exchange) bindRefusal(err error, part int64) error {
+	if !errors.Is(err, files.ErrConditionFailed) {
+		return err
+	}
+	return cmp.Or(x.Files.Refuse(x.ctx, *x.request(catalog.Verb_VERB_PUT), x.uploadID(), part), err)
 }

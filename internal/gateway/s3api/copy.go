@@ -119,7 +119,7 @@ func (x *exchange) copy() error {
 	}
 	from, err := x.openSource(files.Whole)
 	if err != nil {
-		return err
+		return x.bindRefusal(err, 0)
 	}
 	defer from.Close()
 	switch ontoItself, err := x.isDestination(from); {
@@ -169,7 +169,7 @@ func (x *exchange) copyPart() error {
 	}
 	from, err := x.openSource(part)
 	if err != nil {
-		return err
+		return x.bindRefusal(err, number)
 	}
 	defer from.Close()
 	if partial && part.To > from.info.Size {

@@ -41,7 +41,7 @@ func (x *exchange) isDestination(from *source) (bool, error) {
 // without an algorithm its checksum. The tags count only if the request says that they replace.
 func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, tags *entry.ObjectTags, tier entry.Tier, a algorithm) error {
 	if !x.conditions("").Met(from.info) {
-		return files.ErrConditionFailed
+		return x.bindRefusal(files.ErrConditionFailed, 0)
 	}
 	request := x.request(catalog.Verb_VERB_SET_ATTRIBUTES)
 	request.Tier, request.Conditions = tier, &catalog.Conditions{File: &from.info.File}

@@ -83,7 +83,7 @@ func (x *exchange) completeUpload() error {
 	if err != nil && !errors.Is(err, files.ErrNoSuchUpload) {
 		return err
 	}
-	asked, request := x.conditions(""), files.Request{Name: x.name(), IdempotencyKey: completionKey(chosen)}
+	asked, request := x.conditions(""), files.Request{Name: x.name(), IdempotencyKey: completionKey(chosen), Stated: x.statedConditions()}
 	if request.Conditions, err = guardOriginal(parts, asked); err != nil {
 		return err
 	}

@@ -17,7 +17,11 @@ func (x *exchange) idempotencyKey() string {
 
 // request begins a change to the path's object.
 func (x *exchange) request(verb catalog.Verb) *files.Request {
-	return &files.Request{Verb: verb, Name: x.name(), IdempotencyKey: x.idempotencyKey()}
+	request := &files.Request{Verb: verb, Name: x.name(), IdempotencyKey: x.idempotencyKey()}
+	if x.has("X-Amz-Copy-Source") {
+		request.Stated = x.statedConditions()
+	}
+	return request
 }
 
 // attach makes a body the request's, and has it verified and given its attributes before the commit.

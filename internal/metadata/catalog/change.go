@@ -9,14 +9,14 @@ import (
 	"fernhill.example/quarry/internal/base/timeindex"
 )
 
-// change carries out a user's request. Everything that can refuse it is checked
+// judge refuses a user's request, or carries it out. Everything that can refuse it is checked
 // before anything is changed.
-func (s *Shard) change(c *Change) *Result {
+func (s *Shard) judge(c *Change) *Result {
 	if c == nil || !c.wellFormed() {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
 	s.endBarrier(c.Timing)
-	if replayed := s.receipts.replay(c.Key, c.Fingerprint); replayed != nil {
+	if replayed := s.receipts.findAnswer(c.Key, c.refusalKey()).Answer(c.Fingerprint); replayed != nil {
 		return replayed
 	}
 	if refused := cmp.Or(s.receipts.replayRefusal(c), s.late(c.Deadline, countedFrom(c))); refused != nil {
@@ -58,11 +58,11 @@ func (s *Shard) change(c *Change) *Result {
 	if (refusal == Outcome_OUTCOME_DONE || s.mayHaveExpired(e)) && s.restsOnDoubt(c, e) {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_TIME_UNKNOWN)
 	}
+	if refusal == Outcome_OUTCOME_CONDITION_FAILED {
+		return s.refuseConditions(c, e, link)
+	}
 	if refusal != Outcome_OUTCOME_DONE {
 		refused := s.receipts.issueRefusal(c, refusal)
-		if refusal == Outcome_OUTCOME_CONDITION_FAILED {
-			refused.Info = s.describeFor(c, e, link)
-		}
 		if refusal == Outcome_OUTCOME_CHECK_COPIES {
 			refused.DemandedCheck = s.leases.get(c.Writer).DemandedCheck
 		}

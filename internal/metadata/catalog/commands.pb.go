@@ -1579,7 +1579,9 @@ type Change struct {
 	// That of a put's body, for the file's attributes. It needs protocol.Safeguards.
 	Md5 []byte `protobuf:"bytes,1010,opt,name=md5,proto3" json:"md5,omitempty"`
 	// That of an append or an overwrite. If it lands at the file's start, an encoding that it contradicts is dropped. It needs protocol.Safeguards.
-	Beginning     entry.Beginning `protobuf:"varint,1070,opt,name=beginning,proto3,enum=quarry.entry.Beginning" json:"beginning,omitempty"`
+	Beginning entry.Beginning `protobuf:"varint,1070,opt,name=beginning,proto3,enum=quarry.entry.Beginning" json:"beginning,omitempty"`
+	// A hash of the conditions that the client has stated. Unless it is zero, their failure binds all attempts (refusals.go). It needs protocol.KeptRefusals.
+	Terms         uint64 `protobuf:"fixed64,1110,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1887,6 +1889,13 @@ func (x *Change) GetBeginning() entry.Beginning {
 	return entry.Beginning(0)
 }
 
+func (x *Change) GetTerms() uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return 0
+}
+
 // Appends are some changes that differ little, and have a result each. See rows.go.
 type Appends struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2138,9 +2147,11 @@ func (x *SteadyName) GetBackdating() int64 {
 
 // Replay returns the answer that a change got in this shard, or NOT_FOUND. It changes nothing.
 type Replay struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Fingerprint   uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The change's RefusalKey, if it has terms.
+	RefusalKey    []byte `protobuf:"bytes,1110,opt,name=refusal_key,json=refusalKey,proto3" json:"refusal_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2187,6 +2198,13 @@ func (x *Replay) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *Replay) GetRefusalKey() []byte {
+	if x != nil {
+		return x.RefusalKey
+	}
+	return nil
 }
 
 // Remember issues a receipt for a request that is not one Change, unless it has one.
@@ -2275,7 +2293,9 @@ type Recall struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// As in a Change.
-	Deadline      int64 `protobuf:"varint,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Deadline int64 `protobuf:"varint,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// As in a Replay.
+	RefusalKey    []byte `protobuf:"bytes,1110,opt,name=refusal_key,json=refusalKey,proto3" json:"refusal_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2329,6 +2349,13 @@ func (x *Recall) GetDeadline() int64 {
 		return x.Deadline
 	}
 	return 0
+}
+
+func (x *Recall) GetRefusalKey() []byte {
+	if x != nil {
+		return x.RefusalKey
+	}
+	return nil
 }
 
 // SwitchRepack is pause_repack as an operator's request, which has a key and times like a Change.
@@ -2691,6 +2718,8 @@ type Decide struct {
 	Displaced uint64 `protobuf:"varint,4,opt,name=displaced,proto3" json:"displaced,omitempty"`
 	// The frozen destination, or its absence, fails the request's conditions.
 	Unmet bool `protobuf:"varint,5,opt,name=unmet,proto3" json:"unmet,omitempty"`
+	// With unmet, if the change has terms: what its sender may know of that destination.
+	Found *Info `protobuf:"bytes,1110,opt,name=found,proto3" json:"found,omitempty"`
 	// Present if the file is an upload, which the rename completes.
 	Assembly *Assembly `protobuf:"bytes,6,opt,name=assembly,proto3" json:"assembly,omitempty"`
 	// The new name sets the file's last_named_at. Commands from before protocol 7 lack this.
@@ -2782,6 +2811,13 @@ func (x *Decide) GetUnmet() bool {
 		return x.Unmet
 	}
 	return false
+}
+
+func (x *Decide) GetFound() *Info {
+	if x != nil {
+		return x.Found
+	}
+	return nil
 }
 
 func (x *Decide) GetAssembly() *Assembly {
@@ -5223,7 +5259,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\x8b\v\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xa2\v\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -5274,7 +5310,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aimports\x18\xfc\a \x01(\bR\aimports\x12\x1c\n" +
 	"\tfinal_gap\x18\xfd\a \x01(\x03R\bfinalGap\x12\x11\n" +
 	"\x03md5\x18\xf2\a \x01(\fR\x03md5\x126\n" +
-	"\tbeginning\x18\xae\b \x01(\x0e2\x17.quarry.entry.BeginningR\tbeginning\"\x8c\x01\n" +
+	"\tbeginning\x18\xae\b \x01(\x0e2\x17.quarry.entry.BeginningR\tbeginning\x12\x15\n" +
+	"\x05terms\x18\xd6\b \x01(\x06R\x05terms\"\x8c\x01\n" +
 	"\aAppends\x12,\n" +
 	"\x05first\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeR\x05first\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
@@ -5297,21 +5334,25 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\textension\x18\xe8\a \x01(\x03R\textension\x12\x1f\n" +
 	"\n" +
 	"backdating\x18\xe9\a \x01(\x03R\n" +
-	"backdating\"<\n" +
+	"backdating\"^\n" +
 	"\x06Replay\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"\x89\x01\n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12 \n" +
+	"\vrefusal_key\x18\xd6\b \x01(\fR\n" +
+	"refusalKey\"\x89\x01\n" +
 	"\bRemember\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x14\n" +
 	"\x05renew\x18\x04 \x01(\bR\x05renew\x12\x1f\n" +
 	"\vrules_below\x18\x05 \x01(\x04R\n" +
-	"rulesBelow\"J\n" +
+	"rulesBelow\"l\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
-	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\"\xeb\x01\n" +
+	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\x12 \n" +
+	"\vrefusal_key\x18\xd6\b \x01(\fR\n" +
+	"refusalKey\"\xeb\x01\n" +
 	"\fSwitchRepack\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -5349,14 +5390,15 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x15\n" +
 	"\x05rules\x18\x9b\b \x01(\x04R\x05rules\x12<\n" +
 	"\vrules_check\x18\x9a\b \x01(\x0e2\x1a.quarry.catalog.RulesCheckR\n" +
-	"rulesCheck\"\xa5\x05\n" +
+	"rulesCheck\"\xd2\x05\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
 	"\vmay_replace\x18\x03 \x01(\bR\n" +
 	"mayReplace\x12\x1c\n" +
 	"\tdisplaced\x18\x04 \x01(\x04R\tdisplaced\x12\x14\n" +
-	"\x05unmet\x18\x05 \x01(\bR\x05unmet\x124\n" +
+	"\x05unmet\x18\x05 \x01(\bR\x05unmet\x12+\n" +
+	"\x05found\x18\xd6\b \x01(\v2\x14.quarry.catalog.InfoR\x05found\x124\n" +
 	"\bassembly\x18\x06 \x01(\v2\x18.quarry.catalog.AssemblyR\bassembly\x12\x1d\n" +
 	"\n" +
 	"dates_file\x18\x18 \x01(\bR\tdatesFile\x12\x1b\n" +
@@ -5780,43 +5822,44 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	9,  // 62: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
 	2,  // 63: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
 	52, // 64: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	18, // 65: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	9,  // 66: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	2,  // 67: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
-	20, // 68: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	58, // 69: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	19, // 70: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	62, // 71: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	45, // 72: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	56, // 73: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	63, // 74: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	64, // 75: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
-	52, // 76: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	65, // 77: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	53, // 78: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	55, // 79: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	47, // 80: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	66, // 81: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	48, // 82: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	4,  // 83: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	52, // 84: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 85: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	62, // 86: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	52, // 87: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	42, // 88: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	67, // 89: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	68, // 90: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	48, // 91: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	69, // 92: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	19, // 93: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	70, // 94: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	53, // 95: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	44, // 96: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	62, // 65: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
+	18, // 66: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	9,  // 67: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,  // 68: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	20, // 69: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	58, // 70: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	19, // 71: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	62, // 72: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	45, // 73: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	56, // 74: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	63, // 75: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	64, // 76: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	52, // 77: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	65, // 78: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	53, // 79: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	55, // 80: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	47, // 81: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	66, // 82: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	48, // 83: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,  // 84: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	52, // 85: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,  // 86: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	62, // 87: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	52, // 88: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	42, // 89: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	67, // 90: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	68, // 91: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	48, // 92: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	69, // 93: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	19, // 94: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	70, // 95: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	53, // 96: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	44, // 97: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }

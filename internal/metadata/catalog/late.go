@@ -276,7 +276,7 @@ func (s *Shard) recall(c *Recall) *Result {
 	if len(c.GetKey()) != KeyBytes {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
-	if receipt := s.receipts.find(c.Key); receipt != nil {
+	if receipt := s.receipts.findAnswer(c.Key, c.RefusalKey); receipt != nil {
 		return &Result{Receipt: receipt}
 	}
 	if refused := s.late(c.Deadline, 0); refused != nil {

@@ -1840,8 +1840,10 @@ type Receipt struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Fingerprint uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Info        *Info                  `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
-	// The Outcome, if this is the receipt of one attempt's refusal.
+	// The Outcome, if this is the receipt of a refusal.
 	Refusal int32 `protobuf:"varint,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The refusal is not of one attempt, and holds for any fingerprint. It needs protocol.KeptRefusals.
+	Binds bool `protobuf:"varint,1110,opt,name=binds,proto3" json:"binds,omitempty"`
 	// Further fingerprints that a repeat may have.
 	OtherFingerprints []uint64 `protobuf:"fixed64,4,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1897,6 +1899,13 @@ func (x *Receipt) GetRefusal() int32 {
 		return x.Refusal
 	}
 	return 0
+}
+
+func (x *Receipt) GetBinds() bool {
+	if x != nil {
+		return x.Binds
+	}
+	return false
 }
 
 func (x *Receipt) GetOtherFingerprints() []uint64 {
@@ -2023,7 +2032,9 @@ type Transaction struct {
 	// Present if the destination keeps its file, which gets this instead.
 	Relabel *Relabel `protobuf:"bytes,13,opt,name=relabel,proto3" json:"relabel,omitempty"`
 	// That of its Change.
-	Patience      int64 `protobuf:"varint,80,opt,name=patience,proto3" json:"patience,omitempty"`
+	Patience int64 `protobuf:"varint,80,opt,name=patience,proto3" json:"patience,omitempty"`
+	// Its Change's RefusalKey, if that has terms.
+	RefusalKey    []byte `protobuf:"bytes,1110,opt,name=refusal_key,json=refusalKey,proto3" json:"refusal_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2154,6 +2165,13 @@ func (x *Transaction) GetPatience() int64 {
 		return x.Patience
 	}
 	return 0
+}
+
+func (x *Transaction) GetRefusalKey() []byte {
+	if x != nil {
+		return x.RefusalKey
+	}
+	return nil
 }
 
 // Relabel is what an upload gives to a file of which it is a verbatim copy.
@@ -3351,11 +3369,12 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\x9e\x01\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\xb5\x01\n" +
 	"\aReceipt\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\x05R\arefusal\x12-\n" +
+	"\arefusal\x18\x03 \x01(\x05R\arefusal\x12\x15\n" +
+	"\x05binds\x18\xd6\b \x01(\bR\x05binds\x12-\n" +
 	"\x12other_fingerprints\x18\x04 \x03(\x06R\x11otherFingerprints\"\xdb\x01\n" +
 	"\n" +
 	"Conditions\x12\x14\n" +
@@ -3369,7 +3388,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\tonly_name\x18\xfc\a \x01(\bR\bonlyName\x12\x17\n" +
 	"\x06labels\x18\xe8\a \x01(\x06R\x06labelsB\a\n" +
 	"\x05_sizeB\a\n" +
-	"\x05_file\"\x8d\x04\n" +
+	"\x05_file\"\xaf\x04\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06source\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\x06source\x12 \n" +
@@ -3387,7 +3406,9 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\tdisplaced\x18\v \x01(\x04R\tdisplaced\x12-\n" +
 	"\x12other_fingerprints\x18\f \x03(\x06R\x11otherFingerprints\x121\n" +
 	"\arelabel\x18\r \x01(\v2\x17.quarry.catalog.RelabelR\arelabel\x12\x1a\n" +
-	"\bpatience\x18P \x01(\x03R\bpatience\"\xb5\x01\n" +
+	"\bpatience\x18P \x01(\x03R\bpatience\x12 \n" +
+	"\vrefusal_key\x18\xd6\b \x01(\fR\n" +
+	"refusalKey\"\xb5\x01\n" +
 	"\aRelabel\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\n" +

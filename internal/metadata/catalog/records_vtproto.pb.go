@@ -534,6 +534,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.Fingerprint = m.Fingerprint
 	r.Info = m.Info.CloneVT()
 	r.Refusal = m.Refusal
+	r.Binds = m.Binds
 	if rhs := m.OtherFingerprints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -617,6 +618,11 @@ func (m *Transaction) CloneVT() *Transaction {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OtherFingerprints = tmpContainer
+	}
+	if rhs := m.RefusalKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RefusalKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1765,6 +1771,9 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 			return false
 		}
 	}
+	if this.Binds != that.Binds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1882,6 +1891,9 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 		return false
 	}
 	if this.Patience != that.Patience {
+		return false
+	}
+	if string(this.RefusalKey) != string(that.RefusalKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3970,6 +3982,18 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Binds {
+		i--
+		if m.Binds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x45
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.OtherFingerprints) > 0 {
 		for iNdEx := len(m.OtherFingerprints) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -4133,6 +4157,15 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RefusalKey) > 0 {
+		i -= len(m.RefusalKey)
+		copy(dAtA[i:], m.RefusalKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusalKey)))
+		i--
+		dAtA[i] = 0x45
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Patience != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Patience))
@@ -5866,6 +5899,9 @@ func (m *Receipt) SizeVT() (n int) {
 	if len(m.OtherFingerprints) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.OtherFingerprints)*8)) + len(m.OtherFingerprints)*8
 	}
+	if m.Binds {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5964,6 +6000,10 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.Patience != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Patience))
+	}
+	l = len(m.RefusalKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10251,6 +10291,26 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherFingerprints", wireType)
 			}
+		case 1110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Binds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Binds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10951,6 +11011,40 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusalKey = append(m.RefusalKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.RefusalKey == nil {
+				m.RefusalKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17458,6 +17552,26 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherFingerprints", wireType)
 			}
+		case 1110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Binds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Binds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18167,6 +18281,37 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusalKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

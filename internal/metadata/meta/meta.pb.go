@@ -114,6 +114,8 @@ type Response struct {
 	// TOO_LATE or SUPERSEDED, if a command to the root group or an AcceptLossRequest was refused for that.
 	// BUSY, if the command is to wait for another.
 	Lateness catalog.Outcome `protobuf:"varint,70,opt,name=lateness,proto3,enum=quarry.catalog.Outcome" json:"lateness,omitempty"`
+	// To a command with a refusal_key: its condition has failed, now or at an earlier attempt.
+	Unmet bool `protobuf:"varint,1110,opt,name=unmet,proto3" json:"unmet,omitempty"`
 	// Where a proposal stands in its group's log, unless it only renews leases.
 	Committed *timeline.Point `protobuf:"bytes,90,opt,name=committed,proto3" json:"committed,omitempty"`
 	// As in a shard's result.
@@ -249,6 +251,13 @@ func (x *Response) GetLateness() catalog.Outcome {
 		return x.Lateness
 	}
 	return catalog.Outcome(0)
+}
+
+func (x *Response) GetUnmet() bool {
+	if x != nil {
+		return x.Unmet
+	}
+	return false
 }
 
 func (x *Response) GetCommitted() *timeline.Point {
@@ -1976,7 +1985,7 @@ var File_internal_metadata_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a'internal/metadata/catalog/records.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xd7\x05\n" +
+	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a'internal/metadata/catalog/records.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xee\x05\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12 \n" +
@@ -1992,7 +2001,8 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x14replaces_lost_roster\x18y \x01(\bR\x12replacesLostRoster\x120\n" +
 	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12)\n" +
 	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
-	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x124\n" +
+	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x12\x15\n" +
+	"\x05unmet\x18\xd6\b \x01(\bR\x05unmet\x124\n" +
 	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\x12,\n" +
 	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\x12/\n" +
 	"\x05usage\x18\xac\a \x01(\v2\x18.quarry.meta.UsageTotalsR\x05usage\"\xf3\x01\n" +

@@ -42,6 +42,9 @@ const (
 // ErrKeyReused refuses a request, which has changed nothing.
 var ErrKeyReused = errors.New("the idempotency key was used before with another body or other headers")
 
+// ErrUnmet refuses a command that has a refusal key. No attempt with that key has changed anything, or will.
+var ErrUnmet = errors.New("the bucket's rules are not those that the request names")
+
 // ChangeRosterOnce commits a command that has a receipt, unless one with that key has taken
 // effect before. It returns the roster at that moment, and the receipt of the first
 // command to take effect: nil if this one was refused. A command of no kind only asks.
@@ -50,6 +53,8 @@ func (c *Client) ChangeRosterOnce(ctx context.Context, command *roster.Command) 
 	switch first := response.GetReceipt(); {
 	case err != nil:
 		return nil, nil, err
+	case response.Unmet:
+		return nil, nil, ErrUnmet
 	case first == nil && repeated && command.Kind != nil:
 		return nil, nil, fmt.Errorf("%w: a change was refused, but an earlier attempt at it may yet be made", ErrUnavailable)
 	case first != nil && first.Fingerprint != command.Receipt.Fingerprint:
@@ -112,6 +117,10 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 	}) {
 		return
 	}
+	refusalKey := append([]byte{receiptSpace}, command.RefusalKey...)
+	if response.Unmet = len(command.RefusalKey) > 0 && w.Get(refusalKey, func([]byte) {}); response.Unmet {
+		return
+	}
 	subject := append([]byte{subjectSpace}, command.Subject...)
 	last := loadSubject(w, subject)
 	if !now.IsZero() && last.beganAt > now.UnixNano() {
@@ -134,11 +143,15 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 		response.Lateness, response.Rival = catalog.Outcome_OUTCOME_SUPERSEDED, rival
 		return
 	}
-	before := m.roster
+	before, put := m.roster, command.GetPutBucket()
+	issued := now.Add(m.stamp.Doubt) // What is kept for a while counts from as late as it may be.
+	if response.Unmet = len(command.RefusalKey) > 0 && !before.RulesMatch(put.GetBucket(), put.GetMatch()); response.Unmet {
+		keepReceipt(w, index, issued, refusalKey, command.Receipt)
+		return
+	}
 	if m.roster = before.Apply(command); m.roster == before && !before.Meets(command) {
 		return
 	}
-	issued := now.Add(m.stamp.Doubt) // What is kept for a while counts from as late as it may be.
 	if command.Subject != "" {
 		next := last.withProcessOf(command)
 		next.beganAt, next.latest = max(last.beganAt, command.BeganAt), latest{index: index}
@@ -148,9 +161,13 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 		w.Set(subject, next.encode())
 		w.Set(append(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), subjectSpace), dated(issued, subject))
 	}
-	w.Set(key, rpc.Marshal(command.Receipt))
-	w.Set(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), dated(issued, key))
+	keepReceipt(w, index, issued, key, command.Receipt)
 	response.Receipt = command.Receipt
+}
+
+func keepReceipt(w kv.Writer, index uint64, issued time.Time, key []byte, receipt *roster.Receipt) {
+	w.Set(key, rpc.Marshal(receipt))
+	w.Set(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), dated(issued, key))
 }
 
 // rivalOf returns nil if a command is known to come after the last about its subject, and after all that have been forgotten.

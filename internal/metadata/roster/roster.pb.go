@@ -1258,6 +1258,8 @@ type Command struct {
 	LeastVersion    uint32 `protobuf:"varint,202,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
 	// If it is set, the command takes effect only if none with this key has lately.
 	Receipt *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With a receipt: what the failure of a PutBucket's match is kept under, so that it binds all attempts. It needs protocol.KeptRefusals.
+	RefusalKey []byte `protobuf:"bytes,1110,opt,name=refusal_key,json=refusalKey,proto3" json:"refusal_key,omitempty"`
 	// Files that exist are to follow what it changes of the rules. Commands from before protocol 7 lack this.
 	FilesFollow bool `protobuf:"varint,52,opt,name=files_follow,json=filesFollow,proto3" json:"files_follow,omitempty"`
 	// What a command with a receipt changes, such as a bucket. Commands on one subject can undo each other.
@@ -1556,6 +1558,13 @@ func (x *Command) GetLeastVersion() uint32 {
 func (x *Command) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Command) GetRefusalKey() []byte {
+	if x != nil {
+		return x.RefusalKey
 	}
 	return nil
 }
@@ -2750,7 +2759,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xa9\x0e\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xcb\x0e\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -2783,7 +2792,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rraise_version\x18\xc8\x01 \x01(\rH\x00R\fraiseVersion\x12*\n" +
 	"\x10founding_version\x18\xc9\x01 \x01(\rR\x0ffoundingVersion\x12$\n" +
 	"\rleast_version\x18\xca\x01 \x01(\rR\fleastVersion\x120\n" +
-	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12!\n" +
+	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12 \n" +
+	"\vrefusal_key\x18\xd6\b \x01(\fR\n" +
+	"refusalKey\x12!\n" +
 	"\ffiles_follow\x184 \x01(\bR\vfilesFollow\x12\x18\n" +
 	"\asubject\x18F \x01(\tR\asubject\x12\x1a\n" +
 	"\bdeadline\x18G \x01(\x03R\bdeadline\x12\x19\n" +

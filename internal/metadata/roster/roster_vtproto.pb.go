@@ -412,6 +412,11 @@ func (m *Command) CloneVT() *Command {
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isCommand_Kind }).CloneVT()
 	}
+	if rhs := m.RefusalKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RefusalKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1645,6 +1650,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.StoredDoubt != that.StoredDoubt {
+		return false
+	}
+	if string(this.RefusalKey) != string(that.RefusalKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3715,6 +3723,15 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.RefusalKey) > 0 {
+		i -= len(m.RefusalKey)
+		copy(dAtA[i:], m.RefusalKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RefusalKey)))
+		i--
+		dAtA[i] = 0x45
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.StoredDoubt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredDoubt))
 		i--
@@ -5668,6 +5685,10 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.StoredDoubt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredDoubt))
+	}
+	l = len(m.RefusalKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10241,6 +10262,40 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Command_NoteCharges{NoteCharges: v}
+			}
+			iNdEx = postIndex
+		case 1110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusalKey = append(m.RefusalKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.RefusalKey == nil {
+				m.RefusalKey = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -16160,6 +16215,37 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Kind = &Command_NoteCharges{NoteCharges: v}
 			}
+			iNdEx = postIndex
+		case 1110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusalKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
