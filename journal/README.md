@@ -13,6 +13,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [later repacks](later-repacks.md)
 - [levelling the waves of repacks](levelling-repacks.md)
 - [order in a batch](order-in-a-batch.md)
+- [a 412 that binds](kept-refusals.md)
 - [very long files](long-files.md)
 - [bounded commands](bounded-commands.md)
 

@@ -1598,3 +1598,12 @@ These known issues are limits, or were promises that went too far. Nothing was f
 - A bearable fault in `TestPromisesHoldWhileTheClusterChanges` and `TestPromisesHoldInCells` lasts 20 s again, whatever the machine. It had grown to a minute with the appends' pace, so a write that waited 50 s for a dead rack could pass.
   The price is that these tests need a machine on which an append takes well under half a second.
 - `TestOutages` ran no seed under the race detector, and passed. It runs at least one, and every test of seeds fails if it has run none.
+
+## A 412 binds its repeats
+
+Two tests demanded that a request which got 412 succeed under the same key once its condition holds. That is what let [a refused write land later](kept-refusals.md).
+
+- `TestRefusedRequestDoesNotUseUpItsKey` is now `TestAFailedConditionBindsItsRepeatsButDoesNotUseUpTheKey`. It demands a second 412 and an untouched file, and then a success under the same key with other conditions.
+- `TestIdempotencyInABatchIgnoresARefusedAppend` is now `TestARefusedAppendInABatchBindsOnlyItsOwnConditions`. Its third append gets 412.
+
+The simulation no longer allows an attempt to land after a 412, except in runs with an upgrade.

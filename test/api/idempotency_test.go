@@ -120,14 +120,41 @@ func TestKeyIsScopedToItsURL(t *testing.T) {
 	wantHeader(t, link.Append(tenBytes, keyHeader), "Quarry-Offset", "40")
 }
 
-func TestRefusedRequestDoesNotUseUpItsKey(t *testing.T) {
+func TestAFailedConditionBindsItsRepeatsButDoesNotUseUpTheKey(t *testing.T) {
 	forEachWrite(t, func(t *testing.T, w write) {
-		file, _ := begin(t)
+		file, other := begin(t)
 		file.Put([]byte("short"))
 		w.send(file, keyHeader, "Quarry-If-Size: 10").WantError(t, 412, "precondition_failed")
-		file.Put(tenBytes)
-		w.send(file, keyHeader, "Quarry-If-Size: 10").Want(t, w.status)
+		before := file.Put(tenBytes)
+		w.send(other, keyHeader, "Quarry-If-Size: 10").WantError(t, 412, "precondition_failed")
+		wantUntouched(file, before)
+		w.send(file, keyHeader, "Quarry-If-Size: 10", "If-Match: *").Want(t, w.status)
 	})
+}
+
+func TestATakenDestinationBindsTheRepeats(t *testing.T) {
+	base, _ := begin(t)
+	for i := range spread {
+		file, verb := base.Beside(i), []string{"?link=", "?rename="}[i%2]
+		before, destination := file.Put(tenBytes), file.Beside("-other")
+		destination.Put(nil)
+		file.Do("POST", verb+destination.Argument(), nil, keyHeader, "If-None-Match: *").Want(t, 412)
+		destination.Delete()
+		file.Do("POST", verb+destination.Argument(), nil, keyHeader, "If-None-Match: *").Want(t, 412)
+		wantUntouched(file, before)
+		file.Post(verb+destination.Argument(), "Idempotency-Key: another", "If-None-Match: *")
+	}
+}
+
+func TestAFailedConditionOnRulesBindsItsRepeats(t *testing.T) {
+	t.Parallel()
+	const path = "/v1/buckets/made-after-a-refusal"
+	admin, rules := shared.Get(t).Admin(0), []byte(`{"rules": [{"prefix": "", "ttl_seconds": 60}]}`)
+	admin.Do(t, "PUT", path, rules, keyHeader, "If-Match: *").Want(t, 412)
+	admin.Do(t, "PUT", path, nil).Want(t, 200)
+	etag := admin.Do(t, "GET", path, nil).Want(t, 200).Header.Get("ETag")
+	admin.Do(t, "PUT", path, rules, keyHeader, "If-Match: *").Want(t, 412)
+	admin.Do(t, "PUT", path, rules, keyHeader, "If-Match: "+etag).Want(t, 200)
 }
 
 func TestSimultaneousRepeatsApplyOnce(t *testing.T) {

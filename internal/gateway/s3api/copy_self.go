@@ -76,7 +76,7 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ta
 		}
 	}
 	info, err := x.Files.Change(x.ctx, request)
-	if errors.Is(err, files.ErrConditionFailed) {
+	if unmet, ok := errors.AsType[*files.UnmetError](err); ok && x.conditions("").Met(unmet.Found) && x.conditions("x-amz-copy-source-").Met(unmet.Found) {
 		return errChangedDuringCopy
 	} else if err != nil {
 		return err
