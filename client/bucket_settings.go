@@ -20,6 +20,9 @@ type BucketSettings struct {
 	// They let a player fetch the segments of a stream by plain URLs. There are none by default, as files are private:
 	// name only what all may see. See journal/media.md.
 	PublicPrefixes []string `json:"public_prefixes,omitzero"`
+	// PublicAccessBlock, while it is on, keeps the bucket from having PublicPrefixes. An empty one removes it.
+	// It guards against a mistake, and costs nothing. Set it on every bucket that is to stay private. See journal/s3-settings.md.
+	PublicAccessBlock *PublicAccessBlock `json:"public_access_block,omitempty"`
 	// CORSOrigins are the web origins whose pages may use the bucket, such as "https://example.com",
 	// "https://*.example.com" or "*". A list that is empty and not nil removes them all.
 	// There are none by default, so that no foreign page can read the answers. Name the origin of a page that plays or
@@ -34,6 +37,17 @@ type BucketSettings struct {
 	// data: set it where a cluster is shared. See journal/quotas.md.
 	QuotaBytes *int64 `json:"quota_bytes,omitempty"`
 }
+
+// PublicAccessBlock has the switches of S3's setting of that name. Any one of them that is true turns it on.
+type PublicAccessBlock struct {
+	BlockPublicACLs       bool `json:"block_public_acls,omitempty"`
+	IgnorePublicACLs      bool `json:"ignore_public_acls,omitempty"`
+	BlockPublicPolicy     bool `json:"block_public_policy,omitempty"`
+	RestrictPublicBuckets bool `json:"restrict_public_buckets,omitempty"`
+}
+
+// IsOn may be called on nil.
+func (b *PublicAccessBlock) IsOn() bool { return b != nil && *b != PublicAccessBlock{} }
 
 // BucketSettings returns a bucket's settings.
 func (c *Client) BucketSettings(ctx context.Context, bucket string) (settings BucketSettings, err error) {

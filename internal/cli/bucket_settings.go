@@ -19,6 +19,7 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 	var ingestKey, trash, quota string
 	var prefixes, origins []string
 	var ignorePipelines bool
+	var block bool
 	cmd := &cobra.Command{
 		Use:   "settings BUCKET",
 		Short: "Show a bucket's settings, or change those that are given",
@@ -49,7 +50,10 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 			if all := slices.Index(changes.PublicPrefixes, wholeBucket); all >= 0 {
 				changes.PublicPrefixes[all] = ""
 			}
-			if changes.IngestKey != nil || changes.IgnorePipelines != nil || prefixes != nil || origins != nil || trash != "" || quota != "" {
+			if cmd.Flags().Changed("block-public-access") {
+				changes.PublicAccessBlock = &client.PublicAccessBlock{BlockPublicACLs: block, IgnorePublicACLs: block, BlockPublicPolicy: block, RestrictPublicBuckets: block}
+			}
+			if changes.PublicAccessBlock != nil || changes.IngestKey != nil || changes.IgnorePipelines != nil || prefixes != nil || origins != nil || trash != "" || quota != "" {
 				if err := c.ChangeBucketSettings(cmd.Context(), args[0], changes); err != nil {
 					return fmt.Errorf("%s: %w", args[0], err)
 				}
@@ -66,6 +70,9 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 					fmt.Fprintln(w, "pipelines\tignored")
 				}
 				showList(w, "public prefix", settings.PublicPrefixes)
+				if settings.PublicAccessBlock.IsOn() {
+					fmt.Fprintln(w, "public access\tblocked")
+				}
 				showList(w, "CORS origin", settings.CORSOrigins)
 				fmt.Fprintf(w, "trash\t%s\n", formatTrash(*settings.TrashSeconds))
 				fmt.Fprintf(w, "quota\t%s\n", formatQuota(*cmp.Or(settings.QuotaBytes, new(int64))))
@@ -75,6 +82,7 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 	cmd.Flags().StringVar(&ingestKey, "ingest-key", "", "the `template` that names the file of each ingested log record, or default or none for "+ingest.DefaultTemplate)
 	// client.BucketSettings says why this is off by default.
 	cmd.Flags().BoolVar(&ignorePipelines, "ignore-pipelines", false, "store bulk requests that name an ingest pipeline, without running it; --ignore-pipelines=false refuses them")
+	cmd.Flags().BoolVar(&block, "block-public-access", false, "refuse public prefixes from now on, or with =false allow them again")
 	// These four are off by default: client.BucketSettings says what each gains, and when to set it (journal/media.md,
 	// journal/trash.md, journal/quotas.md).
 	cmd.Flags().StringArrayVar(&prefixes, "public-prefix", nil, "let anyone read the keys that begin with this `prefix`, or with '*' all. Repeat it to give the whole list, or say none")

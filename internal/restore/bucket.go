@@ -112,17 +112,18 @@ func (b *bucket) make(ctx context.Context, c *client.Client, existing Existing) 
 	case errors.Is(err, client.ErrNoSuchBucket):
 	case err != nil:
 		return Failed, err
-	case sameJSON(current, document):
+	case sameJSON(current, document), len(b.publicInSource) == 0 && sameJSON(current, withBlockOf(current, document)):
 		return Present, nil
 	case existing == Overwrite:
 		document = withoutOpenings(document, current)
-	case existing == KeepEvenIfBare || !IsBare(current):
+	case existing == KeepEvenIfBare || !IsBare(withSetting(withSetting(current, blockSetting, nil), documentsSetting, nil)):
 		return Taken, nil
 	default:
 		if page, err := c.ListPage(ctx, name, "", "", 1); err != nil || len(page.Files) > 0 {
 			return Taken, err
 		}
 	}
+	document = withBlockOf(current, document)
 	document, b.public = withLongerTrash(document, current), publicPrefixes(document)
 	if err := c.PutBucketDocument(ctx, name, withDefaults(document, current)); err != nil {
 		return Failed, err
@@ -133,8 +134,15 @@ func (b *bucket) make(ctx context.Context, c *client.Client, existing Existing) 
 	return Restored, err
 }
 
-// defaults are the values that take each setting back.
-var defaults = map[string]string{"ingest_key": `""`, "public_prefixes": "[]", "cors_origins": "[]", "trash_seconds": "0", "quota_bytes": "0", ignorePipelines: "false"}
+// A bucket that has only these settings, which S3's tools give a new one, is as good as bare.
+const blockSetting, documentsSetting = "public_access_block", "s3_documents"
+
+// defaults are the values that take each setting back. New cors_origins take the cors_rules back.
+var defaults = map[string]string{
+	"ingest_key": `""`, "public_prefixes": "[]", "cors_origins": "[]",
+	blockSetting: "{}", documentsSetting: "{}",
+	"trash_seconds": "0", "quota_bytes": "0", ignorePipelines: "false",
+}
 
 // withDefaults spells out the settings that only the current document has, as a bucket keeps those that a request leaves out.
 func withDefaults(document, current json.RawMessage) json.RawMessage {

@@ -73,6 +73,20 @@ func withoutOpenings(document, current json.RawMessage) json.RawMessage {
 	return withSetting(document, "public_prefixes", both)
 }
 
+func blocksPublicAccess(document json.RawMessage) bool {
+	var settings client.BucketSettings
+	return json.Unmarshal(document, &settings) == nil && settings.PublicAccessBlock.IsOn()
+}
+
+// withBlockOf keeps a run from lifting a bucket's block on public access, which may be newer than the source.
+func withBlockOf(current, document json.RawMessage) json.RawMessage {
+	var fields map[string]json.RawMessage
+	if !blocksPublicAccess(current) || blocksPublicAccess(document) || json.Unmarshal(current, &fields) != nil {
+		return document
+	}
+	return withSetting(withSetting(document, blockSetting, fields[blockSetting]), "public_prefixes", nil)
+}
+
 // PublicThroughout returns the later of two documents, with only that public which has been so ever since the earlier.
 func PublicThroughout(before, after client.BucketReading) json.RawMessage {
 	if after.Document == nil { // The bucket has been deleted.
@@ -127,6 +141,12 @@ func (b *bucket) wouldOpen(key string) bool {
 func (b *bucket) open(ctx context.Context, c *client.Client) (refusal, _ error) {
 	if !slices.ContainsFunc(b.publicInSource, b.wouldOpen) {
 		return nil, nil
+	}
+	if current, err := c.BucketDocument(ctx, b.Name); err != nil {
+		return nil, err
+	} else if blocksPublicAccess(current) {
+		return fmt.Errorf(`%q stayed private, as the bucket blocks public access here. To open it, run "quarry bucket settings %s --block-public-access=false", and then this again`,
+			b.publicInSource, b.Name), nil
 	}
 	for _, prefix := range slices.DeleteFunc(slices.Clone(b.publicInSource), b.public.cover) {
 		for file, err := range c.List(ctx, b.Name, prefix) {

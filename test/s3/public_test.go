@@ -44,15 +44,17 @@ func TestCORSRulesAreTheBucketsOrigins(t *testing.T) {
 	preflight().Want(t, 403)
 	rules := &types.CORSConfiguration{CORSRules: []types.CORSRule{
 		{AllowedOrigins: []string{"https://a.example"}, AllowedMethods: []string{"GET"}, ID: new("one"), MaxAgeSeconds: new(int32(5))},
-		{AllowedOrigins: []string{"https://b.example"}, AllowedMethods: []string{"GET", "PUT"}, AllowedHeaders: []string{"*"}, ExposeHeaders: []string{"ETag"}},
+		{AllowedOrigins: []string{"https://b.example"}, AllowedMethods: []string{"GET", "PUT", "POST", "DELETE"}, AllowedHeaders: []string{"*"}, ExposeHeaders: []string{"ETag"}},
 	}}
 	b.refused("NoSuchBucket")(b.PutBucketCors(t.Context(), &s3.PutBucketCorsInput{Bucket: new("missing"), CORSConfiguration: rules}))
 	for range 2 { // What is read can be put back.
 		must(b.PutBucketCors(t.Context(), &s3.PutBucketCorsInput{Bucket: b.name, CORSConfiguration: rules}))(t)
 		rules.CORSRules = must(b.GetBucketCors(t.Context(), &s3.GetBucketCorsInput{Bucket: b.name}))(t).CORSRules
-		equal(t, "the origins", strings.Join(rules.CORSRules[0].AllowedOrigins, " "), "https://a.example https://b.example")
+		equal(t, "the origins", strings.Join(append(rules.CORSRules[0].AllowedOrigins, rules.CORSRules[1].AllowedOrigins...), " "), "https://a.example https://b.example")
 	}
-	b.cluster.Admin(0).Do(t, "GET", "/v1/buckets/"+*b.name, nil).WithoutUsage().WantBody(t, []byte(`{"rules":[],"cors_origins":["https://a.example","https://b.example"]}`+"\n"))
+	b.cluster.Admin(0).Do(t, "GET", "/v1/buckets/"+*b.name, nil).WithoutUsage().WantBody(t, []byte(`{"rules":[],"cors_origins":["https://a.example","https://b.example"],`+
+		`"cors_rules":[{"id":"one","origins":["https://a.example"],"methods":["GET"],"max_age_seconds":5},`+
+		`{"origins":["https://b.example"],"methods":["GET","PUT","POST","DELETE"],"headers":["*"],"expose_headers":["ETag"]}]}`+"\n"))
 	equal(t, "the allowed origin", preflight().Want(t, 200).Header.Get("Access-Control-Allow-Origin"), "https://b.example")
 	for request, status := range map[string]int{"PUT ?lifecycle": 403, "GET ?lifecycle": 403, "DELETE ?cors": 403, "DELETE ": 403, "GET ?list-type=2": 200, "POST ?delete": 200} {
 		method, query, _ := strings.Cut(request, " ")

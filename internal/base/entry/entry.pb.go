@@ -2010,6 +2010,13 @@ type BucketSettings struct {
 	PublicPrefixes *Texts `protobuf:"bytes,3,opt,name=public_prefixes,json=publicPrefixes,proto3" json:"public_prefixes,omitempty"`
 	// The web origins whose pages may use the bucket.
 	CorsOrigins *Texts `protobuf:"bytes,4,opt,name=cors_origins,json=corsOrigins,proto3" json:"cors_origins,omitempty"`
+	// What some of those origins are limited to. A change of the origins replaces these too. It needs protocol.CORSRules.
+	CorsRules []*CorsRule `protobuf:"bytes,1171,rep,name=cors_rules,json=corsRules,proto3" json:"cors_rules,omitempty"`
+	// While a part of it is on, the bucket has no public prefix. It needs protocol.PublicAccessBlocks.
+	PublicAccessBlock *PublicAccessBlock `protobuf:"bytes,1170,opt,name=public_access_block,json=publicAccessBlock,proto3" json:"public_access_block,omitempty"`
+	// S3's settings as they were put, sorted by name. They decide nothing. A change replaces
+	// those that it names, and removes one by an empty value. It needs protocol.S3Documents.
+	S3Documents []*Field `protobuf:"bytes,1172,rep,name=s3_documents,json=s3Documents,proto3" json:"s3_documents,omitempty"`
 	// How long deleted and replaced files are kept. It needs protocol.Trash.
 	TrashSeconds *uint32 `protobuf:"varint,900,opt,name=trash_seconds,json=trashSeconds,proto3,oneof" json:"trash_seconds,omitempty"`
 	// A bucket that has so many bytes does not grow. Zero means no limit. It needs protocol.Quotas.
@@ -2082,6 +2089,27 @@ func (x *BucketSettings) GetCorsOrigins() *Texts {
 	return nil
 }
 
+func (x *BucketSettings) GetCorsRules() []*CorsRule {
+	if x != nil {
+		return x.CorsRules
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetPublicAccessBlock() *PublicAccessBlock {
+	if x != nil {
+		return x.PublicAccessBlock
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetS3Documents() []*Field {
+	if x != nil {
+		return x.S3Documents
+	}
+	return nil
+}
+
 func (x *BucketSettings) GetTrashSeconds() uint32 {
 	if x != nil && x.TrashSeconds != nil {
 		return *x.TrashSeconds
@@ -2117,6 +2145,165 @@ func (x *BucketSettings) GetIgnorePipelines() bool {
 	return false
 }
 
+// PublicAccessBlock has S3's four switches. One that has none of them, on or off, is no block.
+type PublicAccessBlock struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	BlockPublicAcls       *bool                  `protobuf:"varint,1,opt,name=block_public_acls,json=blockPublicAcls,proto3,oneof" json:"block_public_acls,omitempty"`
+	IgnorePublicAcls      *bool                  `protobuf:"varint,2,opt,name=ignore_public_acls,json=ignorePublicAcls,proto3,oneof" json:"ignore_public_acls,omitempty"`
+	BlockPublicPolicy     *bool                  `protobuf:"varint,3,opt,name=block_public_policy,json=blockPublicPolicy,proto3,oneof" json:"block_public_policy,omitempty"`
+	RestrictPublicBuckets *bool                  `protobuf:"varint,4,opt,name=restrict_public_buckets,json=restrictPublicBuckets,proto3,oneof" json:"restrict_public_buckets,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *PublicAccessBlock) Reset() {
+	*x = PublicAccessBlock{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublicAccessBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublicAccessBlock) ProtoMessage() {}
+
+func (x *PublicAccessBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublicAccessBlock.ProtoReflect.Descriptor instead.
+func (*PublicAccessBlock) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PublicAccessBlock) GetBlockPublicAcls() bool {
+	if x != nil && x.BlockPublicAcls != nil {
+		return *x.BlockPublicAcls
+	}
+	return false
+}
+
+func (x *PublicAccessBlock) GetIgnorePublicAcls() bool {
+	if x != nil && x.IgnorePublicAcls != nil {
+		return *x.IgnorePublicAcls
+	}
+	return false
+}
+
+func (x *PublicAccessBlock) GetBlockPublicPolicy() bool {
+	if x != nil && x.BlockPublicPolicy != nil {
+		return *x.BlockPublicPolicy
+	}
+	return false
+}
+
+func (x *PublicAccessBlock) GetRestrictPublicBuckets() bool {
+	if x != nil && x.RestrictPublicBuckets != nil {
+		return *x.RestrictPublicBuckets
+	}
+	return false
+}
+
+// CorsRule is what the pages of some web origins may send.
+type CorsRule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A label for people.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As they were typed.
+	Origins []string `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
+	Methods []string `protobuf:"bytes,3,rep,name=methods,proto3" json:"methods,omitempty"`
+	// Each may have one wildcard.
+	Headers []string `protobuf:"bytes,4,rep,name=headers,proto3" json:"headers,omitempty"`
+	// It decides nothing, as a page that may see an answer may see all its headers.
+	ExposeHeaders []string `protobuf:"bytes,5,rep,name=expose_headers,json=exposeHeaders,proto3" json:"expose_headers,omitempty"`
+	// How long a browser may go by a preflight's answer.
+	MaxAgeSeconds *uint32 `protobuf:"varint,6,opt,name=max_age_seconds,json=maxAgeSeconds,proto3,oneof" json:"max_age_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CorsRule) Reset() {
+	*x = CorsRule{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CorsRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CorsRule) ProtoMessage() {}
+
+func (x *CorsRule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
+func (*CorsRule) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CorsRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CorsRule) GetOrigins() []string {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
+func (x *CorsRule) GetMethods() []string {
+	if x != nil {
+		return x.Methods
+	}
+	return nil
+}
+
+func (x *CorsRule) GetHeaders() []string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *CorsRule) GetExposeHeaders() []string {
+	if x != nil {
+		return x.ExposeHeaders
+	}
+	return nil
+}
+
+func (x *CorsRule) GetMaxAgeSeconds() uint32 {
+	if x != nil && x.MaxAgeSeconds != nil {
+		return *x.MaxAgeSeconds
+	}
+	return 0
+}
+
 // Texts is a list that can be absent as well as empty.
 type Texts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2127,7 +2314,7 @@ type Texts struct {
 
 func (x *Texts) Reset() {
 	*x = Texts{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2326,7 @@ func (x *Texts) String() string {
 func (*Texts) ProtoMessage() {}
 
 func (x *Texts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2339,7 @@ func (x *Texts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Texts.ProtoReflect.Descriptor instead.
 func (*Texts) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Texts) GetItems() []string {
@@ -2181,7 +2368,7 @@ type RuleSet struct {
 
 func (x *RuleSet) Reset() {
 	*x = RuleSet{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2380,7 @@ func (x *RuleSet) String() string {
 func (*RuleSet) ProtoMessage() {}
 
 func (x *RuleSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2393,7 @@ func (x *RuleSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
 func (*RuleSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RuleSet) GetRevision() uint64 {
@@ -2263,7 +2450,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2462,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2475,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RuleChange) GetRevision() uint64 {
@@ -2356,7 +2543,7 @@ type LifetimeChange struct {
 
 func (x *LifetimeChange) Reset() {
 	*x = LifetimeChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2555,7 @@ func (x *LifetimeChange) String() string {
 func (*LifetimeChange) ProtoMessage() {}
 
 func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2568,7 @@ func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
 func (*LifetimeChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LifetimeChange) GetPrefix() string {
@@ -2470,7 +2657,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2669,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2682,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Past) GetCreatedAt() int64 {
@@ -2619,7 +2806,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2818,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2831,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Description) GetNames() []string {
@@ -2864,13 +3051,17 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\x12\x1a\n" +
-	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xd1\x03\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\"\x94\x05\n" +
 	"\x0eBucketSettings\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
 	"\n" +
 	"ingest_key\x18\x02 \x01(\tH\x00R\tingestKey\x88\x01\x01\x12<\n" +
 	"\x0fpublic_prefixes\x18\x03 \x01(\v2\x13.quarry.entry.TextsR\x0epublicPrefixes\x126\n" +
-	"\fcors_origins\x18\x04 \x01(\v2\x13.quarry.entry.TextsR\vcorsOrigins\x12)\n" +
+	"\fcors_origins\x18\x04 \x01(\v2\x13.quarry.entry.TextsR\vcorsOrigins\x126\n" +
+	"\n" +
+	"cors_rules\x18\x93\t \x03(\v2\x16.quarry.entry.CorsRuleR\tcorsRules\x12P\n" +
+	"\x13public_access_block\x18\x92\t \x01(\v2\x1f.quarry.entry.PublicAccessBlockR\x11publicAccessBlock\x127\n" +
+	"\fs3_documents\x18\x94\t \x03(\v2\x13.quarry.entry.FieldR\vs3Documents\x12)\n" +
 	"\rtrash_seconds\x18\x84\a \x01(\rH\x01R\ftrashSeconds\x88\x01\x01\x12%\n" +
 	"\vquota_bytes\x18\xac\a \x01(\x03H\x02R\n" +
 	"quotaBytes\x88\x01\x01\x12 \n" +
@@ -2881,7 +3072,24 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\v_ingest_keyB\x10\n" +
 	"\x0e_trash_secondsB\x0e\n" +
 	"\f_quota_bytesB\x13\n" +
-	"\x11_ignore_pipelines\"\x1d\n" +
+	"\x11_ignore_pipelines\"\xca\x02\n" +
+	"\x11PublicAccessBlock\x12/\n" +
+	"\x11block_public_acls\x18\x01 \x01(\bH\x00R\x0fblockPublicAcls\x88\x01\x01\x121\n" +
+	"\x12ignore_public_acls\x18\x02 \x01(\bH\x01R\x10ignorePublicAcls\x88\x01\x01\x123\n" +
+	"\x13block_public_policy\x18\x03 \x01(\bH\x02R\x11blockPublicPolicy\x88\x01\x01\x12;\n" +
+	"\x17restrict_public_buckets\x18\x04 \x01(\bH\x03R\x15restrictPublicBuckets\x88\x01\x01B\x14\n" +
+	"\x12_block_public_aclsB\x15\n" +
+	"\x13_ignore_public_aclsB\x16\n" +
+	"\x14_block_public_policyB\x1a\n" +
+	"\x18_restrict_public_buckets\"\xd0\x01\n" +
+	"\bCorsRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
+	"\aorigins\x18\x02 \x03(\tR\aorigins\x12\x18\n" +
+	"\amethods\x18\x03 \x03(\tR\amethods\x12\x18\n" +
+	"\aheaders\x18\x04 \x03(\tR\aheaders\x12%\n" +
+	"\x0eexpose_headers\x18\x05 \x03(\tR\rexposeHeaders\x12+\n" +
+	"\x0fmax_age_seconds\x18\x06 \x01(\rH\x00R\rmaxAgeSeconds\x88\x01\x01B\x12\n" +
+	"\x10_max_age_seconds\"\x1d\n" +
 	"\x05Texts\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\tR\x05items\"\xe1\x01\n" +
 	"\aRuleSet\x12\x1a\n" +
@@ -2971,37 +3179,39 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_base_entry_entry_proto_goTypes = []any{
-	(Code)(0),              // 0: quarry.entry.Code
-	(Anchor)(0),            // 1: quarry.entry.Anchor
-	(ExpirySource)(0),      // 2: quarry.entry.ExpirySource
-	(Tier)(0),              // 3: quarry.entry.Tier
-	(Beginning)(0),         // 4: quarry.entry.Beginning
-	(*Chunk)(nil),          // 5: quarry.entry.Chunk
-	(*ChunkTimes)(nil),     // 6: quarry.entry.ChunkTimes
-	(*Compression)(nil),    // 7: quarry.entry.Compression
-	(*Extent)(nil),         // 8: quarry.entry.Extent
-	(*Expiry)(nil),         // 9: quarry.entry.Expiry
-	(*Link)(nil),           // 10: quarry.entry.Link
-	(*Progress)(nil),       // 11: quarry.entry.Progress
-	(*Field)(nil),          // 12: quarry.entry.Field
-	(*PartRun)(nil),        // 13: quarry.entry.PartRun
-	(*Attributes)(nil),     // 14: quarry.entry.Attributes
-	(*ObjectTags)(nil),     // 15: quarry.entry.ObjectTags
-	(*Content)(nil),        // 16: quarry.entry.Content
-	(*Trashed)(nil),        // 17: quarry.entry.Trashed
-	(*Entry)(nil),          // 18: quarry.entry.Entry
-	(*FormerNames)(nil),    // 19: quarry.entry.FormerNames
-	(*Arrivals)(nil),       // 20: quarry.entry.Arrivals
-	(*Rule)(nil),           // 21: quarry.entry.Rule
-	(*BucketSettings)(nil), // 22: quarry.entry.BucketSettings
-	(*Texts)(nil),          // 23: quarry.entry.Texts
-	(*RuleSet)(nil),        // 24: quarry.entry.RuleSet
-	(*RuleChange)(nil),     // 25: quarry.entry.RuleChange
-	(*LifetimeChange)(nil), // 26: quarry.entry.LifetimeChange
-	(*Past)(nil),           // 27: quarry.entry.Past
-	(*Description)(nil),    // 28: quarry.entry.Description
+	(Code)(0),                 // 0: quarry.entry.Code
+	(Anchor)(0),               // 1: quarry.entry.Anchor
+	(ExpirySource)(0),         // 2: quarry.entry.ExpirySource
+	(Tier)(0),                 // 3: quarry.entry.Tier
+	(Beginning)(0),            // 4: quarry.entry.Beginning
+	(*Chunk)(nil),             // 5: quarry.entry.Chunk
+	(*ChunkTimes)(nil),        // 6: quarry.entry.ChunkTimes
+	(*Compression)(nil),       // 7: quarry.entry.Compression
+	(*Extent)(nil),            // 8: quarry.entry.Extent
+	(*Expiry)(nil),            // 9: quarry.entry.Expiry
+	(*Link)(nil),              // 10: quarry.entry.Link
+	(*Progress)(nil),          // 11: quarry.entry.Progress
+	(*Field)(nil),             // 12: quarry.entry.Field
+	(*PartRun)(nil),           // 13: quarry.entry.PartRun
+	(*Attributes)(nil),        // 14: quarry.entry.Attributes
+	(*ObjectTags)(nil),        // 15: quarry.entry.ObjectTags
+	(*Content)(nil),           // 16: quarry.entry.Content
+	(*Trashed)(nil),           // 17: quarry.entry.Trashed
+	(*Entry)(nil),             // 18: quarry.entry.Entry
+	(*FormerNames)(nil),       // 19: quarry.entry.FormerNames
+	(*Arrivals)(nil),          // 20: quarry.entry.Arrivals
+	(*Rule)(nil),              // 21: quarry.entry.Rule
+	(*BucketSettings)(nil),    // 22: quarry.entry.BucketSettings
+	(*PublicAccessBlock)(nil), // 23: quarry.entry.PublicAccessBlock
+	(*CorsRule)(nil),          // 24: quarry.entry.CorsRule
+	(*Texts)(nil),             // 25: quarry.entry.Texts
+	(*RuleSet)(nil),           // 26: quarry.entry.RuleSet
+	(*RuleChange)(nil),        // 27: quarry.entry.RuleChange
+	(*LifetimeChange)(nil),    // 28: quarry.entry.LifetimeChange
+	(*Past)(nil),              // 29: quarry.entry.Past
+	(*Description)(nil),       // 30: quarry.entry.Description
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -3031,23 +3241,26 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	20, // 24: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
 	19, // 25: quarry.entry.Entry.former_names:type_name -> quarry.entry.FormerNames
 	9,  // 26: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	23, // 27: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
-	23, // 28: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
-	21, // 29: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	25, // 30: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
-	22, // 31: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
-	21, // 32: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	9,  // 33: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	9,  // 34: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	27, // 35: quarry.entry.Description.past:type_name -> quarry.entry.Past
-	9,  // 36: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
-	3,  // 37: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
-	14, // 38: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 27: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
+	25, // 28: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
+	24, // 29: quarry.entry.BucketSettings.cors_rules:type_name -> quarry.entry.CorsRule
+	23, // 30: quarry.entry.BucketSettings.public_access_block:type_name -> quarry.entry.PublicAccessBlock
+	12, // 31: quarry.entry.BucketSettings.s3_documents:type_name -> quarry.entry.Field
+	21, // 32: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	27, // 33: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	22, // 34: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
+	21, // 35: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	9,  // 36: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	9,  // 37: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	29, // 38: quarry.entry.Description.past:type_name -> quarry.entry.Past
+	9,  // 39: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
+	3,  // 40: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
+	14, // 41: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -3057,13 +3270,15 @@ func file_internal_base_entry_entry_proto_init() {
 	}
 	file_internal_base_entry_entry_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_base_entry_entry_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

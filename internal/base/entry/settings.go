@@ -44,7 +44,34 @@ func (s *RuleSet) Changed(bucket string, change *BucketSettings) *BucketSettings
 		return true
 	})
 	next.Bucket = bucket
+	if change.CorsOrigins != nil {
+		next.CorsRules = change.CorsRules
+	}
+	next.S3Documents = changedDocuments(s.SettingsOf(bucket).GetS3Documents(), change.S3Documents)
 	return next
+}
+
+func changedDocuments(before, change []*Field) []*Field {
+	all := slices.Concat(change, before)
+	slices.SortStableFunc(all, func(a, b *Field) int { return cmp.Compare(a.Name, b.Name) })
+	all = slices.CompactFunc(all, func(a, b *Field) bool { return a.Name == b.Name })
+	return slices.DeleteFunc(all, func(document *Field) bool { return document.Value == "" })
+}
+
+// S3Document returns one of S3's settings as it was put, or "". It may be called on nil.
+func (s *BucketSettings) S3Document(name string) string {
+	return (&Attributes{Fields: s.GetS3Documents()}).Field(name)
+}
+
+// IsOn reports whether any switch is. A public prefix is neither an ACL nor a policy, so each of them covers it. It may be called on nil.
+func (b *PublicAccessBlock) IsOn() bool {
+	return b.GetBlockPublicAcls() || b.GetIgnorePublicAcls() || b.GetBlockPublicPolicy() || b.GetRestrictPublicBuckets()
+}
+
+// BreaksBlock reports whether a change would leave a bucket with both a public prefix and a block on public access.
+func (s *RuleSet) BreaksBlock(bucket string, change *BucketSettings) bool {
+	next := s.Changed(bucket, change)
+	return next.PublicAccessBlock.IsOn() && len(next.PublicPrefixes.GetItems()) > 0
 }
 
 // HasRoomFor reports whether a change of a bucket's settings keeps to MaxSettingsBytes.

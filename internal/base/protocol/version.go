@@ -52,6 +52,12 @@ const (
 	// PublicAccessBlocks lets a bucket store S3's public access block.
 	PublicAccessBlocks = LiveArchive
 
+	// CORSRules lets a bucket limit the methods and headers of its web origins.
+	CORSRules = LiveArchive
+
+	// S3Documents lets a bucket keep S3's settings as they were put.
+	S3Documents = LiveArchive
+
 	// RefusedPipelines refuses a bulk request that names a pipeline, unless its bucket ignores them.
 	RefusedPipelines = LiveArchive
 )

@@ -122,6 +122,9 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if put.Settings, err = s.checkPipelines(ctx, put.Settings); err != nil {
 		return err
 	}
+	if put.Settings, err = s.checkS3Settings(ctx, put.Settings); err != nil {
+		return err
+	}
 	var refused error
 	if rules != nil {
 		if refused = s.checkBeforeSafeguards(ctx, put); refused != nil && !errors.Is(refused, roster.ErrRefused) {
@@ -177,6 +180,8 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 		return noSuchBucket(call.Bucket)
 	case !exists && len(then.Buckets) >= roster.MaxBuckets:
 		return fmt.Errorf("%w: a cluster has at most %d buckets", files.ErrInvalid, roster.MaxBuckets)
+	case call.Settings != nil && then.RuleSet.BreaksBlock(call.Bucket, call.Settings):
+		return errBlocked(call)
 	case call.Settings != nil && !then.RuleSet.HasRoomFor(call.Bucket, call.Settings):
 		return fmt.Errorf("%w: the settings of all buckets together have at most %d bytes", files.ErrInvalid, entry.MaxSettingsBytes)
 	default:

@@ -4,11 +4,11 @@
 package cors
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -16,7 +16,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
-// MaxAgeSeconds is how long a browser may go by a preflight's answer.
+// MaxAgeSeconds is how long a browser may go by a preflight's answer, unless a rule says.
 const MaxAgeSeconds = 600
 
 // exposed ends in a wildcard, for S3's metadata. The names before it are for browsers that know none.
@@ -43,9 +43,7 @@ func IsPreflight(r *http.Request) bool {
 // must fail if Mark does: with a keyring.ErrForbidden for a preflight from an origin that is not allowed, or because the gateway cannot tell.
 func Mark(header http.Header, r *http.Request, bucket string, source Settings) error {
 	origin := r.Header.Get("Origin")
-	allows := func(s *entry.BucketSettings) bool {
-		return slices.ContainsFunc(s.GetCorsOrigins().GetItems(), func(pattern string) bool { return matches(pattern, origin) })
-	}
+	allows := func(s *entry.BucketSettings) bool { return ruleFor(s, r) != nil }
 	settings := source.CachedSettings(bucket)
 	if _, host, _ := strings.Cut(origin, "://"); origin != "" && host != r.Host { // The console names its origin too.
 		var err error
@@ -53,16 +51,16 @@ func Mark(header http.Header, r *http.Request, bucket string, source Settings) e
 			return err
 		}
 	}
-	origins := settings.GetCorsOrigins().GetItems()
-	if len(origins) > 0 {
+	if len(settings.GetCorsOrigins().GetItems()) > 0 {
 		header.Set("Vary", "Origin") // Also without one, or a cache would hand this answer to a page.
 	}
+	rule := ruleFor(settings, r)
 	switch {
-	case origin == "", !allows(settings) && !IsPreflight(r):
+	case origin == "", rule == nil && !IsPreflight(r):
 		return nil
-	case !allows(settings):
-		return fmt.Errorf("%w: the origin %.100q is not among the bucket's cors_origins", keyring.ErrForbidden, origin)
-	case slices.Contains(origins, anyOrigin):
+	case rule == nil:
+		return fmt.Errorf("%w: the origin %.100q is not among the bucket's cors_origins, or its cors_rules allow no such request", keyring.ErrForbidden, origin)
+	case slices.Contains(rule.Origins, anyOrigin):
 		origin = anyOrigin
 	}
 	header.Set("Access-Control-Allow-Origin", origin)
@@ -70,9 +68,9 @@ func Mark(header http.Header, r *http.Request, bucket string, source Settings) e
 		header.Set("Access-Control-Expose-Headers", exposed)
 		return nil
 	}
-	header.Set("Vary", "Origin, Access-Control-Request-Headers")
-	header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, PATCH, DELETE")
-	header.Set("Access-Control-Max-Age", strconv.Itoa(MaxAgeSeconds))
+	header.Set("Vary", "Origin, Access-Control-Request-Method, Access-Control-Request-Headers")
+	header.Set("Access-Control-Allow-Methods", strings.Join(rule.Methods, ", "))
+	header.Set("Access-Control-Max-Age", fmt.Sprint(*cmp.Or(rule.MaxAgeSeconds, new(uint32(MaxAgeSeconds)))))
 	if asked := r.Header["Access-Control-Request-Headers"]; asked != nil {
 		header.Set("Access-Control-Allow-Headers", strings.Join(asked, ", "))
 	}

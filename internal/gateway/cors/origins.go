@@ -20,12 +20,7 @@ var wellFormed = regexp.MustCompile(`^[a-z][a-z0-9+.-]*://((\*\.)?[a-z0-9_-]+(\.
 // files.ErrInvalid for one that no browser would send, and for "null", which any page can pass itself off as.
 func CleanOrigins(origins []string) (clean []string, _ error) {
 	for _, typed := range origins {
-		origin := strings.TrimSuffix(strings.ToLower(strings.TrimSpace(typed)), "/")
-		if strings.HasPrefix(origin, "https:") {
-			origin = strings.TrimSuffix(origin, ":443")
-		} else if strings.HasPrefix(origin, "http:") {
-			origin = strings.TrimSuffix(origin, ":80")
-		}
+		origin := cleanOrigin(typed)
 		if origin != anyOrigin && (len(origin) > maxOriginBytes || !wellFormed.MatchString(origin)) {
 			return nil, fmt.Errorf("%w: %.100q is no origin: write https://example.com, http://localhost:3000, https://*.example.com or *, in ASCII and without a path", files.ErrInvalid, typed)
 		}
@@ -37,6 +32,16 @@ func CleanOrigins(origins []string) (clean []string, _ error) {
 		}
 	}
 	return clean, nil
+}
+
+func cleanOrigin(typed string) string {
+	origin := strings.TrimSuffix(strings.ToLower(strings.TrimSpace(typed)), "/")
+	if strings.HasPrefix(origin, "https:") {
+		return strings.TrimSuffix(origin, ":443")
+	} else if strings.HasPrefix(origin, "http:") {
+		return strings.TrimSuffix(origin, ":80")
+	}
+	return origin
 }
 
 func matches(pattern, origin string) bool {

@@ -21,6 +21,7 @@ type settingsJSON struct {
 	CORSOrigins     []string `json:"cors_origins,omitempty"`
 	TrashSeconds    *uint32  `json:"trash_seconds,omitempty"`
 	QuotaBytes      *int64   `json:"quota_bytes,omitempty"`
+	s3SettingsJSON
 }
 
 // changes checks the settings of a request, and returns nil if it has none.
@@ -37,12 +38,16 @@ func (s settingsJSON) changes() (*entry.BucketSettings, error) {
 		}
 		changes.PublicPrefixes = &entry.Texts{Items: s.PublicPrefixes}
 	}
+	s.addTo(changes)
 	if s.CORSOrigins != nil {
 		origins, err := cors.CleanOrigins(s.CORSOrigins)
 		if err != nil {
 			return nil, err
 		}
 		changes.CorsOrigins = &entry.Texts{Items: origins}
+	}
+	if err := cors.CheckRules(changes); err != nil {
+		return nil, err
 	}
 	if changes.SizeVT() == 0 {
 		return nil, nil
@@ -68,6 +73,7 @@ func checkPublicPrefixes(prefixes []string) error {
 // describeSettings leaves out those that are at their defaults.
 func describeSettings(settings *entry.BucketSettings) settingsJSON {
 	s := settingsJSON{PublicPrefixes: settings.GetPublicPrefixes().GetItems(), CORSOrigins: settings.GetCorsOrigins().GetItems()}
+	s.s3SettingsJSON = describeS3Settings(settings)
 	if settings.GetIngestKey() != "" {
 		s.IngestKey = settings.IngestKey
 	}

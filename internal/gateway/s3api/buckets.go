@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -20,6 +21,12 @@ func (x *exchange) call() buckets.Call {
 	return call
 }
 
+func (x *exchange) changeSettings(change *entry.BucketSettings) error {
+	call := x.call()
+	call.Settings = change
+	return x.Buckets.ChangeSettings(x.ctx, call)
+}
+
 func (x *exchange) createBucket() error {
 	var configuration struct {
 		// LocationConstraint may be anything, as a signature's region may.
@@ -33,8 +40,13 @@ func (x *exchange) createBucket() error {
 	if err := cmp.Or(configuration.Unknown.refuse(), configuration.Tags.Unknown.refuse()); err != nil {
 		return err
 	}
+	call := x.call()
+	var controls ownership
+	if controls.Rule.ObjectOwnership = x.header(ownershipHeader); controls != (ownership{}) { // Any but S3's has been refused.
+		call.Settings = &entry.BucketSettings{S3Documents: []*entry.Field{documentChange(buckets.OwnershipDocument, controls)}}
+	}
 	x.w.Header().Set("Location", "/"+x.bucket)
-	return x.Buckets.Create(x.ctx, x.call())
+	return x.Buckets.Create(x.ctx, call)
 }
 
 func (x *exchange) deleteBucket() error {
@@ -47,8 +59,22 @@ func (x *exchange) deleteBucket() error {
 
 // headBucket says that the bucket is in whatever region the client has signed for.
 func (x *exchange) headBucket() error {
-	x.w.Header().Set("X-Amz-Bucket-Region", strings.Split(x.signature.scope, "/")[1])
+	x.w.Header().Set("X-Amz-Bucket-Region", x.region())
 	return x.Buckets.FindUnlessCutOff(x.ctx, x.bucket)
+}
+
+func (x *exchange) region() string { return strings.Split(x.signature.scope, "/")[1] }
+
+// getLocation agrees with headBucket, so a client reads back the location that it made the bucket with.
+func (x *exchange) getLocation() error {
+	if err := x.headBucket(); err != nil {
+		return err
+	}
+	location := x.region()
+	if location == "us-east-1" { // S3 spells it so.
+		location = ""
+	}
+	return x.answerDocument("LocationConstraint", location)
 }
 
 // listedBucketBytes is about the memory of a bucket in an answer.

@@ -2,14 +2,14 @@ package s3api
 
 import (
 	"net/http"
+	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/cors"
 	"fernhill.example/quarry/internal/gateway/problem"
 )
 
-// S3's CORS rules are the bucket's cors_origins. Only their origins are kept: each may
-// send any method and header, since a request's rights come from its signature alone.
+// S3's CORS rules are the bucket's cors_rules, and their origins its cors_origins.
 
 type corsConfiguration struct {
 	CORSRule []corsRule
@@ -19,7 +19,7 @@ type corsConfiguration struct {
 type corsRule struct {
 	ID                                                        string `xml:",omitempty"`
 	AllowedHeader, AllowedMethod, AllowedOrigin, ExposeHeader []string
-	MaxAgeSeconds                                             int
+	MaxAgeSeconds                                             *uint32
 	Unknown                                                   unknown `xml:",any"`
 }
 
@@ -32,6 +32,7 @@ func (x *exchange) putCORS() error {
 		return err
 	}
 	var origins []string
+	var rules []*entry.CorsRule
 	for _, rule := range configuration.CORSRule {
 		if err := rule.Unknown.refuse(); err != nil {
 			return err
@@ -40,26 +41,45 @@ func (x *exchange) putCORS() error {
 			return malformedXML("a CORSRule needs an AllowedOrigin and an AllowedMethod")
 		}
 		origins = append(origins, rule.AllowedOrigin...)
+		rules = append(rules, &entry.CorsRule{
+			Id: rule.ID, Origins: rule.AllowedOrigin, Methods: rule.AllowedMethod,
+			Headers: rule.AllowedHeader, ExposeHeaders: rule.ExposeHeader, MaxAgeSeconds: rule.MaxAgeSeconds,
+		})
 	}
-	return x.setOrigins(origins)
+	if len(rules) == 1 && rules[0].EqualVT(unlimitedRule(origins)) { // It was read, and is put back.
+		if clean, _ := cors.CleanOrigins(origins); slices.Equal(clean, origins) {
+			rules = nil
+		}
+	}
+	return x.setCORS(origins, rules)
 }
 
 func (x *exchange) deleteCORS() error {
-	err := x.setOrigins(nil)
+	err := x.setCORS(nil, nil)
 	if err == nil {
 		x.answer(http.StatusNoContent)
 	}
 	return err
 }
 
-func (x *exchange) setOrigins(typed []string) error {
+func (x *exchange) setCORS(typed []string, rules []*entry.CorsRule) error {
 	origins, err := cors.CleanOrigins(typed)
 	if err != nil {
 		return err
 	}
-	call := x.call()
-	call.Settings = &entry.BucketSettings{CorsOrigins: &entry.Texts{Items: origins}}
-	return x.Buckets.ChangeSettings(x.ctx, call)
+	change := &entry.BucketSettings{CorsOrigins: &entry.Texts{Items: origins}, CorsRules: rules}
+	if err := cors.CheckRules(change); err != nil {
+		return err
+	}
+	return x.changeSettings(change)
+}
+
+// unlimitedRule is how S3 says that some origins may send anything.
+func unlimitedRule(origins []string) *entry.CorsRule {
+	return &entry.CorsRule{
+		Origins: origins, Methods: []string{"GET", "HEAD", "PUT", "POST", "DELETE"},
+		Headers: []string{"*"}, ExposeHeaders: []string{"ETag"}, MaxAgeSeconds: new(uint32(cors.MaxAgeSeconds)),
+	}
 }
 
 func (x *exchange) getCORS() error {
@@ -67,12 +87,19 @@ func (x *exchange) getCORS() error {
 	if err != nil {
 		return err
 	}
-	origins := settings.GetCorsOrigins().GetItems()
-	if len(origins) == 0 {
+	rules, unlimited := cors.Rules(settings)
+	if len(unlimited) > 0 {
+		rules = append(rules, unlimitedRule(unlimited))
+	}
+	if len(rules) == 0 {
 		return problem.New(http.StatusNotFound, "NoSuchCORSConfiguration", "the bucket has no CORS origins")
 	}
-	return x.answerDocument("CORSConfiguration", corsConfiguration{CORSRule: []corsRule{{
-		AllowedOrigin: origins, AllowedMethod: []string{"GET", "HEAD", "PUT", "POST", "DELETE"},
-		AllowedHeader: []string{"*"}, ExposeHeader: []string{"ETag"}, MaxAgeSeconds: cors.MaxAgeSeconds,
-	}}})
+	var configuration corsConfiguration
+	for _, rule := range rules {
+		configuration.CORSRule = append(configuration.CORSRule, corsRule{
+			ID: rule.Id, AllowedOrigin: rule.Origins, AllowedMethod: rule.Methods,
+			AllowedHeader: rule.Headers, ExposeHeader: rule.ExposeHeaders, MaxAgeSeconds: rule.MaxAgeSeconds,
+		})
+	}
+	return x.answerDocument("CORSConfiguration", configuration)
 }

@@ -52,6 +52,7 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"),
 	problem.Is(buckets.ErrExists, http.StatusConflict, "BucketAlreadyOwnedByYou"),
 	problem.Is(buckets.ErrNotEmpty, http.StatusConflict, "BucketNotEmpty"),
+	problem.Is(buckets.ErrPublic, http.StatusNotImplemented, "NotImplemented"),
 	problem.Is(roster.ErrRefused, http.StatusConflict, "InvalidRequest"),
 	problem.Is(chunks.ErrLost, http.StatusGone, "DataLost"),
 	problem.Is(files.ErrConditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"),

@@ -36,6 +36,8 @@ var attempts = append(settingAttempts(), []attempt{
 	{"put_cors", "PUT /one?cors", "", "<CORSConfiguration/>", "admin:one"},
 	{"get_cors", "GET /one?cors", "", "", "any:one"},
 	{"delete_cors", "DELETE /one?cors", "", "", "admin:one"},
+	{"put_setting", "PUT /one?publicAccessBlock", "", "<PublicAccessBlockConfiguration/>", "admin:one"},
+	{"put_setting", "PUT /one?ownershipControls", "", "<OwnershipControls><Rule><ObjectOwnership>ObjectWriter</ObjectOwnership></Rule></OwnershipControls>", "admin:one"},
 	{"create_bucket", "PUT /new", "", "", "admin:new"},
 	{"delete_bucket", "DELETE /bare", "", "", "admin:bare"},
 	{"head_bucket", "HEAD /one", "", "", "any:one"},
@@ -78,7 +80,7 @@ func settingAttempts() (all []attempt) {
 	for a, parameters := range map[attempt]string{
 		{route: "get_setting", request: "GET /one/file?", needs: "read:one"}:   "acl legal-hold retention",
 		{route: "put_setting", request: "PUT /one/file?", needs: "write:one"}:  "acl legal-hold",
-		{route: "put_setting", request: "PUT /one?", needs: "admin:one"}:       "acl versioning accelerate logging notification tagging requestPayment publicAccessBlock ownershipControls",
+		{route: "put_setting", request: "PUT /one?", needs: "admin:one"}:       "acl versioning accelerate logging notification tagging requestPayment",
 		{route: "delete_setting", request: "DELETE /one?", needs: "admin:one"}: "tagging policy website encryption replication publicAccessBlock ownershipControls",
 		{route: "get_setting", request: "GET /one?", needs: "any:one"}: "acl location versioning accelerate logging notification requestPayment tagging " +
 			"policy policyStatus website encryption replication publicAccessBlock ownershipControls object-lock",
@@ -92,8 +94,9 @@ func settingAttempts() (all []attempt) {
 
 // saysUnset reports whether an answer is the 404 by which S3 says that a setting was never made.
 func saysUnset(body string) bool {
-	return strings.Contains(body, "<Code>NoSuchCORSConfiguration<") ||
-		slices.ContainsFunc(absentSettings, func(s absentSetting) bool { return strings.Contains(body, "<Code>"+s.missing+"<") })
+	says := func(code string) bool { return strings.Contains(body, "<Code>"+code+"<") }
+	return slices.ContainsFunc([]string{"NoSuchCORSConfiguration", "NoSuchPublicAccessBlockConfiguration", "OwnershipControlsNotFoundError"}, says) ||
+		slices.ContainsFunc(absentSettings, func(s absentSetting) bool { return says(s.missing) })
 }
 
 func TestEveryRouteHasAnAttempt(t *testing.T) {

@@ -29,20 +29,14 @@ var absentSettings = []absentSetting{
 	{level: onObject, parameter: "retention", missing: "NoSuchObjectLockConfiguration"},
 
 	{level: onBucket, parameter: "acl", root: "AccessControlPolicy", document: privateACL, checkPut: (*exchange).checkPrivate},
-	{level: onBucket, parameter: "location", root: "LocationConstraint"},
-	{level: onBucket, parameter: "versioning", root: "VersioningConfiguration", checkPut: checkStatus("Suspended")},
-	{level: onBucket, parameter: "accelerate", root: "AccelerateConfiguration", checkPut: checkStatus("Suspended")},
 	{level: onBucket, parameter: "logging", root: "BucketLoggingStatus", checkPut: checkStatus("")},
 	{level: onBucket, parameter: "notification", root: "NotificationConfiguration", checkPut: checkStatus("")},
 	{level: onBucket, parameter: "requestPayment", root: "RequestPaymentConfiguration", document: struct{ Payer string }{"BucketOwner"}, checkPut: checkStatus("")},
 	{level: onBucket, parameter: "tagging", missing: "NoSuchTagSet", checkPut: (*exchange).checkNoTags, deletable: true},
 	{level: onBucket, parameter: "policy", missing: "NoSuchBucketPolicy", deletable: true},
-	{level: onBucket, parameter: "policyStatus", missing: "NoSuchBucketPolicy"},
 	{level: onBucket, parameter: "website", missing: "NoSuchWebsiteConfiguration", deletable: true},
 	{level: onBucket, parameter: "encryption", missing: "ServerSideEncryptionConfigurationNotFoundError", deletable: true},
 	{level: onBucket, parameter: "replication", missing: "ReplicationConfigurationNotFoundError", deletable: true},
-	{level: onBucket, parameter: "publicAccessBlock", missing: "NoSuchPublicAccessBlockConfiguration", checkPut: (*exchange).checkBlock, deletable: true},
-	{level: onBucket, parameter: "ownershipControls", missing: "OwnershipControlsNotFoundError", checkPut: (*exchange).checkOwnership, deletable: true},
 	{level: onBucket, parameter: "object-lock", missing: "ObjectLockConfigurationNotFoundError"},
 }
 
@@ -114,27 +108,6 @@ func checkStatus(off string) func(*exchange) error {
 	}
 }
 
-// checkBlock takes a block on public access if that holds already. It must not pass for having closed a public prefix.
-func (x *exchange) checkBlock() error {
-	var block struct{ BlockPublicAcls, IgnorePublicAcls, BlockPublicPolicy, RestrictPublicBuckets bool }
-	if err := x.readDocument(&block); err != nil {
-		return err
-	}
-	_, settings, err := x.Buckets.Describe(x.ctx, x.bucket)
-	if err == nil && (block.IgnorePublicAcls || block.RestrictPublicBuckets) && len(settings.GetPublicPrefixes().GetItems()) > 0 {
-		return notImplemented("a block on a bucket with public prefixes: remove those with quarry bucket settings")
-	}
-	return err
-}
-
-// checkOwnership takes any, as everything has one owner.
-func (x *exchange) checkOwnership() error {
-	var controls struct {
-		Rule struct{ ObjectOwnership string }
-	}
-	return x.readDocument(&controls)
-}
-
 // noTags is a list of tags, which must be empty.
 type noTags struct {
 	Unknown unknown `xml:",any"`
@@ -169,6 +142,9 @@ func (x *exchange) checkPrivate() error {
 	}
 	if err := x.readDocument(&policy); err != nil {
 		return err
+	}
+	if policy.Owner != (owner{}) && len(policy.AccessControlList.Grant) == 0 {
+		return notImplemented("an ACL that takes the owner's rights away")
 	}
 	for _, grant := range policy.AccessControlList.Grant {
 		if to := grant.Grantee; to.ID != httpheader.Owner || to.URI+to.EmailAddress != "" || grant.Permission != "FULL_CONTROL" {

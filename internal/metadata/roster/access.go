@@ -9,7 +9,7 @@ import (
 	"fernhill.example/quarry/internal/base/protocol"
 )
 
-// Access returns the part of the roster that says who is let in: the ids of the keys, the public prefixes, and the nodes that were removed or revived.
+// Access returns the part of the roster that says who is let in: the ids of the keys, the public prefixes and their blocks, and the nodes that were removed or revived.
 func (r *Roster) Access() *Roster {
 	access := &Roster{Version: r.Version, Removed: r.Removed, ClusterKeys: r.ClusterKeys, SealedAccess: r.SealedAccess, SealedKeyIds: r.SealedKeyIds}
 	for _, key := range r.Keys {
@@ -27,13 +27,15 @@ func (r *Roster) Access() *Roster {
 		for _, s := range r.RuleSet.GetSettings() {
 			if len(s.PublicPrefixes.GetItems()) > 0 {
 				access.RuleSet.Settings = append(access.RuleSet.Settings, &entry.BucketSettings{Bucket: s.Bucket, PublicPrefixes: s.PublicPrefixes})
+			} else if s.PublicAccessBlock.IsOn() {
+				access.RuleSet.Settings = append(access.RuleSet.Settings, &entry.BucketSettings{Bucket: s.Bucket, PublicAccessBlock: s.PublicAccessBlock})
 			}
 		}
 	}
 	return access
 }
 
-// keepClosed leaves only those prefixes public that a later roster's Access had public too.
+// keepClosed leaves only those prefixes public that a later roster's Access had public too, and brings back its blocks.
 func (r *Roster) keepClosed(command *Command, later *entry.RuleSet) {
 	for _, settings := range r.RuleSet.GetSettings() {
 		before, open := settings.PublicPrefixes.GetItems(), later.SettingsOf(settings.Bucket).GetPublicPrefixes().GetItems()
@@ -42,6 +44,12 @@ func (r *Roster) keepClosed(command *Command, later *entry.RuleSet) {
 		})
 		if len(kept) < len(before) {
 			r.setSettings(command, settings.Bucket, r.RuleSet.Changed(settings.Bucket, &entry.BucketSettings{PublicPrefixes: &entry.Texts{Items: kept}}))
+		}
+	}
+	for _, settings := range later.GetSettings() {
+		if block := settings.PublicAccessBlock; block.IsOn() && r.HasBucket(settings.Bucket) {
+			change := &entry.BucketSettings{PublicAccessBlock: block}
+			r.setSettings(command, settings.Bucket, r.RuleSet.Changed(settings.Bucket, change))
 		}
 	}
 }

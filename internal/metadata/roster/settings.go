@@ -9,7 +9,7 @@ import (
 
 func (r *Roster) changeSettings(command *Command) bool {
 	c := command.GetPutBucket()
-	if !r.RuleSet.HasRoomFor(c.Bucket, c.Settings) {
+	if !r.RuleSet.HasRoomFor(c.Bucket, c.Settings) || r.RuleSet.BreaksBlock(c.Bucket, c.Settings) {
 		return false
 	}
 	if next := r.RuleSet.Changed(c.Bucket, c.Settings); !next.EqualVT(r.RuleSet.SettingsOf(c.Bucket)) {

@@ -1,0 +1,56 @@
+package s3api
+
+import (
+	"net/http"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/problem"
+)
+
+type publicAccessBlock struct{ BlockPublicAcls, IgnorePublicAcls, BlockPublicPolicy, RestrictPublicBuckets bool }
+
+func (x *exchange) putBlock() error {
+	var block *publicAccessBlock
+	if err := x.readDocument(&block); err != nil {
+		return err
+	} else if block == nil { // It would lift the block.
+		return malformedXML("the body needs a PublicAccessBlockConfiguration")
+	}
+	return x.changeSettings(&entry.BucketSettings{PublicAccessBlock: &entry.PublicAccessBlock{
+		BlockPublicAcls: &block.BlockPublicAcls, IgnorePublicAcls: &block.IgnorePublicAcls,
+		BlockPublicPolicy: &block.BlockPublicPolicy, RestrictPublicBuckets: &block.RestrictPublicBuckets,
+	}})
+}
+
+func (x *exchange) getBlock() error {
+	_, settings, err := x.Buckets.Describe(x.ctx, x.bucket)
+	if err != nil {
+		return err
+	}
+	block := settings.GetPublicAccessBlock()
+	if block.SizeVT() == 0 {
+		return problem.New(http.StatusNotFound, "NoSuchPublicAccessBlockConfiguration", "the bucket has no block on public access")
+	}
+	return x.answerDocument("PublicAccessBlockConfiguration",
+		publicAccessBlock{block.GetBlockPublicAcls(), block.GetIgnorePublicAcls(), block.GetBlockPublicPolicy(), block.GetRestrictPublicBuckets()})
+}
+
+func (x *exchange) deleteBlock() error {
+	err := x.changeSettings(&entry.BucketSettings{PublicAccessBlock: &entry.PublicAccessBlock{}})
+	if err == nil {
+		x.answer(http.StatusNoContent)
+	}
+	return err
+}
+
+// getPolicyStatus is how an audit asks whether a bucket is public.
+func (x *exchange) getPolicyStatus() error {
+	_, settings, err := x.Buckets.Describe(x.ctx, x.bucket)
+	if err != nil {
+		return err
+	}
+	if len(settings.GetPublicPrefixes().GetItems()) == 0 {
+		return problem.New(http.StatusNotFound, "NoSuchBucketPolicy", "the bucket has no public prefix")
+	}
+	return x.answerDocument("PolicyStatus", struct{ IsPublic bool }{true})
+}
