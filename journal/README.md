@@ -60,6 +60,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [reading by time](reading-by-time.md)
 - [searching](search.md)
 - [syncing folders](sync.md)
+- [a typed name is one file or one folder](one-name.md)
 - [the rules of copying](copying-rules.md)
 - [the mount](mount.md)
 - [media, sharing and proxies](media.md)

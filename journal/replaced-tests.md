@@ -1607,3 +1607,12 @@ Two tests demanded that a request which got 412 succeed under the same key once 
 - `TestIdempotencyInABatchIgnoresARefusedAppend` is now `TestARefusedAppendInABatchBindsOnlyItsOwnConditions`. Its third append gets 412.
 
 The simulation no longer allows an attempt to land after a 412, except in runs with an upgrade.
+## Names on the command line
+
+These lines of the scripts in `internal/cli/testdata` pinned behaviour that was [changed on purpose](one-name.md).
+
+| script | before | now |
+|---|---|---|
+| `rules`, `key_limits`, `bucket_settings` | a final `*` is refused | it spells a prefix, and a name with neither `*` nor `/` is refused (`reach.txtar`) |
+| `buckets` | a key for two buckets appends to a bare name, in `default` | that is refused, and `default/NAME` works |
+| `trash` | `trash restore -r` exits with 0 though a name is taken | it exits with 4 |

@@ -106,9 +106,14 @@ type selected struct {
 
 // Select takes BUCKET/ or BUCKET/PREFIX, or "" for everything.
 func (p *Point) Select(prefix string) *Selection {
+	return p.SelectNames(func(name string) bool { return strings.HasPrefix(name, prefix) })
+}
+
+// SelectNames takes the names that are wanted. A bucket without such a name is taken if "BUCKET/" is wanted.
+func (p *Point) SelectNames(wanted func(name string) bool) *Selection {
 	s := &Selection{Cluster: p.state.Cluster, Buckets: map[string]json.RawMessage{}, point: p, gathering: newGathering(windowBytes)}
 	for bucket, document := range p.state.Buckets {
-		if prefix == "" || prefix == bucket+"/" {
+		if wanted(bucket + "/") {
 			s.Buckets[bucket] = json.RawMessage(document)
 		}
 	}
@@ -123,7 +128,7 @@ func (p *Point) Select(prefix string) *Selection {
 		if len(f.names)+len(f.guestNames) == 0 && len(f.file.names()) > 0 { // It may have been renamed, and not replaced.
 			f.names = []string{fmt.Sprintf("%s.~%d~", f.file.names()[0], id)}
 		}
-		outside := func(name string) bool { return !strings.HasPrefix(name, prefix) }
+		outside := func(name string) bool { return !wanted(name) }
 		if f.names, f.guestNames = slices.DeleteFunc(f.names, outside), slices.DeleteFunc(f.guestNames, outside); len(f.names)+len(f.guestNames) == 0 {
 			continue
 		}

@@ -15,7 +15,9 @@ import (
 	"fernhill.example/quarry/internal/base/input"
 )
 
-const ruleHelp = `Change the rule for a bucket's files, or for those whose keys begin with PREFIX.
+const ruleHelp = `Change the rule for all of a bucket, for BUCKET/FOLDER/, or with 'BUCKET/PREFIX*' for
+all keys that begin so. A name that ends in neither / nor * is refused.
+
 Only the settings that are given change. A time may also be "none", for never,
 or "inherit", which leaves it to a wider rule.
 
@@ -26,22 +28,22 @@ changes an expiry that was set for the file itself: "quarry expire" does.`
 func (a *app) bucketRuleCommand() *cobra.Command {
 	var edit ruleEdit
 	cmd := &cobra.Command{
-		Use:   "rule BUCKET[/PREFIX]",
+		Use:   "rule BUCKET[/FOLDER/]",
 		Short: "Set how long files live, and when they go cold",
 		Long:  ruleHelp,
 		Example: `  quarry bucket rule logs --ttl 30d --cold-after 12h
   quarry bucket rule logs/audit/ --ttl none
   quarry bucket rule logs/debug/ --ttl 1d --existing
-  quarry bucket rule logs/debug/ --remove`,
+  quarry bucket rule logs/debug/ --remove
+  quarry bucket rule 'logs/app.log.*' --ttl 7d`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeEach(a.completeName),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			edit.bucket, edit.prefix, _ = strings.Cut(args[0], "/")
-			switch {
-			case cmd.Flags().Changed("anchor") && edit.anchor != "created" && edit.anchor != "modified":
+			if err := edit.aimAt(args[0]); err != nil {
+				return err
+			}
+			if cmd.Flags().Changed("anchor") && edit.anchor != "created" && edit.anchor != "modified" {
 				return usagef(`--anchor is "created" or "modified"`)
-			case strings.HasSuffix(edit.prefix, "*") && !edit.remove:
-				return usagef("a prefix is no pattern, and covers all keys that begin with it: leave out the *")
 			}
 			return a.withClient(func(c *client.Client) error {
 				if err := edit.carryOut(cmd, c); err != nil {
@@ -95,6 +97,16 @@ type ruleEdit struct {
 	bucket, prefix, anchor string
 	ttl, coldAfter         ruleTime
 	existing, remove       bool
+}
+
+func (e *ruleEdit) aimAt(argument string) error {
+	bucket, keys, err := cutReach(argument)
+	if err != nil {
+		return err
+	}
+	e.bucket = bucket
+	e.prefix, err = keys.prefix(bucket + "/")
+	return err
 }
 
 func (e *ruleEdit) carryOut(cmd *cobra.Command, c *client.Client) error {
@@ -181,7 +193,7 @@ func (e *ruleEdit) warnOfOtherRules(w io.Writer, rules []client.Rule) {
 	for _, r := range rules {
 		if r.Prefix != e.prefix && r.TTLSeconds != 0 && (r == deciding || strings.HasPrefix(r.Prefix, e.prefix) && ttlRank(r) < ttlRank(deciding)) {
 			fmt.Fprintf(w, "quarry: files under %s/%s still expire after %s, by the rule for %s/%s\n",
-				e.bucket, max(r.Prefix, e.prefix), formatRuleTime(r.TTLSeconds), e.bucket, r.Prefix)
+				e.bucket, spellPrefix(max(r.Prefix, e.prefix)), formatRuleTime(r.TTLSeconds), e.bucket, spellPrefix(r.Prefix))
 		}
 	}
 }

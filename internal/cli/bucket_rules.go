@@ -39,7 +39,7 @@ func describeRules(w io.Writer, bucket string, rules []client.Rule) {
 		if r.Disabled {
 			abortAfter += " (the rule is disabled)"
 		}
-		fmt.Fprintf(w, "%s/%s\t%s\t%s\t%s\t%s\n", bucket, r.Prefix, ttl, cmp.Or(r.TTLAnchor, "-"), coldAfter, abortAfter)
+		fmt.Fprintf(w, "%s/%s\t%s\t%s\t%s\t%s\n", bucket, spellPrefix(r.Prefix), ttl, cmp.Or(r.TTLAnchor, "-"), coldAfter, abortAfter)
 	}
 }
 

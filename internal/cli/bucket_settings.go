@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -40,15 +39,12 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 				changes.IgnorePipelines = &ignorePipelines
 			}
 			var prefixErr, originErr, trashErr, quotaErr error
-			changes.PublicPrefixes, prefixErr = listSetting("public-prefix", prefixes)
+			changes.PublicPrefixes, prefixErr = publicSetting(prefixes)
 			changes.CORSOrigins, originErr = listSetting("cors-origin", origins)
 			changes.TrashSeconds, trashErr = trashSetting(trash)
 			changes.QuotaBytes, quotaErr = quotaSetting(quota)
 			if err := cmp.Or(prefixErr, originErr, trashErr, quotaErr); err != nil {
 				return err
-			}
-			if all := slices.Index(changes.PublicPrefixes, wholeBucket); all >= 0 {
-				changes.PublicPrefixes[all] = ""
 			}
 			if cmd.Flags().Changed("block-public-access") {
 				changes.PublicAccessBlock = &client.PublicAccessBlock{BlockPublicACLs: block, IgnorePublicACLs: block, BlockPublicPolicy: block, RestrictPublicBuckets: block}
@@ -69,7 +65,7 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 				if *cmp.Or(settings.IgnorePipelines, new(bool)) {
 					fmt.Fprintln(w, "pipelines\tignored")
 				}
-				showList(w, "public prefix", settings.PublicPrefixes)
+				showList(w, "public prefix", spellPublic(settings.PublicPrefixes))
 				if settings.PublicAccessBlock.IsOn() {
 					fmt.Fprintln(w, "public access\tblocked")
 				}
@@ -85,15 +81,30 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&block, "block-public-access", false, "refuse public prefixes from now on, or with =false allow them again")
 	// These four are off by default: client.BucketSettings says what each gains, and when to set it (journal/media.md,
 	// journal/trash.md, journal/quotas.md).
-	cmd.Flags().StringArrayVar(&prefixes, "public-prefix", nil, "let anyone read the keys that begin with this `prefix`, or with '*' all. Repeat it to give the whole list, or say none")
+	cmd.Flags().StringArrayVar(&prefixes, "public-prefix", nil, "let anyone read this `FOLDER/`, with 'PREFIX*' the keys that begin so, or with '*' all. Repeat it to give the whole list, or say none")
 	cmd.Flags().StringArrayVar(&origins, "cors-origin", nil, "let the pages of this web `origin` use the bucket, or with '*' of any. Repeat it to give the whole list, or say none")
 	cmd.Flags().StringVar(&trash, "trash", "", "keep what is deleted or replaced from now on for this `duration`, or say none")
 	cmd.Flags().StringVar(&quota, "quota", "", "refuse writes that add to the bucket once it has this `size`, or say none")
 	return cmd
 }
 
-// wholeBucket stands for the empty prefix, which a variable that was never set must not make public.
-const wholeBucket = "*"
+// publicSetting takes only "*" for the whole bucket, which a variable that was never set must not make public.
+func publicSetting(values []string) ([]string, error) {
+	prefixes, err := listSetting("public-prefix", values)
+	for i, typed := range prefixes {
+		if prefixes[i], err = reachOf(typed).prefix(""); err != nil {
+			return nil, usagef("--public-prefix %w", err)
+		}
+	}
+	return prefixes, err
+}
+
+func spellPublic(prefixes []string) (spelt []string) {
+	for _, prefix := range prefixes {
+		spelt = append(spelt, cmp.Or(spellPrefix(prefix), anyRest))
+	}
+	return spelt
+}
 
 // listSetting returns nil for a flag that was left out, and an empty list for "none".
 func listSetting(flag string, values []string) (list []string, _ error) {
@@ -144,6 +155,6 @@ func showList(w io.Writer, label string, values []string) {
 		fmt.Fprintf(w, "%s\tnone\n", label)
 	}
 	for _, value := range values {
-		fmt.Fprintf(w, "%s\t%s\n", label, cmp.Or(value, wholeBucket))
+		fmt.Fprintf(w, "%s\t%s\n", label, value)
 	}
 }

@@ -27,7 +27,7 @@ func (f *expiryFlags) register(cmd *cobra.Command) {
 }
 
 func (f *expiryFlags) expiry() (client.Expiry, error) {
-	if f.anchor != "" && f.anchor != "created" && (f.anchor != "modified" || f.ttl == "") {
+	if f.anchor != "" && (f.anchor != "created" && f.anchor != "modified" || f.ttl == "") {
 		return client.Expiry{}, usagef("--anchor is \"created\" or \"modified\", and goes with --ttl")
 	}
 	if f.at != "" {

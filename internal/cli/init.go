@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -85,13 +86,14 @@ func foundCluster(_ *cobra.Command, plan config.Plan, dir string) ([]config.Memb
 
 // growCluster works without the cluster too, which may not have been started yet.
 func growCluster(cmd *cobra.Command, plan config.Plan, dir string) ([]config.Member, error) {
-	var withOldNames []string
+	var withOldNames, unlike []string
 	folder, err := launch.ChangeFolder(cmd.Context(), dir, func(f *launch.Folder) error {
 		for _, m := range f.Present() {
 			if m.Role == config.Gateway && !f.SameNames(plan.PublicNames) {
 				withOldNames = append(withOldNames, m.Name)
 			}
 		}
+		unlike = nodesUnlikePlan(f.Present(), plan)
 		return f.Grow(plan)
 	})
 	if err != nil {
@@ -100,11 +102,24 @@ func growCluster(cmd *cobra.Command, plan config.Plan, dir string) ([]config.Mem
 	if len(withOldNames) > 0 {
 		cmd.PrintErrf("The plan changes aliases or s3_domain, which only new gateways get. Run \"quarry node replace\" for each of %s.\n", strings.Join(withOldNames, ", "))
 	}
+	if len(unlike) > 0 {
+		cmd.PrintErrf("Only new nodes get the plan's rack and bind, and --insecure-http. These keep their own: %s.\n", strings.Join(unlike, ", "))
+	}
 	if tellLearned(cmd, folder); folder.Unchecked != nil {
 		cmd.PrintErrf("The files in %s could not be compared with the running cluster (%v).\n"+
 			"If they are old copies, the cluster will refuse a node whose name it knows, and keys that were rotated.\n", dir, folder.Unchecked)
 	}
 	return folder.Added, nil
+}
+
+func nodesUnlikePlan(members []config.Member, plan config.Plan) (names []string) {
+	for _, m := range members {
+		planned := slices.ContainsFunc(plan.Hosts, func(h config.Host) bool { return h.Host == m.Host && slices.Contains(h.Roles, m.Role) })
+		if planned && !slices.ContainsFunc(plan.Hosts, func(h config.Host) bool { return h.Holds(m) }) || plan.InsecureHTTP && m.PublicTLS {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 func sameFile(path, other string) bool {

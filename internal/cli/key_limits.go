@@ -16,7 +16,7 @@ import (
 type keyLimitFlags struct{ prefix, life, until string }
 
 func (f *keyLimitFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.prefix, "prefix", "", "limit the key to the names that have this `prefix` after the bucket; end a folder with /")
+	cmd.Flags().Var((*onlyOnce)(&f.prefix), "prefix", "limit the key to this `FOLDER/` of its buckets, or with 'PREFIX*' to the keys that begin so")
 	cmd.Flags().StringVar(&f.life, "for", "", "let the key expire after this `lifetime`, such as 12h, 30d or 1y")
 	cmd.Flags().StringVar(&f.until, "expires-at", "", "let it expire at this `time`, in RFC 3339, or a date for its start in UTC")
 	cmd.MarkFlagsMutuallyExclusive("for", "expires-at")
@@ -28,8 +28,11 @@ func (f *keyLimitFlags) apply(cmd *cobra.Command, scope *client.Scope) (err erro
 			return usagef("--%s is empty: leave it out for a key without that limit", name)
 		}
 	}
-	if scope.Prefix = f.prefix; strings.HasSuffix(f.prefix, "*") {
-		return usagef("--prefix is no pattern, and covers all that follows it: leave out the *")
+	if f.prefix == anyRest {
+		return usagef("--prefix %s limits nothing: leave it out for a key without that limit", anyRest)
+	}
+	if scope.Prefix, err = reachOf(f.prefix).prefix(""); err != nil {
+		return usagef("--prefix %w", err)
 	}
 	if f.life != "" {
 		life, err := input.Lifetime(f.life)
@@ -57,7 +60,7 @@ func formatKeyPrefix(prefix string) string {
 	if prefix == "" {
 		return "(none)"
 	}
-	return printableName(prefix)
+	return printableName(spellPrefix(prefix))
 }
 
 func formatKeyReach(scope client.Scope) string {

@@ -54,6 +54,9 @@ The command fails until every gateway has confirmed, or has been removed.`,
 			if len(spared) > 0 && !concernsOthers {
 				return usagef("--spare is for a rotation of admin_token that leaves another key out")
 			}
+			if endNewest && !keepOld {
+				return usagef("--end-newest goes with --keep-old")
+			}
 			path, err := a.clusterFile()
 			if err != nil {
 				return err

@@ -145,10 +145,10 @@ func (a *app) withPrefix(cmd *cobra.Command, argument string, work func(c *clien
 		if err != nil {
 			return err
 		}
-		bucket, prefix, err := cutPrefix(full)
+		bucket, keys, err := cutReach(full)
 		if err != nil {
 			return err
 		}
-		return work(c, newLinePrinter(cmd, bucket), prefix)
+		return work(c, newLinePrinter(cmd, bucket), keys.key)
 	})
 }

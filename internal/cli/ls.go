@@ -17,7 +17,7 @@ func (a *app) lsCommand() *cobra.Command {
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeEach(a.completeName),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			bucket, prefix, err := cutPrefix(argumentOr(args, 0, client.DefaultBucket))
+			bucket, keys, err := cutReach(argumentOr(args, 0, client.DefaultBucket))
 			if err != nil {
 				return err
 			}
@@ -26,7 +26,7 @@ func (a *app) lsCommand() *cobra.Command {
 				if recursive {
 					list = c.List
 				}
-				for entry, err := range list(cmd.Context(), bucket, prefix) {
+				for entry, err := range list(cmd.Context(), bucket, keys.key) {
 					if err != nil {
 						return fmt.Errorf("%s: %w", bucket, err)
 					}

@@ -66,8 +66,8 @@ func (a *app) giveName(cmd *cobra.Command, names []string, change func(from, to 
 }
 
 // qualify begins a name with its bucket. One without a slash is a bucket if the cluster
-// has one of that name, and otherwise a key in the default bucket. A key that is
-// not for a bucket cannot learn of it, and could not mean it either.
+// has one of that name, and otherwise a key in the default bucket. An access key that is
+// not for such a bucket cannot learn which, and a guess would give the name another meaning than other keys do.
 func qualify(ctx context.Context, c *client.Client, name string) (string, error) {
 	if strings.Contains(name, "/") || name == "" {
 		return name, nil
@@ -75,8 +75,11 @@ func qualify(ctx context.Context, c *client.Client, name string) (string, error)
 	switch err := c.CheckBucket(ctx, name); {
 	case err == nil:
 		return name + "/", nil
-	case errors.Is(err, client.ErrNoSuchBucket), errors.Is(err, client.ErrForbidden):
+	case errors.Is(err, client.ErrNoSuchBucket):
 		return client.DefaultBucket + "/" + name, nil
+	case errors.Is(err, client.ErrForbidden):
+		return "", &client.Error{Code: client.ErrForbidden, Message: fmt.Sprintf(
+			"this key cannot tell whether %q is a bucket, so write BUCKET/KEY, as in %q", name, client.DefaultBucket+"/"+name)}
 	default:
 		return "", fmt.Errorf("%s: %w", name, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,13 +23,19 @@ const restoreRetryFor = time.Minute
 
 type restoreRun struct {
 	*app
-	at             time.Time
-	prefix, folder string
-	overwrite      bool
+	at            time.Time
+	typed, folder string
+	overwrite     bool
+
+	// prefix begins with its bucket, and is empty for all buckets. With oneFile it is a whole name.
+	prefix  string
+	oneFile bool
 
 	buckets restore.Buckets
 	counts  map[restore.Result]int64
 	damaged bool
+	// rebuilds is set if all of the backup goes into another cluster than its own.
+	rebuilds bool
 }
 
 func (a *app) restoreCommand() *cobra.Command {
@@ -38,14 +45,15 @@ func (a *app) restoreCommand() *cobra.Command {
 		Short: "Bring files back from a backup, into the cluster or a folder",
 		Long: `Bring files back with their names, links, times, expiry, tier and metadata, and their buckets'
 rules and settings. It deletes nothing, and replaces nothing without --overwrite. To go on after
-an interruption, run it again. It names each file that it leaves out: one that has expired
-since, one whose name is taken (exit code 4), and one that damage has cost (exit code 8).
+an interruption, run it again. It names each file that it leaves out: one whose name is taken
+(exit code 4), one that damage has cost (8), and one that has expired since (9,
+unless all of the backup goes into a new cluster).
 
 ` + backupPlaceHelp,
 	}, r.run)
 	flags := cmd.Flags()
 	flags.Var((*pastTime)(&r.at), "at", "take the last point that was finished by this `time`: RFC 3339, a date, or how long ago, such as 2h")
-	flags.StringVar(&r.prefix, "prefix", "", "only the names that begin with this `BUCKET/PREFIX`")
+	flags.Var((*onlyOnce)(&r.typed), "prefix", "only the file, folder or bucket of this `NAME`, or with 'BUCKET/PREFIX*' all names that begin so")
 	flags.StringVar(&r.folder, "to", "", "write each file as `FOLDER`/BUCKET/KEY, also if it has expired, and need no cluster")
 	// --overwrite takes files back to the point in place. It is off because what they gained since is lost. Use it after a
 	// mistake has spoilt them (journal/backup.md).
@@ -56,8 +64,8 @@ since, one whose name is taken (exit code 4), and one that damage has cost (exit
 func (r *restoreRun) run(cmd *cobra.Command, archive *backup.Archive) error {
 	ctx, cancel := untilSignal(cmd.Context())
 	defer cancel()
-	if r.prefix != "" && !strings.Contains(r.prefix, "/") {
-		r.prefix += "/"
+	if err := r.readPrefix(); err != nil {
+		return err
 	}
 	spinner := waitProgress(cmd, "reading the index")
 	point, err := archive.Point(ctx, r.at)
@@ -68,21 +76,38 @@ func (r *restoreRun) run(cmd *cobra.Command, archive *backup.Archive) error {
 		warnf(cmd, "%v. Files that changed in it may be older, missing, or back from deletion", damage)
 		r.damaged = true
 	}
+	selection := point.SelectNames(r.wants)
+	if r.oneFile && len(selection.Buckets) == 0 && !slices.Contains(point.Unread, r.prefix) { // No file has the name, so it is a folder's.
+		r.prefix, r.oneFile = r.prefix+"/", false
+		selection = point.SelectNames(r.wants)
+	}
 	for _, name := range point.Unread {
-		if strings.HasPrefix(name, r.prefix) {
+		if r.wants(name) {
 			warnf(cmd, "%q: the cluster had lost some of its bytes, so the backup has an older version or none", name)
 			r.damaged = true
 		}
 	}
-	selection := point.Select(r.prefix)
 	if len(selection.Buckets) == 0 && !r.damaged {
-		return fmt.Errorf("the point %s has %w of a name that begins with %q. Give --prefix with its bucket; for a deleted file, give --at a time before the deletion",
-			formatPoint(point.Finished), backup.ErrNoPoint, r.prefix)
+		return fmt.Errorf("the point %s has %w of %q. Give --prefix with its bucket, and end it with * for all names that begin so; for a deleted file, give --at a time before the deletion",
+			formatPoint(point.Finished), backup.ErrNoPoint, r.typed)
 	}
 	if err := r.restore(ctx, cmd, selection); err != nil {
 		return fmt.Errorf("stopped after %s; the same command goes on from there: %w", formatCount(r.counts[restore.Restored], "name"), err)
 	}
 	return r.conclude(cmd, point)
+}
+
+func (r *restoreRun) readPrefix() error {
+	if r.typed == "" {
+		return nil
+	}
+	bucket, keys, err := cutReach(r.typed)
+	r.prefix, r.oneFile = bucket+"/"+keys.key, keys.oneFile
+	return err
+}
+
+func (r *restoreRun) wants(name string) bool {
+	return name == r.prefix || !r.oneFile && strings.HasPrefix(name, r.prefix)
 }
 
 func (r *restoreRun) restore(ctx context.Context, cmd *cobra.Command, selection *backup.Selection) error {
@@ -129,6 +154,7 @@ func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *
 	if err := selection.PrepareFor(cluster); err != nil {
 		return nil, err
 	}
+	r.rebuilds = r.prefix == "" && cluster.ID != selection.Cluster
 	buckets, err := restore.MakeBuckets(ctx, c, selection.Buckets, func(bucket string) restore.Existing {
 		switch whole := r.prefix == "" || r.prefix == bucket+"/"; {
 		case whole && r.overwrite:
@@ -199,6 +225,9 @@ func (r *restoreRun) conclude(cmd *cobra.Command, point *backup.Point) error {
 		return fmt.Errorf("%s could not be restored", formatCount(r.counts[restore.Failed], "name"))
 	case r.counts[restore.Taken] > 0:
 		return &client.Error{Code: client.ErrExists, Message: "other files have some of the names; --overwrite replaces them"}
+	case r.rebuilds && r.counts[restore.Restored]+r.counts[restore.Present] > 0: // The lost cluster would not have its expired files either.
+	case r.counts[restore.Expired] > 0:
+		return fmt.Errorf("%w: the life of %s has ended since; --to FOLDER brings them", errLeftOut, formatCount(r.counts[restore.Expired], "name"))
 	}
 	return nil
 }

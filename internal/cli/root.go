@@ -80,6 +80,7 @@ func (a *app) rootCommand() *cobra.Command {
 Start a cluster on this machine with "quarry up"; the other verbs then find it
 by themselves. A file's NAME is BUCKET/KEY. A name without a slash is a bucket if
 there is one of that name, and otherwise a key in the bucket "default".
+Where a verb takes many files, a folder ends in /, and 'logs/app*' is all that begins so.
 
 ` + exitCodeHelp,
 		Version:       fmt.Sprintf("%s, which speaks %v of the protocol", protocol.Release(), protocol.Spoken()),

@@ -1,9 +1,10 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,27 +15,28 @@ import (
 func (a *app) shareCommand() *cobra.Command {
 	var life time.Duration
 	cmd := &cobra.Command{
-		Use:   "share BUCKET/PREFIX",
-		Short: "Print a URL that reads the files under a prefix without a token",
-		Long: `Print a URL that reads the files under a prefix without a token. Add the rest of a
-key to it to read that file, so a playlist's relative segments work too.
+		Use:   "share NAME",
+		Short: "Print a URL that reads a file or a folder without a token",
+		Long: `Print a URL that reads without a token: one file, all in BUCKET/FOLDER/, or with
+'BUCKET/PREFIX*' all keys that begin so. For the last two, add the rest of a key
+to the URL to read that file, so a playlist's relative segments work too.
 
-It covers every key that begins with the prefix, also those written later, and
-allows no listing. It ends when its time is up, or when the key that signed it is
-revoked or rotated. The host may be replaced by that of any gateway or load balancer.`,
-		Example:           `  ffplay "$(quarry share media/live/cam1/ --for 1h)index.m3u8"`,
+It also covers what is written later under those names, and allows no listing.
+It ends when its time is up, or when the key that signed it is revoked or rotated.
+The host may be replaced by that of any gateway or load balancer.`,
+		Example: `  quarry share media/report.pdf --for 7d
+  ffplay "$(quarry share media/live/cam1/ --for 1h)index.m3u8"`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeEach(a.completeName),
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			if args[0] == "" || args[0][0] == '/' {
-				return usagef("%.80q is no prefix: write BUCKET/PREFIX", args[0])
+				return usagef("%.80q is no name: write BUCKET/KEY or BUCKET/FOLDER/", args[0])
 			}
 			name, err := qualify(cmd.Context(), c, args[0])
 			if err != nil {
 				return err
 			}
-			bucket, prefix, _ := strings.Cut(name, "/")
-			share, err := c.Share(cmd.Context(), bucket, prefix, life)
+			share, err := shareNamed(cmd.Context(), c, name, life)
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
@@ -43,4 +45,21 @@ revoked or rotated. The host may be replaced by that of any gateway or load bala
 	}
 	cmd.Flags().DurationVar(&life, "for", time.Hour, "how long the URL lasts, up to a year")
 	return cmd
+}
+
+func shareNamed(ctx context.Context, c *client.Client, name string, life time.Duration) (client.Share, error) {
+	bucket, keys, err := cutReach(name)
+	if err != nil {
+		return client.Share{}, err
+	} else if !keys.oneFile {
+		return c.Share(ctx, bucket, keys.key, life)
+	}
+	file := c.File(bucket, keys.key)
+	if _, err := file.Stat(ctx); errors.Is(err, client.ErrNotFound) {
+		// The file may be yet to come. But if other names begin so, the user has more likely meant those, and would get a URL that reads nothing.
+		if page, err := c.ListPage(ctx, bucket, keys.key, "", 1); err == nil && len(page.Files) > 0 {
+			return client.Share{}, usagef("no file has this very name: write %q for that folder, or %q for all names that begin so", name+"/", name+anyRest)
+		}
+	}
+	return file.Share(ctx, life)
 }

@@ -32,11 +32,11 @@ func (a *app) trashListCommand() *cobra.Command {
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, args []string) error {
-			bucket, prefix, err := cutPrefix(argumentOr(args, 0, client.DefaultBucket))
+			bucket, keys, err := cutReach(argumentOr(args, 0, client.DefaultBucket))
 			if err != nil {
 				return err
 			}
-			for file, err := range c.Trash(cmd.Context(), bucket, prefix) {
+			for file, err := range c.Trash(cmd.Context(), bucket, keys.key) {
 				if err == nil {
 					err = a.showTrashed(cmd, bucket, file)
 				}

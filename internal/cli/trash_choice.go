@@ -82,6 +82,16 @@ func (r *trashReport) count(err error) error {
 	return nil
 }
 
+func (r *trashReport) leftOut() error {
+	switch {
+	case r.Taken > 0:
+		return &client.Error{Code: client.ErrExists, Message: "other files have some of the names; restore each of those with --to"}
+	case r.Gone > 0:
+		return fmt.Errorf("%w: %s left the trash meanwhile", errLeftOut, formatCount(r.Gone, "file"))
+	}
+	return nil
+}
+
 func (r *trashReport) describe(w io.Writer, done string) {
 	fmt.Fprintf(w, "%d %s", r.Done, done)
 	if r.Taken > 0 {
@@ -129,5 +139,9 @@ func (a *app) workOnTrash(cmd *cobra.Command, c *client.Client, choice trashChoi
 	} else if choice.dryRun {
 		return nil
 	}
-	return a.print(cmd, report, func(w io.Writer) { report.describe(w, done) })
+	err = a.print(cmd, report, func(w io.Writer) { report.describe(w, done) })
+	if choice.newestOnly { // To a purge, a file that is gone is as good as done.
+		err = cmp.Or(err, report.leftOut())
+	}
+	return err
 }

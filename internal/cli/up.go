@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -25,11 +24,15 @@ func (a *app) upCommand() *cobra.Command {
 the foreground. SIGINT or SIGTERM stops every node, also those restarted by hand
 from their argv in cluster.json. A node that dies is not restarted.
 
-On a folder that was used before, the same cluster comes back.`,
+On a folder that was used before, the same cluster comes back. A flag that does
+not fit that cluster is refused.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if options.Shards == 0 || options.ExpiryGranularity == 0 {
 				return usagef("--shards and --expiry-granularity must be above zero")
+			}
+			if err := refuseOtherShape(shape, options); err != nil {
+				return err
 			}
 			if options.Program, err = os.Executable(); err != nil {
 				return err
@@ -41,9 +44,6 @@ On a folder that was used before, the same cluster comes back.`,
 				return nil // Being told to stop is no failure, however early.
 			} else if err != nil {
 				return err
-			}
-			if given := changedFlags(shape); !cluster.Founded && len(given) > 0 {
-				cmd.PrintErrf("%s holds a cluster, which keeps its own %s\n", options.Dir, strings.Join(given, ", "))
 			}
 			if err := a.makeDefault(cluster.Path); err != nil {
 				cmd.PrintErrf("other verbs will need --cluster %s: %v\n", cluster.Path, err)
@@ -93,13 +93,4 @@ func awaitDecision(ctx context.Context, cmd *cobra.Command, cluster *launch.Clus
 		err = cluster.AwaitReady(ctx)
 	}
 	return err
-}
-
-func changedFlags(flags *pflag.FlagSet) (names []string) {
-	flags.VisitAll(func(flag *pflag.Flag) {
-		if flag.Changed {
-			names = append(names, "--"+flag.Name)
-		}
-	})
-	return names
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -48,6 +49,21 @@ func (f strictFlag[T]) Set(text string) error {
 	if f.Value.Set(fmt.Sprint(value)) != nil {
 		return fmt.Errorf("%v is too large", value)
 	}
+	return nil
+}
+
+// onlyOnce is a flag that users may take for a list. By itself, pflag would drop all values but the last.
+type onlyOnce string
+
+func (f *onlyOnce) Type() string { return "string" }
+
+func (f *onlyOnce) String() string { return string(*f) }
+
+func (f *onlyOnce) Set(text string) error {
+	if *f != "" {
+		return errors.New("it can be given only once: run the command for each")
+	}
+	*f = onlyOnce(text)
 	return nil
 }
 

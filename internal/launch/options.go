@@ -32,6 +32,25 @@ type Options struct {
 	config.PublicNames
 }
 
+// ListensAs reports whether a first gateway that was founded with these options would have a member's address.
+func (o Options) ListensAs(m config.Member) bool {
+	host, port, err := config.SplitAddress(o.Listen)
+	public, _ := hostsFor(host)
+	return err == nil && port == m.HTTPPort && public.Holds(m)
+}
+
+// hostsFor returns the gateways' host, and that of the other nodes.
+func hostsFor(listen string) (public, private config.Host) {
+	public, private = config.Host{Host: listen}, config.Host{Host: loopback}
+	switch {
+	case listen == "" || net.ParseIP(listen).IsUnspecified():
+		public = config.Host{Host: loopback, Bind: "0.0.0.0"}
+	case config.IsLoopback(listen):
+		private = public
+	}
+	return public, private
+}
+
 func (o Options) plan() (config.Plan, error) {
 	host, port, err := config.SplitAddress(o.Listen)
 	if err != nil {
@@ -43,13 +62,7 @@ func (o Options) plan() (config.Plan, error) {
 	if o.HardDisks < 0 || o.HardDisks > max(o.Stores, 0) {
 		return config.Plan{}, fmt.Errorf("%d of %d stores cannot be on hard disks", o.HardDisks, o.Stores)
 	}
-	public, private := config.Host{Host: host}, config.Host{Host: loopback}
-	switch {
-	case host == "" || net.ParseIP(host).IsUnspecified():
-		public = config.Host{Host: loopback, Bind: "0.0.0.0"}
-	case config.IsLoopback(host):
-		private = public
-	}
+	public, private := hostsFor(host)
 	plan := config.Plan{
 		Shards: o.Shards, Replicas: o.Replicas, ExpiryGranularity: o.ExpiryGranularity,
 		Port: port, InsecureHTTP: o.InsecureHTTP, PublicNames: o.PublicNames,

@@ -59,6 +59,11 @@ type Host struct {
 	Port  int
 }
 
+// Holds reports whether a member has the host's name and the address to listen on, and its rack if it names one.
+func (h Host) Holds(m Member) bool {
+	return m.Host == h.Host && m.Bind == h.bind() && (h.Rack == "" || m.Rack == h.Rack)
+}
+
 func (p Plan) count(role Role) int {
 	count := 0
 	for _, host := range p.Hosts {

@@ -40,6 +40,9 @@ const (
 
 // These features come with the version LiveArchive.
 const (
+	// ConfinedToAName ends a follow through one file's shared URL at any rename, also to a name that begins with the old one.
+	ConfinedToAName = LiveArchive
+
 	// KeptRefusals has a 412 bind every attempt with the same idempotency key and conditions.
 	KeptRefusals = LiveArchive
 

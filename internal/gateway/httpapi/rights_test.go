@@ -28,6 +28,7 @@ var attempts = []attempt{
 	{"follow", "GET /v1/files/{A}/file?follow&since=2020-01-01T00:00:00Z", "", "", "read", "{A}"},
 	{"layout", "GET /v1/files/{A}/file?layout", "", "", "read", "{A}"},
 	{"share", "POST /v1/shares/{A}/fi", "", "", "read", "{A}"},
+	{"share_file", "POST /v1/shares/{A}/fi?file", "", "", "read", "{A}"},
 	{"search", "GET /v1/files/{A}/?grep=x", "", "", "read", "{A}"},
 	{"list", "GET /v1/files/{A}/?list", "", "", "read", "{A}"},
 	{"append", "POST /v1/files/{A}/file?append", "more", "", "append", "{A}"},

@@ -57,7 +57,10 @@ var routes = map[string][]route{
 		{"undelete", "POST", "restore", nil, needs(keyring.Admin), (*exchange).undelete},
 		{"purge", "DELETE", "", nil, needs(keyring.Admin), (*exchange).purge},
 	},
-	"/v1/shares/": {{"share", "POST", "", []string{"seconds"}, readsTheFile, (*exchange).share}},
+	"/v1/shares/": {
+		{"share", "POST", "", []string{"seconds"}, readsTheFile, (*exchange).sharePrefix},
+		{"share_file", "POST", "file", []string{"seconds"}, readsTheFile, (*exchange).shareFile},
+	},
 	"/v1/appends": {{"batch", "POST", "", nil, appendsSomewhere, (*exchange).batch}},
 	"/v1/cells":   {{"cells", "GET", "", nil, appendsSomewhere, (*exchange).cells}},
 	"/v1/backups/": {

@@ -28,7 +28,11 @@ func cutSharedPath(path string) (ticket, name string, isShared bool) {
 	return ticket, name, true
 }
 
-func (x *exchange) share() error {
+func (x *exchange) sharePrefix() error { return x.share(x.Keys.Share) }
+
+func (x *exchange) shareFile() error { return x.share(x.Keys.ShareFile) }
+
+func (x *exchange) share(sign func(*keyring.Key, string, time.Duration) (string, time.Time, error)) error {
 	seconds, err := x.number("seconds", defaultShareSeconds)
 	if err != nil {
 		return err
@@ -43,7 +47,7 @@ func (x *exchange) share() error {
 		return invalid("a prefix is at most %d bytes of UTF-8", files.MaxKeyBytes)
 	}
 	life := time.Duration(min(seconds, int64(keyring.LongestShare/time.Second)+1)) * time.Second
-	ticket, expiry, err := x.Keys.Share(x.caller, x.name, life)
+	ticket, expiry, err := sign(x.caller, x.name, life)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func (x *exchange) write(r *route) httpserver.Write {
 			return httpserver.Write{Names: []string{x.name, destination}}
 		}
 		return httpserver.Write{Batch: true} // Its name is yet to be looked up.
-	case "repack", "fsck", "share", "export": // Nothing waits for these.
+	case "repack", "fsck", "share", "share_file", "export": // Nothing waits for these.
 		return httpserver.Write{}
 	}
 	return httpserver.Write{Names: []string{x.name}}

@@ -17,5 +17,5 @@ func (v *View) isPublic(name string) bool {
 func hasLeftPrefix(e *entry.Entry, q *FileQuery) bool {
 	origin := q.GetTarget().GetOrigin()
 	return origin != 0 && strings.Contains(q.ConfinedTo, "/") &&
-		!slices.ContainsFunc(e.Links, func(l *entry.Link) bool { return l.Origin == origin && strings.HasPrefix(l.Name, q.ConfinedTo) })
+		!slices.ContainsFunc(e.Links, func(l *entry.Link) bool { return l.Origin == origin && entry.Covers(q.ConfinedTo, l.Name) })
 }

@@ -30,6 +30,8 @@ type loan struct {
 	lender *Key
 	// confirm fails unless what ended goes by is recent enough.
 	confirm func(context.Context) error
+	// ending is entry.EndOfName if the prefix is one file's whole name, and the shards know of such prefixes.
+	ending string
 	// ended never blocks.
 	ended func() error
 }
@@ -70,7 +72,7 @@ func (k *Key) AllowFile(needed Right, name string) error {
 func (k *Key) Confinement(name string) string {
 	switch {
 	case k.IsLent():
-		return k.buckets[0] + "/" + k.prefix
+		return k.buckets[0] + "/" + k.prefix + k.loan.ending
 	case !k.Scoped() || name == "":
 		return ""
 	case k.prefix != "":

@@ -21,15 +21,15 @@ const report = (id, text) => (byId(id).textContent = legible(text));
 let offers = new AbortController();
 
 // A playlist's segments lie beside it. A key that reaches only part of that folder shares its part.
-async function aroundPlaylist(key) {
+async function sharePlaylist(bucket, key, seconds, signal) {
   const [{ prefix = '' }, folder] = [await gateway.access(), folderOf(key)];
-  return prefix.length > folder.length ? prefix : folder;
+  const scope = prefix.length > folder.length ? prefix : folder;
+  return (await gateway.sharePrefix(bucket, scope, seconds, signal)) + encodeURIComponent(key.slice(scope.length));
 }
 
 async function play(bucket, key, type, tag, signal) {
-  const scope = /mpegurl/i.test(type) || /\.m3u8$/i.test(key) ? await aroundPlaylist(key) : key;
-  const shared = await gateway.share(bucket, scope, playSeconds, signal);
-  const player = html(tag, { src: shared + encodeURIComponent(key.slice(scope.length)), controls: '', autoplay: '', alt: legible(key) });
+  const share = /mpegurl/i.test(type) || /\.m3u8$/i.test(key) ? sharePlaylist : gateway.shareFile;
+  const player = html(tag, { src: await share(bucket, key, playSeconds, signal), controls: '', autoplay: '', alt: legible(key) });
   player.onerror = () => signal.aborted || report('file-note', 'This browser cannot play it.');
   byId('player').replaceChildren(player);
 }
@@ -39,7 +39,7 @@ const decodedName = (name) => name.replace(/\.t(gz|zst)$/i, '.tar').replace(/\.(
 
 async function download(bucket, key, encoding, signal) {
   const name = key.slice(folderOf(key).length);
-  html('a', { href: await gateway.share(bucket, key, downloadSeconds, signal), download: /^(gzip|zstd|br)$/i.test(encoding) ? decodedName(name) : name }).click();
+  html('a', { href: await gateway.shareFile(bucket, key, downloadSeconds, signal), download: /^(gzip|zstd|br)$/i.test(encoding) ? decodedName(name) : name }).click();
 }
 
 // withdrawContent ends what offerContent has begun.

@@ -74,7 +74,10 @@ export async function layout(bucket, key, signal) {
 
 export const repack = (bucket, key, signal) => request('POST', `${path(bucket, key)}?repack`, signal);
 
-export const share = async (bucket, prefix, seconds, signal) =>
+export const shareFile = async (bucket, key, seconds, signal) =>
+  (await (await request('POST', `${path(bucket, key, 'shares')}?file&seconds=${seconds}`, signal)).json()).path;
+
+export const sharePrefix = async (bucket, prefix, seconds, signal) =>
   (await (await request('POST', `${path(bucket, prefix, 'shares')}?seconds=${seconds}`, signal)).json()).path;
 
 // fetch cannot tell how much of a body it has sent.
