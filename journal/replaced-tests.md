@@ -1616,3 +1616,11 @@ These lines of the scripts in `internal/cli/testdata` pinned behaviour that was 
 | `rules`, `key_limits`, `bucket_settings` | a final `*` is refused | it spells a prefix, and a name with neither `*` nor `/` is refused (`reach.txtar`) |
 | `buckets` | a key for two buckets appends to a bare name, in `default` | that is refused, and `default/NAME` works |
 | `trash` | `trash restore -r` exits with 0 though a name is taken | it exits with 4 |
+
+## Ingest: unknown fields, and two links
+
+- `TestOTLPUnderOtherNamesIsRejected` lost its rows for a record, a body and an attribute, which OTLP's specification says must be read as if the unknown field were not there.
+  `TestAnOTLPRecordIsReadAsIfItsUnknownFieldsWereNotThere` demands that. For the same reason `TestEachRecordOfADamagedBodyIsStoredOrRejectedOrRefused` counts an OTLP record in JSON as stored
+  if a damaged name has cost it its body. Every record must still be a line or a rejection.
+- `TestARecordCannotPublishItself` and `TestATemplateThatCannotReachItsKeysPrefixIsRefused` want 400, and no longer 200, where every record is rejected.
+- `TestRecordsKeepTheirOrderInAFileThatTheyReachByTwoNames` was marked, and demanded an order that is no longer promised. `TestRecordsKeepTheirOrderUnderEachNameOfAFile` pins what is.

@@ -49,7 +49,7 @@ func NewRequests(registry prometheus.Registerer) *Requests {
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "quarry_gateway_appends_total", Help: "Appends acknowledged, alone or in batches."},
 		func() float64 { return float64(r.appends.Load()) })
 	records := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "quarry_gateway_ingested_records_total", Help: "Log records in ingest requests that succeeded. Each is stored or rejected.",
+		Name: "quarry_gateway_ingested_records_total", Help: "Log records of ingest requests that were carried out. Each is stored or rejected.",
 	}, []string{"outcome"})
 	r.stored, r.rejected = records.WithLabelValues("stored"), records.WithLabelValues("rejected")
 	return r

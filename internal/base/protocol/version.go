@@ -63,6 +63,9 @@ const (
 
 	// RefusedPipelines refuses a bulk request that names a pipeline, unless its bucket ignores them.
 	RefusedPipelines = LiveArchive
+
+	// WholeLines has ingest stage lines of over a MiB, and store Loki's without the escapes of their senders.
+	WholeLines = LiveArchive
 )
 
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.

@@ -42,7 +42,7 @@ type Append struct {
 	Fields               []*entry.Field
 	Decoded              bool
 	Data                 []byte
-	// Ingest is set if the data are log records.
+	// Ingest is set if the data are log records. One line of those may be longer than MaxBatchedBytes.
 	Ingest *Ingest
 	// Restore, if set, makes it a put that restores a file. It is the request, but for its body.
 	Restore *Request
@@ -113,7 +113,7 @@ func (s *Service) groupByName(ctx context.Context, all []Append, batched []batch
 	keylessTerm, keyedTerm := s.meta.NewTerm(ctx, ""), s.meta.NewTerm(ctx, "any key")
 	for i, a := range all {
 		b, group := &batched[i], byName[a.Name]
-		if b.Err = cmp.Or(a.Refusal, checkBatched(a.Data), checkTags(sender, a.Conditions)); b.Err != nil {
+		if b.Err = cmp.Or(a.Refusal, checkBatched(&a), checkTags(sender, a.Conditions)); b.Err != nil {
 			continue
 		}
 		if group == nil {
@@ -181,11 +181,11 @@ func (b *batchBuckets) checkName(ctx context.Context, name string) error {
 	return cmp.Or(b.failure, noSuchBucket(bucket))
 }
 
-func checkBatched(data []byte) error {
+func checkBatched(a *Append) error {
 	switch {
-	case len(data) == 0:
+	case len(a.Data) == 0:
 		return errNoBatchedData
-	case len(data) > stagedBytes:
+	case len(a.Data) > stagedBytes && a.Ingest == nil:
 		return errLongBatchedData
 	}
 	return nil

@@ -33,6 +33,8 @@ type Ingest struct {
 	Settings *entry.BucketSettings
 	// RefusesPipelines is false for any bucket until the cluster has protocol.RefusedPipelines.
 	RefusesPipelines bool
+	// WholeLines says that the cluster has protocol.WholeLines.
+	WholeLines bool
 	// next is the revision after theirs. It is zero if they need no check.
 	next uint64
 	// gate, if set, holds back the commits of appends.
@@ -57,7 +59,9 @@ func (s *Service) CachedIngest(ctx context.Context, bucket string) (*Ingest, err
 
 func ingestBy(r *roster.Roster, bucket string) *Ingest {
 	settings := r.RuleSet.SettingsOf(bucket)
-	return &Ingest{Settings: settings, RefusesPipelines: r.Allows(protocol.RefusedPipelines) && !settings.GetIgnorePipelines()}
+	return &Ingest{
+		Settings: settings, RefusesPipelines: r.Allows(protocol.RefusedPipelines) && !settings.GetIgnorePipelines(), WholeLines: r.Allows(protocol.WholeLines),
+	}
 }
 
 // CurrentIngest asks the root group for a bucket's settings.

@@ -99,10 +99,14 @@ func (x *exchange) ingest(protocol *ingest.Protocol) error {
 		}
 		x.Metrics.Ingested(report.Stored(), len(report.Rejected))
 		x.Metrics.Batched(report.Appends)
+		if err := report.Describe(x.w.Header()); err != nil {
+			return err
+		}
 		x.answering = true
 		return protocol.Answer(x.w, report)
 	}
-	if protocol == ingest.Loki && x.encoding() == "snappy" { // Its protobuf always is, and only some clients say so.
+	if ingest.Decodes(x.encoding()) {
+		request.Encoding = x.encoding()
 		return store(x.r.Body, x.r.ContentLength)
 	}
 	return x.withPlainBody(store)

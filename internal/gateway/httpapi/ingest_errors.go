@@ -41,6 +41,9 @@ func (x *exchange) refuseShipper(p *problem.Problem) bool {
 		header.Set("WWW-Authenticate", `Basic realm="quarry"`)
 		header.Add("WWW-Authenticate", "Bearer")
 	}
+	if p.Status == http.StatusUnsupportedMediaType {
+		header.Set("Accept-Encoding", ingest.Encodings)
+	}
 	if p.Status == http.StatusServiceUnavailable { // A balancer of TCP can take a shipper elsewhere only on a new connection.
 		x.r.Close = true
 	}

@@ -69,7 +69,7 @@ func TestNoRecordLeavesItsKeysPrefix(t *testing.T) {
 func TestATemplateThatCannotReachItsKeysPrefixIsRefused(t *testing.T) {
 	shipper := newSite(t).newKeyUnder("web/2027-", client.RightAppend)
 	for template, status := range map[string]int{
-		"{to}/{date}": 200, "w{to}b/{to}": 200, "{to}{to}/{hour}{to}": 200,
+		"{to}/{date}": 400, "w{to}b/{to}": 400, "{to}{to}/{hour}{to}": 400, // Only the record is at fault.
 		"{date}/{to}": 403, "{to}.log": 403, "{to}-logs/{date}": 403, "web/{hour}-{to}": 403, "{to}/": 403,
 	} {
 		if answer := shipper.do("POST /v1/ingest/{A}?key="+template, `{"to":"out"}`); answer.Status != status {

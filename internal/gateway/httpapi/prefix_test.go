@@ -190,7 +190,9 @@ func TestARecordCannotPublishItself(t *testing.T) {
 	ship("open/{to}.log", 2)
 	s.admin().do("GET /v1/files/{A}/open/a.log", "").Want(t, 404)
 	s.admin().must("PUT /v1/buckets/{A}", `{"public_prefixes": ["open/", "closed/"]}`)
-	ship("{to}/a.log", 0)
+	if refusal := shipper.do("POST /v1/ingest/{A}?key={to}/a.log", `{"to":"open"}`+"\n"+`{"to":"closed"}`).Want(t, 400); refusal.Int(t, "Quarry-Rejected") != 2 {
+		t.Fatal(refusal)
+	}
 	s.admin().must("PUT /v1/buckets/{A}", `{"public_prefixes": []}`)
 	ship("{to}/a.log", 2)
 }

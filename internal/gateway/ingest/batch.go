@@ -5,20 +5,22 @@ import (
 	"fmt"
 	"time"
 
+	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
 const (
-	// maxLineBytes is the longest append of a batch. A line with its end must fit into one, or it could be torn.
-	maxLineBytes = files.MaxBatchedBytes
+	// A line with its end lies in one append, or it could be torn. One of over pieceBytes has that to itself.
+	maxLineBytes, pieceBytes = logline.MaxBytes, files.MaxBatchedBytes
 	// These bound a request. Its lines can be much longer than its body, as each repeats the labels of its stream.
 	maxRecords, maxFiles, maxStoredBytes = 1 << 20, 4096, 2 * files.MaxIngestBytes
 )
 
 var (
-	errLongLine = fmt.Errorf("a line has at most %d bytes, with its end", maxLineBytes)
-	errLongKey  = fmt.Errorf("its fields would make a key of over %d bytes", files.MaxKeyBytes)
+	errLongLine    = fmt.Errorf("a line has at most %d bytes as it is stored, with its end", maxLineBytes)
+	errLongLineYet = fmt.Errorf(`until "quarry upgrade finish", a line has at most %d bytes as it is stored, with its end`, pieceBytes)
+	errLongKey     = fmt.Errorf("its fields would make a key of over %d bytes", files.MaxKeyBytes)
 
 	errManyRecords = fmt.Errorf("%w: a request has at most %d records", files.ErrTooLarge, maxRecords)
 	errManyFiles   = fmt.Errorf("%w: the records of a request go to at most %d files; take fields with fewer values for the template", files.ErrTooLarge, maxFiles)
@@ -37,6 +39,10 @@ type batch struct {
 	undated bool
 	// fineTimes is fed only by the protocols whose records have a field for their time.
 	fineTimes fineTimes
+	// identified counts the bulk API's documents that have an id.
+	identified int
+	// beforeWholeLines has it make the lines that a gateway without protocol.WholeLines does, to which a retry may go.
+	beforeWholeLines bool
 	// pipeline is one that a document was meant to pass through.
 	pipeline string
 
@@ -54,6 +60,8 @@ type batch struct {
 	key        []byte
 
 	memory *allowance
+	// unpacked holds a body that came as a block of snappy.
+	unpacked *[]byte
 	// err refuses the whole request. Decoders stop once it is set.
 	err error
 }
@@ -82,6 +90,11 @@ func (b *batch) recordTime() time.Time {
 	return b.time
 }
 
+// isUnique reports whether no other events can have made an equal body, so that one is a retry.
+func (b *batch) isUnique() bool {
+	return b.identified == b.report.Stored() || b.fineTimes.ruleOutChance() && !b.undated
+}
+
 // add copies a record's line, which has no line feed.
 func (b *batch) add(line []byte) {
 	if b.storedBytes += len(line) + 1; b.storedBytes > maxStoredBytes { // A line that is rejected has been work too.
@@ -89,6 +102,9 @@ func (b *batch) add(line []byte) {
 	}
 	if len(line) >= maxLineBytes {
 		b.reject(errLongLine)
+		return
+	} else if len(line) >= pieceBytes && b.beforeWholeLines {
+		b.reject(errLongLineYet)
 		return
 	}
 	f := b.route()
@@ -151,7 +167,7 @@ func (b *batch) route() *file {
 // roomIn returns a file's last piece, with room for so many more bytes, or nil once the request is refused.
 func (b *batch) roomIn(f *file, bytes int) *[]byte {
 	last := len(f.pieces) - 1
-	if last < 0 || len(*f.pieces[last])+bytes > maxLineBytes {
+	if last < 0 || len(*f.pieces[last])+bytes > pieceBytes {
 		f.pieces, last = append(f.pieces, new([]byte)), last+1
 	}
 	piece := f.pieces[last]
@@ -169,6 +185,12 @@ func (b *batch) roomIn(f *file, bytes int) *[]byte {
 		return nil
 	}
 	return larger
+}
+
+func (b *batch) releaseUnpacked() {
+	if b.unpacked != nil {
+		buffers.Put(b.unpacked)
+	}
 }
 
 // release may be called on nil.

@@ -44,7 +44,7 @@ func BenchmarkDecode(b *testing.B) {
 			b.SetBytes(int64(len(someRuns()) * runRecords * recordLength))
 			b.ReportAllocs()
 			for b.Loop() {
-				batch, err := fillBatch(s.protocol, DefaultTemplate, sender.ContentType, body)
+				batch, err := fillBatch(s.protocol, DefaultTemplate, sender.ContentType, "", body)
 				if batch.release(); err != nil {
 					b.Fatal(err)
 				}

@@ -161,7 +161,10 @@ func (b *batch) addDocument(line []byte, action *bulkAction, document []byte) []
 		}
 	}
 	line = append(line, '}')
-	b.add(line)
+	before := b.report.Stored()
+	if b.add(line); len(textOf(action.id)) > 0 {
+		b.identified += b.report.Stored() - before
+	}
 	return line
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -77,6 +78,8 @@ var senders = map[string]sender{
 	"Loki in protobuf": {Loki, protobufType, inProtobuf(2, 2, 1), func(records []string) string { return string(compressed([]byte(strings.Join(records, "")))) }},
 }
 
+var recordWithoutText = regexp.MustCompile(`(?m)^\{"time":"[^"]+"(,"body":null)?\}$`)
+
 func (s sender) check(random *rand.Rand) (refused bool, _ error) {
 	var marks, records []string
 	for i := range 2 + random.IntN(4) {
@@ -96,6 +99,9 @@ func (s sender) check(random *rand.Rand) (refused bool, _ error) {
 			missing++
 		}
 		mayBeJoined = isMissing && isDamaged
+	}
+	if s.protocol == OTLP && s.contentType == jsonType { // A damaged name is an unknown one, so its record is stored without that field.
+		missing -= len(recordWithoutText.FindAllString(got.files["log"], -1))
 	}
 	if missing > len(got.Rejected) {
 		return false, fmt.Errorf("%d records of %q are missing in %q, with the rejections %v", missing, body, got.files["log"], got.Rejected)

@@ -28,17 +28,21 @@ type decoded struct {
 	undated bool
 }
 
-func fillBatch(protocol *Protocol, template, contentType string, body []byte) (*batch, error) {
+func fillBatch(protocol *Protocol, template, contentType, encoding string, body []byte) (*batch, error) {
 	t, err := parseTemplate(template)
 	if err != nil {
 		return nil, err
 	}
 	b := newBatch(t, protocol, arrival, &allowance{ctx: context.Background(), claim: new(flow.NewSemaphore(task.System(), 1<<30).Claim(flow.NoKey))})
-	return b, protocol.fill(b, body, contentType)
+	return b, protocol.fill(b, body, contentType, encoding)
 }
 
 func decode(protocol *Protocol, template, contentType string, body []byte) (decoded, error) {
-	b, err := fillBatch(protocol, template, contentType, body)
+	return decodeEncoded(protocol, template, contentType, "", body)
+}
+
+func decodeEncoded(protocol *Protocol, template, contentType, encoding string, body []byte) (decoded, error) {
+	b, err := fillBatch(protocol, template, contentType, encoding, body)
 	defer b.release()
 	if err != nil {
 		return decoded{}, err
@@ -46,7 +50,7 @@ func decode(protocol *Protocol, template, contentType string, body []byte) (deco
 	d := decoded{b.report, map[string]string{}, b.undated}
 	for _, f := range b.files {
 		for _, piece := range f.pieces {
-			if len(*piece) > files.MaxBatchedBytes || !bytes.HasSuffix(*piece, []byte("\n")) {
+			if len(*piece) > maxLineBytes || len(*piece) > pieceBytes && bytes.Count(*piece, []byte("\n")) > 1 || !bytes.HasSuffix(*piece, []byte("\n")) {
 				return d, fmt.Errorf("a piece of %d bytes is too long, or tears a line", len(*piece))
 			}
 			d.files[f.key] += string(*piece)

@@ -1,6 +1,7 @@
 // Package ingest takes in log records in the protocols of log shippers. Each record becomes one line of
 // the file that a template names, and a request's lines are appended in batches.
 //
+//	encoding.go                           decompresses a body in a way that only shippers use
 //	lines.go, otlp.go, loki.go, bulk.go   decode a body, and write the answer
 //	fields.go, template.go, batch.go      sort its records into files
 //	ingest.go                             recognizes retries
@@ -31,6 +32,8 @@ type Request struct {
 	Bucket   string
 	// Template is empty for the bucket's own. IdempotencyKey and ContentType may be empty too.
 	Template, IdempotencyKey, ContentType string
+	// Encoding is empty, or one for which Decodes is true.
+	Encoding string
 	// Arrival is the time of the records that have none.
 	Arrival time.Time
 	// Length is the Body's, or -1 if that is unknown.
@@ -87,6 +90,9 @@ type attempt struct {
 
 func (a *attempt) run(ctx context.Context) error {
 	ours := a.Arrival.UTC().Format(time.RFC3339Nano) + " " + cmp.Or(a.Template, a.by.Settings.GetIngestKey(), DefaultTemplate)
+	if a.by.WholeLines {
+		ours = wholeLinesMark + ours
+	}
 	if err := a.sort(ctx, ours); err != nil {
 		return err
 	}
@@ -99,15 +105,19 @@ func (a *attempt) run(ctx context.Context) error {
 		}
 	}
 	a.AwaitTurn(len(a.batch.files), func(i int) string { return a.Bucket + "/" + a.batch.files[i].key })
-	if len(a.batch.files) > 0 && (a.IdempotencyKey != "" || a.batch.fineTimes.ruleOutChance() && !a.batch.undated) {
+	if len(a.batch.files) > 0 && (a.IdempotencyKey != "" || a.batch.isUnique()) {
 		return a.followFirstAttempt(ctx, ours)
 	}
 	return a.store(ctx, a.by)
 }
 
+// wholeLinesMark begins a routing that was made under protocol.WholeLines.
+const wholeLinesMark = "+"
+
 // sort decodes the body into a new batch. A routing is a time of arrival and a template, with a space between.
 // Nothing else may decide what the batch holds, or a retry would make other appends than the first attempt.
 func (a *attempt) sort(ctx context.Context, routing string) error {
+	routing, wholeLines := strings.CutPrefix(routing, wholeLinesMark)
 	moment, text, _ := strings.Cut(routing, " ")
 	arrival, err := time.Parse(time.RFC3339Nano, moment)
 	if err != nil {
@@ -120,7 +130,8 @@ func (a *attempt) sort(ctx context.Context, routing string) error {
 	a.batch.release()
 	a.memory.Shrink(a.memory.Held() - a.bodyBytes)
 	a.batch = newBatch(t, a.Protocol, arrival, &allowance{ctx: ctx, claim: a.memory})
-	return a.Protocol.fill(a.batch, a.data, a.ContentType)
+	a.batch.beforeWholeLines = !wholeLines
+	return a.Protocol.fill(a.batch, a.data, a.ContentType, a.Encoding)
 }
 
 // followFirstAttempt has a shard record the routing before any line commits, and takes over that of an earlier attempt.

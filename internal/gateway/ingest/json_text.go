@@ -3,6 +3,8 @@ package ingest
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
+	"math/big"
 	"math/bits"
 	"strconv"
 	"unicode/utf8"
@@ -121,6 +123,24 @@ func withoutExponent(text []byte) []byte {
 		}
 	}
 	return text
+}
+
+// asInteger spells a whole number such as 9.0 or 1.5e18 as its exact digits. It returns any other text as it is.
+func asInteger(text []byte) []byte {
+	const longestBytes, largest = 64, 1 << 64
+	if len(text) > longestBytes || bytes.IndexByte(text, '.') < 0 && bytes.IndexByte(text, 'e') < 0 && bytes.IndexByte(text, 'E') < 0 {
+		return text
+	}
+	// The float bounds the exponent, and so the work.
+	if near, err := strconv.ParseFloat(string(text), 64); err == nil && near == 0 {
+		return []byte("0")
+	} else if err != nil || math.Abs(near) < 1 || math.Abs(near) > largest {
+		return text
+	}
+	if exact, ok := new(big.Rat).SetString(string(text)); ok && exact.IsInt() {
+		return exact.Num().Append(nil, 10)
+	}
+	return withoutExponent(text)
 }
 
 // endOfElement returns where the comma or bracket is that ends an array's element, or -1. It heeds only

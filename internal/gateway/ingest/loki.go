@@ -24,7 +24,7 @@ type lokiDecoder struct {
 	// stream has the labels as its members.
 	stream origin
 	// These are buffers.
-	line, metadata, quoted []byte
+	line, metadata, quoted, unquoted []byte
 }
 
 func decodeLoki(b *batch, body []byte, mediaType string) error {
@@ -81,7 +81,7 @@ func (d *lokiDecoder) addEntry(at time.Time, text, metadata []byte, flaw error) 
 	d.add(d.line)
 }
 
-// answerLoki has no place for rejections but the headers. Loki itself answers 400, which here would mean that nothing was stored.
+// answerLoki has no place for rejections but the headers. Loki itself answers 400, which here means that nothing was stored.
 func answerLoki(w http.ResponseWriter, _ *Report) error {
 	w.WriteHeader(http.StatusNoContent)
 	return nil

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
@@ -115,7 +117,7 @@ func (d *lokiDecoder) appendJSONLabels(object, labels []byte) ([]byte, error) {
 	in := readJSON(labels)
 	for name := range in.members {
 		var flaw error
-		if object, flaw = d.appendLabel(object, name, in.value()); flaw != nil {
+		if object, flaw = d.appendLabel(object, name, d.respell(in.value())); flaw != nil {
 			return object, flaw
 		}
 	}
@@ -144,7 +146,7 @@ func (d *lokiDecoder) appendJSONMetadata(object, metadata []byte) (_ []byte, fla
 		}
 		if name == nil {
 			return object, errLokiLabels
-		} else if object, flaw = d.appendLabel(object, name, value); flaw != nil {
+		} else if object, flaw = d.appendLabel(object, name, d.respell(value)); flaw != nil {
 			return object, flaw
 		}
 	}
@@ -184,11 +186,34 @@ func (d *lokiDecoder) decodeJSONEntry(in *jsonReader) {
 	if d.metadata = append(d.metadata[:0], '{'); flaw == nil && parts[metadataPart] != nil {
 		d.metadata, flaw = d.appendJSONMetadata(d.metadata, parts[metadataPart])
 	}
-	d.addEntry(at, parts[linePart], d.metadata, flaw)
+	d.addEntry(at, d.respell(parts[linePart]), d.metadata, flaw)
+}
+
+// respell drops the escapes that a string does not need, such as those of accents, so that it is stored as if it had come in protobuf.
+// The result is valid until the next call.
+func (d *lokiDecoder) respell(value []byte) []byte {
+	if d.beforeWholeLines || value[0] != '"' || !hasOptionalEscape(value) || !d.mayBuild(len(value)) {
+		return value
+	}
+	d.unquoted, _ = jsontext.AppendUnquote(d.unquoted[:0], value) // It replaces what is not Unicode.
+	if quoted, err := d.quote(d.unquoted); err == nil {
+		return quoted
+	}
+	return value
+}
+
+func hasOptionalEscape(quoted []byte) bool {
+	for at := bytes.IndexByte(quoted, '\\'); at >= 0; at = bytes.IndexByte(quoted, '\\') {
+		if c := quoted[at+1]; c == 'u' || c == '/' || c == 'b' || c == 'f' {
+			return true
+		}
+		quoted = quoted[at+2:]
+	}
+	return false
 }
 
 func parseLokiTime(text []byte) (at time.Time, _ error) {
-	if count, err := strconv.ParseUint(string(withoutExponent(text)), 10, 63); err == nil {
+	if count, err := strconv.ParseUint(string(asInteger(text)), 10, 63); err == nil {
 		return fromNanoseconds(count), nil
 	} else if len(text) == 0 || string(text) == "null" || at.UnmarshalText(text) == nil {
 		return at, nil

@@ -6,10 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/klauspost/compress/snappy"
-
-	"fernhill.example/quarry/internal/gateway/files"
 )
 
 // The fields of Loki's PushRequest, and of google.protobuf.Timestamp.
@@ -26,19 +22,7 @@ var (
 )
 
 func (d *lokiDecoder) decodeProtobuf(body []byte) error {
-	length, err := snappy.DecodedLen(body)
-	// Snappy makes at most 64 bytes of three. So bytes of some other format cannot claim much memory.
-	if err != nil || length/64 > len(body)/3 {
-		return snappy.ErrCorrupt
-	} else if length > files.MaxIngestBytes {
-		d.err = files.ErrLongRecords
-	}
-	if !d.claim(length) {
-		return nil
-	}
-	buffer := buffers.Get(length)
-	defer buffers.Put(buffer)
-	message, err := snappy.Decode(*buffer, body)
+	message, err := d.decodeSnappyBlock(body)
 	if err != nil {
 		return err
 	}

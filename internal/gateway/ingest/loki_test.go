@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/snappy"
@@ -36,6 +37,12 @@ var lokiExamples = []example{
 	{"older JSON", jsonType, `{"streams":[{"labels":"{job=\"j\",service_name=\"s\"}","entries":[{"ts":"2030-01-01T11:00:00+01:00","line":"x"}]}]}`, map[string]string{
 		"s/10": ndjson(`{"time":"2030-01-01T10:00:00Z","line":"x","labels":{"job":"j","service_name":"s"}}`),
 	}, nil},
+	{"a time with a point", jsonType, `{"streams": [` + strings.Replace(lokiStream, `"1893492000000000005"`, "1893492000000000005.0", 1) + `]}`, lokiLines, nil},
+	{"needless escapes", jsonType, `{"streams":[{"stream":{"\u00e4":"\u00f6"},"values":[["0","K\u00f6ln \ud83d\ude00 \u003c\/\u0022\u000a\\u00f6",{"m":"\/"}],["0","x",[{"name":"n","value":"\u00fc"}]]]}]}`,
+		map[string]string{"unknown/04": ndjson(
+			`{"time":"2031-02-03T04:05:06Z","line":"Köln 😀 </\"\n\\u00f6","labels":{"ä":"ö"},"metadata":{"m":"/"}}`,
+			`{"time":"2031-02-03T04:05:06Z","line":"x","labels":{"ä":"ö"},"metadata":{"n":"ü"}}`,
+		)}, nil},
 	{"no time", jsonType, `{"streams":[{"values":[["0","x"]]}]}`, map[string]string{"unknown/04": ndjson(`{"time":"2031-02-03T04:05:06Z","line":"x","labels":{}}`)}, nil},
 	{"bad JSON entries", jsonType, `{"streams":[{"values":[["soon","x"],["1"],["1",2],3,["1","x",4]]},5,{"stream":6,"values":[["1","x"]]},` + lokiStream + `]}`,
 		lokiLines, []int{0, 1, 2, 3, 4, 5, 6}},

@@ -20,7 +20,7 @@ func fillWithin(t *testing.T, limit *flow.Limit, protocol *Protocol, contentType
 	}
 	b := newBatch(template, protocol, arrival, &allowance{ctx: t.Context(), claim: new(limit.Claim("shipper"))})
 	defer b.release()
-	err = protocol.fill(b, body, contentType)
+	err = protocol.fill(b, body, contentType, "")
 	return b.report, err
 }
 

@@ -57,13 +57,9 @@ func TestLokisOlderEntriesKeepTheirMetadata(t *testing.T) {
 }
 
 func TestOTLPUnderOtherNamesIsRejected(t *testing.T) {
-	const recordStart, recordEnd = `{"scopeLogs":[{"logRecords":[`, `]}]}`
 	for name, resource := range map[string]string{
-		"resource":  `{"scopeLogs":[],"instrumentationLibraryLogs":[{"logs":[{}]}]}`,
-		"scope":     `{"scopeLogs":[{"logs":[{}]}]}`,
-		"record":    recordStart + `{"severityText":"WARN","message":"x"}` + recordEnd,
-		"body":      recordStart + `{"body":{"StringValue":"x"}}` + recordEnd,
-		"attribute": recordStart + `{"attributes":[{"key":"a","stringValue":"x"}]}` + recordEnd,
+		"resource": `{"scopeLogs":[],"instrumentationLibraryLogs":[{"logs":[{}]}]}`,
+		"scope":    `{"scopeLogs":[{"logs":[{}]}]}`,
 	} {
 		checkExamples(t, OTLP, []example{{name, jsonType, `{"resourceLogs":[` + resource + "," + otlpResource + "," + resource + `]}`, otlpLines, []int{0, 2}}})
 	}

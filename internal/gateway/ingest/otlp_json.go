@@ -36,7 +36,7 @@ type openMessage struct {
 	start int
 	// list is set while the reader is within the array of that field.
 	list *schemaField
-	// unknownName is the last that was skipped.
+	// unknownName is the last that was skipped, and whose value may have records in it.
 	unknownName []byte
 	hasContent  bool
 }
@@ -94,7 +94,10 @@ func (t *transcoder) member(m *openMessage) (more bool) {
 	switch f := m.field(name); {
 	case f == nil:
 		if value := t.in.value(); value != nil && !isEmptyList(value) {
-			if m.unknownName = name; t.flaw == nil && slices.Contains(recordLists, string(name)) {
+			if len(t.open) == 1 || bytes.ContainsAny(value[:1], "[{") && bytes.IndexByte(value, '[') >= 0 && bytes.IndexByte(value, '{') >= 0 {
+				m.unknownName = name
+			}
+			if t.flaw == nil && slices.Contains(recordLists, string(name)) {
 				t.flaw = fmt.Errorf("%s stands at the wrong depth", name)
 			}
 		}
@@ -158,8 +161,8 @@ func (t *transcoder) beginMessage(f *schemaField) (more bool) {
 
 func (t *transcoder) endMessage() (more bool) {
 	m := t.innermost()
-	if t.flaw == nil && (t.inRecord || m.holdsRecords) {
-		if t.flaw = m.checkShape(); t.flaw != nil && m.holdsRecords {
+	if t.flaw == nil && m.holdsRecords {
+		if t.flaw = m.checkShape(); t.flaw != nil {
 			const unknownField = 1000<<3 | asBytes
 			t.out = appendBytesField(t.out, unknownField, nil) // So the decoder too counts the message as one record.
 			t.endRecord()
@@ -206,7 +209,7 @@ func (t *transcoder) scalar(f *schemaField, value []byte) bool {
 		double, err = strconv.ParseFloat(string(text), 64)
 		number = math.Float64bits(double)
 	case protoreflect.Fixed64Kind, protoreflect.Fixed32Kind, protoreflect.Uint32Kind:
-		number, err = strconv.ParseUint(string(withoutExponent(text)), 10, 64)
+		number, err = strconv.ParseUint(string(asInteger(text)), 10, 64)
 	default:
 		number, err = parseSigned(f, text)
 	}
@@ -222,10 +225,12 @@ func (t *transcoder) scalar(f *schemaField, value []byte) bool {
 }
 
 func parseSigned(f *schemaField, text []byte) (uint64, error) {
-	number, err := strconv.ParseInt(string(withoutExponent(text)), 10, 64)
+	number, err := strconv.ParseInt(string(asInteger(text)), 10, 64)
 	if err != nil && f.enum != nil {
 		if named := f.enum.Values().ByName(protoreflect.Name(text)); named != nil {
 			return uint64(named.Number()), nil
+		} else if bytes.HasPrefix(text, []byte("SEVERITY_NUMBER_")) { // It is of a later version.
+			return 0, nil
 		}
 	}
 	return uint64(number), err

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"slices"
 
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
@@ -25,8 +26,8 @@ type schemaField struct {
 	enum              protoreflect.EnumDescriptor
 }
 
-// contentFields lead to what was logged, as all fields of an AnyValue do. A message that has an unknown
-// field and none of these may be misspelt, and to ignore that field, as OTLP asks, would lose its text.
+// contentFields lead to what was logged, as all fields of an AnyValue do. Unknown fields are ignored, as OTLP asks.
+// But where one stands in place of a list of records, a success would stand for records that were dropped.
 var contentFields = []protoreflect.Name{"resource_logs", "scope_logs", "log_records", "body", "value", "values"}
 
 // recordLists hold records. Where one is unknown, a brace is misplaced.
@@ -51,9 +52,15 @@ func schemaOf(message protoreflect.MessageDescriptor, known map[protoreflect.Ful
 	return s
 }
 
+// field also knows a name in another case, since to ignore StringValue would cost a record its text.
 func (s *schema) field(name []byte) *schemaField {
 	for i := range s.fields {
 		if f := &s.fields[i]; f.jsonName == string(name) || f.name == string(name) {
+			return f
+		}
+	}
+	for i := range s.fields {
+		if f := &s.fields[i]; bytes.EqualFold([]byte(f.jsonName), name) {
 			return f
 		}
 	}

@@ -93,3 +93,45 @@ func TestAnOTLPRecordHasTheFieldsOfItsScopeAndResource(t *testing.T) {
 		t.Fatal(got, err)
 	}
 }
+
+// storedOTLP returns the line of one record in JSON, beside which a scope and a resource have only fields of a later version.
+func storedOTLP(t *testing.T, record string) string {
+	t.Helper()
+	got, err := decode(OTLP, "log", jsonType, []byte(`{"resourceLogs":[{"new":"x"},{"scopeLogs":[{"new":{"a":1}},{"logRecords":[`+record+`]}]}]}`))
+	if err != nil || got.Rejected != nil {
+		t.Errorf("%s gave %v and %v", record, err, got.Rejected)
+	}
+	return got.files["log"]
+}
+
+func TestAnOTLPRecordIsReadAsIfItsUnknownFieldsWereNotThere(t *testing.T) {
+	for _, record := range []string{
+		`{NEW"eventName":"e"}`, `{"body":{NEW"stringValue":null}}`, `{"attributes":[{NEW"key":"a"}]}`, `{"attributes":[{"key":"a","value":{NEW"intValue":null}}]}`,
+		`{"body":{"arrayValue":{NEW"values":[]}}}`, `{"body":{"kvlistValue":{NEW"values":[]}}}`,
+	} {
+		for _, unknown := range []string{`"new":2,`, `"new":"text",`, `"new":[{"a":[]}],`} {
+			if got, want := storedOTLP(t, strings.Replace(record, "NEW", unknown, 1)), storedOTLP(t, strings.Replace(record, "NEW", "", 1)); got != want {
+				t.Errorf("%s with %s is %s, want %s", record, unknown, got, want)
+			}
+		}
+	}
+}
+
+func TestSpellingsOfOneOTLPRecord(t *testing.T) {
+	for record, clean := range map[string]string{
+		`{"severityNumber":9.0,"flags":"1.00"}`:         `{"severityNumber":9,"flags":1}`,
+		`{"timeUnixNano":1893492000000000005.0}`:        `{"timeUnixNano":1893492000000000005}`,
+		`{"timeUnixNano":1.893492000000000005e18}`:      `{"timeUnixNano":1893492000000000005}`,
+		`{"body":{"intValue":-9223372036854775807.0}}`:  `{"body":{"intValue":-9223372036854775807}}`,
+		`{"droppedAttributesCount":0.0,"flags":-0.0}`:   `{}`,
+		`{"severityNumber":"SEVERITY_NUMBER_SHOUTING"}`: `{}`,
+		`{"Body":{"StringValue":"x"}}`:                  `{"body":{"stringValue":"x"}}`,
+	} {
+		if got, want := storedOTLP(t, record), storedOTLP(t, clean); got != want {
+			t.Errorf("%s is %s, want %s", record, got, want)
+		}
+	}
+	checkExamples(t, OTLP, []example{
+		{"not whole", jsonType, `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"flags":1.5},{"flags":1e999999},{"flags":0.5}]}]}]}`, map[string]string{}, []int{0, 1, 2}},
+	})
+}

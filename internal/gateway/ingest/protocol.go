@@ -17,7 +17,6 @@ import (
 const (
 	jsonType, protobufType = "application/json", "application/x-protobuf"
 	byteOrderMark          = "\ufeff"
-	gzipMagic, zstdMagic   = "\x1f\x8b", "\x28\xb5\x2f\xfd"
 )
 
 // Protocol is a way in which shippers send records.
@@ -59,20 +58,34 @@ func (r *Report) firstRejection() string {
 	return fmt.Sprintf("record %d: %v", r.Rejected[0].Record, r.Rejected[0].Reason)
 }
 
-// Answer tells a shipper of a success, in the way that it expects.
-func (p *Protocol) Answer(w http.ResponseWriter, report *Report) error {
-	if len(report.Rejected) > 0 {
-		w.Header().Set("Quarry-Rejected", strconv.Itoa(len(report.Rejected)))
-		w.Header().Set("Quarry-First-Rejection", strconv.QuoteToASCII(report.firstRejection()))
+// Describe adds the headers that tell of rejections. If all records were rejected, it returns the error with which to answer.
+func (r *Report) Describe(header http.Header) error {
+	if len(r.Rejected) == 0 {
+		return nil
 	}
-	return p.answer(w, report)
+	header.Set("Quarry-Rejected", strconv.Itoa(len(r.Rejected)))
+	header.Set("Quarry-First-Rejection", strconv.QuoteToASCII(r.firstRejection()))
+	if r.Stored() > 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: no record was stored; %s", files.ErrInvalid, r.firstRejection())
 }
 
-func (p *Protocol) fill(b *batch, body []byte, contentType string) error {
-	if bytes.HasPrefix(body, []byte(gzipMagic)) || bytes.HasPrefix(body, []byte(zstdMagic)) { // Cut into lines, it would be lost.
-		return fmt.Errorf("%w: the body is compressed: send it with Content-Encoding: gzip or zstd", files.ErrInvalid)
-	}
+// Answer tells a shipper of a success, in the way that it expects.
+func (p *Protocol) Answer(w http.ResponseWriter, report *Report) error { return p.answer(w, report) }
+
+func (p *Protocol) fill(b *batch, body []byte, contentType, encoding string) error {
 	mediaType, _, _ := strings.Cut(strings.ToLower(contentType), ";")
+	if p == Loki && encoding == "snappy" && (!strings.Contains(mediaType, "json") || checkJSON(body) == nil) {
+		encoding = "" // Its protobuf always is, and only some clients say so.
+	}
+	defer b.releaseUnpacked()
+	body, err := b.decompress(body, encoding)
+	if err != nil {
+		return err
+	} else if name := input.Compression(body); name != "" { // Cut into lines, it would be lost.
+		return fmt.Errorf("%w: the body is compressed with %s: send it plain, or with one of these as its Content-Encoding: %s", files.ErrInvalid, name, Encodings)
+	}
 	if err := p.decode(b, body, strings.TrimSpace(mediaType)); err != nil && b.err == nil {
 		return fmt.Errorf("%w: %w", files.ErrInvalid, err)
 	}

@@ -17,7 +17,7 @@ import (
 // for one would make its shipper repeat it for ever, so they cost only that file's records.
 var lastingRefusals = []error{files.ErrEncodedFile, files.ErrTooLarge, keyring.ErrForbidden}
 
-// store appends the batch's pieces, in rounds that keep to the bounds of files.AppendAll.
+// store appends the batch's pieces, in rounds that keep to the bounds of files.AppendAll, or have one long line.
 // It stops after a round that has failed, so that no piece overtakes an earlier one of its file.
 func (a *attempt) store(ctx context.Context, by *files.Ingest) error {
 	if a.batch.refusePublic(by.Settings) && by.MayBeStale() {
@@ -87,7 +87,7 @@ func (a *attempt) appends(by *files.Ingest) (all []files.Append) {
 
 func nextRound(waiting []files.Append) (count int) {
 	for bytes := 0; count < min(len(waiting), files.MaxBatchAppends); count++ {
-		if bytes += len(waiting[count].Data) + len(waiting[count].Name); bytes > files.MaxBatchBytes {
+		if bytes += len(waiting[count].Data) + len(waiting[count].Name); bytes > files.MaxBatchBytes && count > 0 {
 			break
 		}
 	}
