@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,13 +14,13 @@ import (
 func TestARestoreKeepsItsPlaceAmongWritesThatAreNotAwaited(t *testing.T) {
 	b := newRuledBucket(t)
 	b.set(`{"trash_seconds": 3600}`).Want(t, 200)
-	sendAndClose := func(method, path, body string) {
+	wire := func(method, path, body string) []byte {
 		request, err := http.NewRequest(method, b.admin.URL+path, strings.NewReader(body))
 		if err != nil {
 			t.Fatal(err)
 		}
 		request.Header.Set("Authorization", "Bearer "+b.admin.Token)
-		testcluster.SendAndClose(t, request.Host, testcluster.Wire(t, request))
+		return testcluster.Wire(t, request)
 	}
 	for i := range 10 {
 		name := fmt.Sprint(b.name, "/", i)
@@ -29,9 +30,11 @@ func TestARestoreKeepsItsPlaceAmongWritesThatAreNotAwaited(t *testing.T) {
 		var trash struct{ Files []client.Trashed }
 		b.admin.Do(t, "GET", fmt.Sprint("/v1/trash/", b.name, "?prefix=", i), nil).Decode(t, &trash)
 
-		sendAndClose("DELETE", path, "")
-		sendAndClose("POST", "/v1/trash/"+b.name+"/"+trash.Files[0].ID+[]string{"?restore", "?restore=" + name}[i%2], "")
-		sendAndClose("POST", path+"?append", "new")
+		testcluster.SendAndClose(t, strings.TrimPrefix(b.admin.URL, "http://"), slices.Concat(
+			wire("DELETE", path, ""),
+			wire("POST", "/v1/trash/"+b.name+"/"+trash.Files[0].ID+[]string{"?restore", "?restore=" + name}[i%2], ""),
+			wire("POST", path+"?append", "new"),
+		))
 		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			if got := b.admin.Do(t, "GET", path, nil).Body; string(got) != "old new" {
 				return fmt.Errorf("%s has %q", name, got)

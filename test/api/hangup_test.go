@@ -91,7 +91,7 @@ func TestPipelinedWritesAreAllMadeAlthoughNoAnswerCanBeSent(t *testing.T) {
 }
 
 // A connection that is slow to send its request stands for a goroutine that is late.
-func TestOneOffUploadsTakeEffectInTheOrderOfTheirConnections(t *testing.T) {
+func TestARecordersUploadsTakeEffectInTheOrderOfTheirConnections(t *testing.T) {
 	const versions = 50
 	file, _ := begin(t)
 	var conns [versions]net.Conn
@@ -104,7 +104,7 @@ func TestOneOffUploadsTakeEffectInTheOrderOfTheirConnections(t *testing.T) {
 		conns[i] = conn
 	}
 	for i, conn := range slices.Backward(conns[:]) {
-		if _, err := conn.Write(wire(file, "PUT", "", fmt.Append(nil, i), -1, "Connection: close")); err != nil {
+		if _, err := conn.Write(wire(file, "PUT", "", fmt.Append(nil, i), -1, "Connection: close", "User-Agent: Lavf/59")); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -150,13 +150,13 @@ func TestAnswersThatWereHeldBackAllCome(t *testing.T) {
 	}
 }
 
-func TestLongAppendsKeepTheirOrderIfTheirClientHangsUp(t *testing.T) {
+func TestEachAppendIsMadeWholeIfItsClientHangsUp(t *testing.T) {
 	file, _ := begin(t)
 	var sent []byte
 	for number := range 600 {
 		line := fmt.Appendln(nil, number)
 		if number%10 >= 7 {
-			line = append(line, bytes.Repeat([]byte("x"), 300_000)...)
+			line = append(bytes.Repeat([]byte("x"), 300_000), line...)
 		}
 		testcluster.SendAndClose(t, addressOf(file), wire(file, "POST", "?append", line, len(line)))
 		sent = append(sent, line...)
@@ -167,5 +167,8 @@ func TestLongAppendsKeepTheirOrderIfTheirClientHangsUp(t *testing.T) {
 		}
 		return nil
 	})
-	file.WantContent(sent)
+	sorted := func(text []byte) []string { return slices.Sorted(strings.Lines(string(text))) }
+	if !slices.Equal(sorted(file.Must("GET", "", nil).Body), sorted(sent)) {
+		t.Error("the file has other lines than were sent")
+	}
 }

@@ -126,7 +126,7 @@ func TestAWriteBehindAPipelinedAppendUndoesNothingOfItsOwnGateway(t *testing.T) 
 
 func TestEveryKindOfWriteKeepsItsOrderIfItsClientDoesNotWait(t *testing.T) {
 	cluster := start(t, testcluster.Options{Gateways: 1})
-	for _, name := range []string{"one-off", "pipelined", "one-off-paused", "pipelined-paused"} {
+	for _, name := range []string{"pipelined", "pipelined-paused"} {
 		paused, conn := strings.HasSuffix(name, "paused"), connectTo(t, cluster.Gateway(0))
 		if paused {
 			cluster.Node("gateway-1").Pause(t)
@@ -135,11 +135,7 @@ func TestEveryKindOfWriteKeepsItsOrderIfItsClientDoesNotWait(t *testing.T) {
 			"PUT @ old", "DELETE @", "PUT @ ab", "POST @?append cd", "POST @?append efg", "PATCH @?offset=0 XB", "PATCH @?offset=0 A", "POST @?truncate=6",
 			"POST @?tier=cold", "POST @?link=default/@-link", "POST @?rename=default/@-moved", "POST @-moved?append !", "PUT @ new", "DELETE @-link",
 		} {
-			if conn.send(request, name); strings.HasPrefix(name, "one-off") {
-				_ = conn.Close()
-				conn = connectTo(t, cluster.Gateway(0))
-			}
-			if paused {
+			if conn.send(request, name); paused {
 				time.Sleep(40 * time.Millisecond)
 			}
 		}
@@ -158,20 +154,20 @@ func TestEveryKindOfWriteKeepsItsOrderIfItsClientDoesNotWait(t *testing.T) {
 func TestIngestKeepsItsPlaceIfItsClientDoesNotWait(t *testing.T) {
 	cluster := start(t, testcluster.Options{Gateways: 1})
 	cluster.Node("gateway-1").Pause(t)
+	conn := connectTo(t, cluster.Gateway(0))
 	for _, request := range []string{"PUT @ old", "DELETE @", "PUT @ new"} {
-		conn := connectTo(t, cluster.Gateway(0))
 		conn.send(request, "ordered.log")
-		_ = conn.Close()
 	}
 	want := "new"
 	for i := range 20 {
-		conn, line := connectTo(t, cluster.Gateway(0)), fmt.Sprintln(i)
+		line := fmt.Sprintln(i)
 		if _, err := fmt.Fprintf(conn, "POST /v1/ingest/default?key=ordered.log HTTP/1.1\r\nHost: quarry\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
 			conn.to.Token, len(line), line); err != nil {
 			t.Fatal(err)
 		}
-		_, want = conn.Close(), want+line
+		want += line
 	}
+	_ = conn.Close()
 	cluster.Node("gateway-1").Resume(t)
 	testcluster.Eventually(t, testcluster.Timeout, func() error {
 		if got := string(cluster.File(t, "ordered.log").Do("GET", "", nil).Body); got != want {

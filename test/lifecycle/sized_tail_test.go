@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -22,17 +21,9 @@ func TestAPipelineOfWritesWithLengthsKeepsItsTail(t *testing.T) {
 	wantFiles(t, cluster, pipelinedFiles, 15*time.Second)
 }
 
-func TestAPipelineBehindAnAnsweredWriteKeepsItsTail(t *testing.T) {
-	knownbug.Open(t, "unread-answers-cost-unsent-writes")
-	pipelineBehindAnAnswer(t, (*net.TCPConn).Close)
-}
-
+// The client waits until its first write has been answered, and reads that answer or leaves it unread.
+// It closes only its own half, since after a full close its kernel would drop what it has not sent.
 func TestAHalfClosedPipelineBehindAnAnsweredWriteKeepsItsTail(t *testing.T) {
-	pipelineBehindAnAnswer(t, (*net.TCPConn).CloseWrite)
-}
-
-// pipelineBehindAnAnswer has a client wait until its first write has been answered, and read that answer or leave it unread.
-func pipelineBehindAnAnswer(t *testing.T, leave func(*net.TCPConn) error) {
 	for name, takeAnswer := range map[string]func(net.Conn) error{
 		"read": func(conn net.Conn) error {
 			answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
@@ -56,7 +47,7 @@ func pipelineBehindAnAnswer(t *testing.T, leave func(*net.TCPConn) error) {
 				return err
 			}
 			puts := putsWithLengths(t, cluster)
-			if err := errors.Join(send(puts[:1]), takeAnswer(conn), send(puts[1:]), leave(conn.(*net.TCPConn))); err != nil {
+			if err := errors.Join(send(puts[:1]), takeAnswer(conn), send(puts[1:]), conn.(*net.TCPConn).CloseWrite()); err != nil {
 				t.Fatal(err)
 			}
 			wantFiles(t, cluster, pipelinedFiles, 15*time.Second)

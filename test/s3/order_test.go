@@ -33,11 +33,9 @@ func TestWritesKeepTheirOrderIfTheirClientDoesNotWait(t *testing.T) {
 	b := newBucket(t)
 	for i := range 10 {
 		one, two, three := fmt.Sprint(i, "-one"), fmt.Sprint(i, "-two"), fmt.Sprint(i, "-three")
-		for _, request := range [][]byte{
+		testcluster.SendAndClose(t, b.address(0), slices.Concat(
 			b.wire("PUT", one, "old"), b.wire("PUT", one, "new"), b.wireCopy(one, two), b.wire("DELETE", one, ""), b.wireCopy(two, three), b.wireBatchDelete(two),
-		} {
-			testcluster.SendAndClose(t, b.address(0), request)
-		}
+		))
 		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			if got := fmt.Sprintf("%s %d %d", b.native("GET", three, nil).Body, b.native("GET", one, nil).Status, b.native("GET", two, nil).Status); got != "new 404 404" {
 				return fmt.Errorf("the objects are %q", got)
@@ -93,7 +91,7 @@ func TestARequestOnAnOpenConnectionUndoesNothingAfterAPause(t *testing.T) {
 	}
 }
 
-// The pause leaves all requests of a connection with one wide date, so only their turns can order them.
+// The pause leaves all requests of a connection with one wide date, so each must follow the stamp of the one before it.
 func TestABatchDeleteKeepsItsPlaceAmongWritesThatLayUnread(t *testing.T) {
 	t.Parallel()
 	b := newBucketIn(t, testcluster.Start(t, testcluster.Options{Gateways: 1}))
@@ -116,9 +114,7 @@ func TestACopyThatNamesItsSourcesVersionKeepsItsPlaceAmongWritesToThatSource(t *
 	b := newBucket(t)
 	for i := range 10 {
 		from, to := fmt.Sprint(i, "-from"), fmt.Sprint(i, "-to")
-		for _, request := range [][]byte{b.wire("PUT", from, "new"), b.wireCopy(from+"?versionId=null", to), b.wire("DELETE", from, "")} {
-			testcluster.SendAndClose(t, b.address(0), request)
-		}
+		testcluster.SendAndClose(t, b.address(0), slices.Concat(b.wire("PUT", from, "new"), b.wireCopy(from+"?versionId=null", to), b.wire("DELETE", from, "")))
 		testcluster.Eventually(t, testcluster.Timeout, func() error {
 			if got := b.native("GET", to, nil).Body; string(got) != "new" {
 				return fmt.Errorf("the copy is %q", got)

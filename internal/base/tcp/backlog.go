@@ -1,7 +1,6 @@
 package tcp
 
 import (
-	"context"
 	"errors"
 	"net"
 
@@ -20,27 +19,4 @@ func HasBacklog(l *net.TCPListener) (has bool) {
 		})
 	}
 	return has
-}
-
-// WatchBacklog calls accept for as long as a connection waits, and again whenever one comes. It returns nil when ctx ends.
-func WatchBacklog(ctx context.Context, l *net.TCPListener, accept func()) error {
-	duplicate, err := l.File() // A listener itself can wait only by accepting.
-	if err != nil {
-		return err
-	}
-	defer duplicate.Close()
-	defer context.AfterFunc(ctx, func() { _ = duplicate.Close() })()
-	raw, err := duplicate.SyscallConn()
-	if err == nil {
-		err = raw.Read(func(uintptr) bool {
-			for ctx.Err() == nil && HasBacklog(l) {
-				accept()
-			}
-			return false
-		})
-	}
-	if ctx.Err() != nil {
-		return nil //nolint:nilerr // The error only says that the duplicate was closed.
-	}
-	return err
 }

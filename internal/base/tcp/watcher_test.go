@@ -92,7 +92,7 @@ func TestBytesThatCameInAPauseAreAsOldAsThePauseAndNoOlder(t *testing.T) {
 	time.Sleep(pause)
 	watcher.mu.Unlock()
 	<-read
-	came, _ := in.Last()
+	came := in.Last()
 	if came.From.After(paused) || paused.Sub(came.From) > idle/2 || came.To.Sub(sent).Abs() > pause/2 || watcher.Paused(came.From) < 2*pause {
 		t.Errorf("the bytes came %v to %v into a pause of %v", came.From.Sub(paused), came.To.Sub(paused), watcher.Paused(came.From))
 	}
@@ -115,7 +115,7 @@ func TestNoBytesOfAPauseAreDatedByTheirClientsLeaving(t *testing.T) {
 		_ = near.Close()
 		watcher.mu.Unlock()
 		_, err := far.Read(make([]byte, 2))
-		if came, _ := in.Last(); err != nil || came.From.After(paused) {
+		if came := in.Last(); err != nil || came.From.After(paused) {
 			t.Errorf("the request is dated %v into a pause of %v: %v", came.From.Sub(paused), pause, err)
 		}
 		in.Release()

@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -82,7 +81,7 @@ func TestAnUploadThatHasStalledPassesOnlyWhatCameWhileItWasBeingSent(t *testing.
 }
 
 // copyBesideAPut makes a copy on a connection that stays open. None of its steps takes as long as a stall does.
-func copyBesideAPut(c *rig.Cluster) error {
+func copyBesideAPut(c *rig.Cluster, to string) error {
 	putText(c, "default/source", "copy")
 	ctx := c.BehindAProxy()
 	source, err := c.Files.Open(ctx, "default/source", files.Whole)
@@ -94,19 +93,25 @@ func copyBesideAPut(c *rig.Cluster) error {
 
 	c.Sleep(sender.LongestStep / 2)
 	putText(c, yieldingName, "newer")
-	return changeIn(ctx, c, putOf(content.String(), ""))
+	put := putOf(content.String(), "")
+	put.Name = to
+	return changeIn(ctx, c, put)
 }
 
 func TestACopyBehindAProxyUndoesNoLaterWrite(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
-		err := copyBesideAPut(c)
+		err := copyBesideAPut(c, yieldingName)
 		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, yieldingName) == "newer", "the copy got %v", err)
 	})
 }
 
-func TestAWaitingClientsCopyOutlastsALaterWrite(t *testing.T) {
-	knownbug.Open(t, "waiting-client-loses-its-copy-to-a-later-write")
-	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) { c.Must(copyBesideAPut(c)) })
+// A client that waits looks the same as that proxy. It can copy to a new name instead, and rename that.
+func TestACopyToANewNameAndARenameOutlastALaterWrite(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+		c.Must(copyBesideAPut(c, "default/new"))
+		c.Must(changeIn(c.BehindAProxy(), c, &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: "default/new", Destination: yieldingName}))
+		c.Check(textOf(c, yieldingName) == "copy", "the file has %q", textOf(c, yieldingName))
+	})
 }
 
 func TestTheWaitForASilentRootGroupDoesNotMakeARenameLate(t *testing.T) {

@@ -45,8 +45,6 @@ type Request struct {
 	Length int64
 	// Arrived may be set if all of the Body is at hand, so that reading it waits for nobody.
 	Arrived bool
-	// LetNextIn, if set, puts an append behind the earlier ones of its key and name that have it. It may be called once that place is taken.
-	LetNextIn func()
 	// Verify, if set, is called once the body is in, and may still refuse it. It returns
 	// the attributes of a put, a part or a first append. If there are any, Tier counts too.
 	Verify func() (*entry.Attributes, error)
@@ -145,9 +143,6 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		return nil, err
 	}
 	s.compressIfHeavy(w)
-	if request.LetNextIn != nil {
-		return s.committer.commitInConvoy(ctx, w, request.LetNextIn)
-	}
 	info, err := s.committer.commit(ctx, w)
 	request.yielded = w.term.Yields()
 	return info, w.explain(err)

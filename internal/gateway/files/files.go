@@ -67,7 +67,7 @@ func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, 
 	s.receiver = &receiver{router: ro, chunks: data, buffers: &s.buffers, scratch: s.scratch}
 	s.finder = &finder{router: ro, scratch: s.scratch}
 	s.fetcher = &fetcher{rt: rt, finder: s.finder, chunks: data, buffers: &s.buffers, throttle: throttle}
-	s.committer = &committer{router: ro, fetcher: s.fetcher, convoys: convoys{last: map[convoyID]*convoy{}}}
+	s.committer = &committer{router: ro, fetcher: s.fetcher}
 	s.watcher = &watcher{router: ro, fetcher: s.fetcher, feeds: map[feedID]*feed{}}
 	s.lister = &lister{router: ro, finder: s.finder}
 	s.setLimits()

@@ -20,6 +20,7 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/gateway/recording"
 	"fernhill.example/quarry/internal/gateway/search"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
@@ -46,12 +47,14 @@ const statusesAtOnce, fscksAtOnce = 64, 4
 type handler struct {
 	Config
 	statuses, fscks *flow.Limit
+	recorders       *recording.Recorders
 }
 
 // New returns the handler of everything under /v1/.
 func New(c Config) http.Handler {
 	return &handler{
 		Config: c, statuses: flow.NewSemaphore(task.System(), statusesAtOnce), fscks: flow.NewSemaphore(task.System(), fscksAtOnce),
+		recorders: recording.New(),
 	}
 }
 
@@ -117,6 +120,7 @@ func (x *exchange) serve() (operation string, err error) {
 	if err != nil {
 		return "", err
 	}
+	upload := x.recorders.Enter(x.r, x.caller.FlowKey(), x.name)
 	if err := route.allow(x.caller, x.name); err != nil {
 		return route.name, err
 	}
@@ -126,7 +130,10 @@ func (x *exchange) serve() (operation string, err error) {
 	if err := x.admit(); err != nil {
 		return route.name, err
 	}
-	httpserver.AwaitTurn(x.r, x.write(route))
+	if err := upload.Await(); err != nil {
+		return route.name, err
+	}
+	x.nameWrites(route)
 	return route.name, route.serve(x)
 }
 

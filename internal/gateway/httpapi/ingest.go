@@ -83,7 +83,7 @@ func (x *exchange) ingest(protocol *ingest.Protocol) error {
 	request := &ingest.Request{
 		Protocol: protocol, Bucket: x.name, Template: x.query.Get("key"), ContentType: x.r.Header.Get("Content-Type"), Arrival: x.Keys.ClusterTime(),
 		Verify: x.digests.Verify, Reserve: func(bytes int64) error { return httpserver.Reserve(x.r, bytes) },
-		AwaitTurn: func(count int, name func(int) string) { httpserver.NameWrites(x.r, count, name) },
+		NameWrites: func(count int, name func(int) string) { httpserver.NameWrites(x.r, count, name) },
 	}
 	request.IdempotencyKey, _ = x.header(keyHeader)
 	if x.query.Has("key") {

@@ -65,7 +65,6 @@ func (x *exchange) append() error {
 		return err
 	}
 	request := x.withBody(catalog.Verb_VERB_APPEND)
-	request.LetNextIn = httpserver.Queue(x.r)
 	if request.Encoding = x.encoding(); request.Encoding != "" {
 		request.Length, request.Decoded = -1, true
 	}

@@ -2,10 +2,9 @@ package httpserver
 
 import (
 	"context"
-	"hash/maphash"
 	"net"
 	"net/http"
-	"time"
+	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
@@ -51,10 +50,10 @@ type Admission struct {
 	longHeads *flow.Limit
 	// largestReserve is what a request that is alone can surely get.
 	largestReserve int64
-	turnWait       time.Duration
 	watcher        tcp.Watcher
-	lines          lines
-	ports          ports
+	stamps         stamps
+	// places numbers the connections in the order in which they were accepted.
+	places atomic.Uint64
 }
 
 // NewAdmission returns room for a number of ordinary connections.
@@ -66,8 +65,7 @@ func NewAdmission(rt task.Runtime, connections int) *Admission {
 		longHeads: flow.NewSemaphore(rt, longHeadTurns),
 
 		largestReserve: capacity / 2,
-		turnWait:       turnWait,
-		lines:          lines{byAddress: map[flow.Key]*line{}, seed: maphash.MakeSeed()},
+		stamps:         newStamps(),
 	}
 }
 
@@ -89,9 +87,6 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 		return nil
 	}
 	c := s.conn
-	if s.turn != nil && s.turn.first {
-		s.turn.applicant.Store(new(key))
-	}
 	if c.request, err = c.admission.requests.Acquire(context.Background(), key, c.weight); err != nil {
 		return err
 	}
@@ -99,7 +94,6 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 		c.request.Release()
 		return flow.ErrOverloaded
 	}
-	c.key = key
 	c.setCaller(caller)
 	c.holding.admitted.Store(true)
 	return nil

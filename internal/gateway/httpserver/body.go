@@ -77,8 +77,8 @@ func (b *body) Read(buffer []byte) (int, error) {
 	}
 	b.session.conn.age.step()
 	count, err := b.read(buffer, b.pause)
-	if b.session.conn.age.resume(0); b.ended() {
-		b.session.endBody()
+	if b.session.conn.age.resume(); b.ended() {
+		b.session.lookForClosure()
 	}
 	return count, err
 }

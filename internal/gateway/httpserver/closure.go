@@ -9,8 +9,8 @@ import (
 	"fernhill.example/quarry/internal/base/tcp"
 )
 
-// longestAlert is more than an alert takes on the wire, and furthestLook how many unread bytes are searched for one.
-const longestAlert, furthestLook = 128, 32 << 10
+// longestAlert is more than an alert takes on the wire.
+const longestAlert = 128
 
 // closure tells whether a client has ended TLS. One that closes in the orderly way sends close_notify
 // and keeps TCP open until it gets ours, so the kernel does not know that it has left.
@@ -38,19 +38,4 @@ func (c *closure) hasCome(inbox *tcp.Inbox) bool {
 	var unread records
 	unread.note(inbox.Peek(make([]byte, longestAlert)), time.Time{})
 	return unread.count == 1 && unread.mayEndInAlert()
-}
-
-// mayHaveLeft is Left for a request that has not been read to its end. It can err, so it only makes others wait longer.
-func (a *age) mayHaveLeft() bool {
-	if left := a.Left(); left || !a.secured {
-		return left
-	}
-	if _, _, quiet := a.inbox.Backlog(); quiet > 0 { // TLS has read all, and found no end.
-		return false
-	}
-	a.mu.Lock()
-	stream := a.records
-	a.mu.Unlock()
-	stream.note(a.inbox.Peek(make([]byte, furthestLook)), time.Time{})
-	return stream.mayEndInAlert()
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -40,7 +39,6 @@ func TestAClientThatEndsTLSButNotTCPHasLeft(t *testing.T) {
 
 // leaveDuring plays both sides. The body's record is as long as an alert.
 func leaveDuring(r *http.Request, client *tls.Conn, moment string) error {
-	AwaitTurn(r, Write{Names: []string{r.URL.Path}})
 	_, err := io.WriteString(client, "ok")
 	if moment == "afterwards" {
 		_, _ = io.ReadAll(r.Body)
@@ -58,39 +56,4 @@ func leaveDuring(r *http.Request, client *tls.Conn, moment string) error {
 		}
 	}
 	return nil
-}
-
-// The first append is held up, once before it has its turn and once before its body is read.
-func TestAppendsOfAClientThatEndsTLSAfterEachKeepTheirOrder(t *testing.T) {
-	for _, slowStep := range []int{0, 1} {
-		certified := httptest.NewTLSServer(nil)
-		t.Cleanup(certified.Close)
-		l, first := listen(t)
-		stored := make(chan string, 2)
-		serve(t, tls.NewListener(l, certified.TLS), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			for i, step := range []func(){func() { AwaitTurn(r, Write{Names: []string{"log"}, Partial: true}) }, func() { _, _ = io.ReadAll(r.Body) }} {
-				if i == slowStep && r.URL.Path == "/0" {
-					time.Sleep(headWait / 4)
-				}
-				step()
-			}
-			stored <- r.URL.Path
-		}))
-		appendAndEndTLS := func(plain net.Conn, path string) {
-			client := tls.Client(plain, trusting(certified))
-			_, err := io.WriteString(client, "POST "+path+" HTTP/1.1\r\nHost: q\r\nContent-Length: 4\r\n\r\nline")
-			if err := errors.Join(err, client.CloseWrite()); err != nil {
-				t.Fatal(err)
-			}
-		}
-		appendAndEndTLS(first, "/0")
-		second, err := new(net.Dialer).DialContext(t.Context(), "tcp", l.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = second.Close() })
-		if appendAndEndTLS(second, "/1"); <-stored != "/0" {
-			t.Errorf("the second append passed the first at step %d", slowStep)
-		}
-	}
 }

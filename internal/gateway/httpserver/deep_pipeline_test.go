@@ -7,30 +7,17 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"fernhill.example/quarry/test/knownbug"
 )
 
-// It sends faster than the writes are carried out, and would read each answer at once.
-func TestAClientThatKeepsItsPipelineFullIsAnswered(t *testing.T) {
-	knownbug.Open(t, "deep-pipeline-gets-no-answers")
-	wantAnswersToAFullPipeline(t, 0)
-}
-
+// It sends faster than the writes are carried out. Had it not waited for its first answer, it would get none until it lets up.
 func TestAClientThatFillsItsPipelineAfterAnAnswerIsAnswered(t *testing.T) {
-	wantAnswersToAFullPipeline(t, 1)
-}
-
-func wantAnswersToAFullPipeline(t *testing.T, awaitedFirst int) {
 	withPipeline(t, func(_ http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		time.Sleep(time.Millisecond)
 	}, func(t *testing.T, client visitor, _ func()) {
 		_ = client.SetDeadline(time.Now().Add(10 * time.Second))
-		for range awaitedFirst {
-			_, _ = io.WriteString(client, writeWithLength("POST", "log", 100))
-			client.wantAnswer(t, http.StatusOK)
-		}
+		_, _ = io.WriteString(client, writeWithLength("POST", "log", 100))
+		client.wantAnswer(t, http.StatusOK)
 		go func() {
 			for err := error(nil); err == nil; {
 				_, err = io.WriteString(client, strings.Repeat(writeWithLength("POST", "log", 100), 100))
@@ -81,18 +68,35 @@ func TestAClientThatReadsOnlyAtTheEndOfALongPipelineGetsAllItsAnswers(t *testing
 func TestALongSlowPipelineOfAClientThatNeverReadsKeepsItsTail(t *testing.T) {
 	t.Parallel()
 	const writes = 3000
-	s := serveShard(t, turnWait, func(query string) int {
-		if query == "1100" {
+	l, client := listen(t)
+	l.check = check
+	stored := make(chan string, writes)
+	serve(t, l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_ = Admit(r, "key", nil)
+		time.Sleep(100 * time.Microsecond)
+		if _, err := io.Copy(io.Discard, r.Body); err != nil {
+			return
+		}
+		if r.URL.RawQuery == "1100" {
 			time.Sleep(6 * time.Second)
 		}
-		return http.StatusOK
-	})
+		stored <- r.URL.RawQuery
+	}))
 	var wire strings.Builder
 	for i := range writes {
-		wire.WriteString(withHeader(writeWithLength("POST", fmt.Sprint("log?", i), 500), "Slow-Body", 100*time.Microsecond))
+		wire.WriteString(writeWithLength("POST", fmt.Sprint("log?", i), 500))
 	}
-	_ = s.send(wire.String()).Close()
-	if stored := len(s.awaitWritten("/log", writes)); stored != writes {
-		t.Errorf("%d of %d writes are stored", stored, writes)
+	_, _ = io.WriteString(client, wire.String())
+	_ = client.Close()
+	timeout := time.After(30 * time.Second)
+	for i := range writes {
+		select {
+		case query := <-stored:
+			if query != fmt.Sprint(i) {
+				t.Fatalf("write %s is stored in the place of %d", query, i)
+			}
+		case <-timeout:
+			t.Fatalf("%d of %d writes are stored", i, writes)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/tcp"
 )
 
 // stopGrace is how long a server that stops waits for its requests. Halfway, it ends those that would run on.
@@ -32,11 +34,42 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, logger *sl
 	}
 	s.running, s.endRequests = context.WithCancelCause(context.Background())
 	defer s.stop()
-	if plain, ok := l.(listener); ok && plain.isTCP() {
-		defer l.Close()
-		return plain.admission.ports.serve(ctx, plain, s)
+	if plain, ok := l.(listener); ok {
+		return s.acceptPlain(ctx, plain)
 	}
 	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+	return s.accept(ctx, l)
+}
+
+// acceptPlain ends with the listener's backlog, which may hold writes whose clients have left. With TLS none can have been sent yet.
+func (s *server) acceptPlain(ctx context.Context, l listener) error {
+	defer l.Close()
+	socket, isTCP := l.Listener.(*net.TCPListener)
+	if !isTCP {
+		defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+		return s.accept(ctx, l)
+	}
+	interrupted := make(chan struct{})
+	defer context.AfterFunc(ctx, func() {
+		_ = socket.SetDeadline(time.Now()) // If it is closed, its Accept has ended too.
+		close(interrupted)
+	})()
+	if err := s.accept(ctx, l); err != nil {
+		return err
+	}
+	<-interrupted
+	_ = socket.SetDeadline(time.Now().Add(stopGrace / 4)) // A flood must not keep the server from stopping.
+	for tcp.HasBacklog(socket) {
+		stream, err := l.Accept()
+		if err != nil {
+			break
+		}
+		s.start(stream)
+	}
+	return nil //nolint:nilerr // The server stops either way.
+}
+
+func (s *server) accept(ctx context.Context, l net.Listener) error {
 	for {
 		stream, err := l.Accept()
 		switch {
@@ -68,6 +101,8 @@ type server struct {
 	unfinished sync.WaitGroup
 	mu         sync.Mutex
 	sessions   map[*session]struct{}
+	// strangers are the sessions whose first request may yet turn out to be a recorder's, the oldest first.
+	strangers list.List
 }
 
 // outlast follows an accept that has failed. As a rule the process is out of file descriptors, which passes.
@@ -82,6 +117,7 @@ func (s *server) start(stream net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sessions[started] = struct{}{}
+	started.stranger.Store(s.strangers.PushBack(started))
 	s.unfinished.Go(func() {
 		started.run()
 		s.mu.Lock()

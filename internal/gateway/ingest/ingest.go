@@ -43,8 +43,8 @@ type Request struct {
 	Verify func() error
 	// Reserve is asked for the memory that the Report will take, before anything is stored.
 	Reserve func(bytes int64) error
-	// AwaitTurn is given the names of the files, and returns once they may be written.
-	AwaitTurn func(count int, name func(int) string)
+	// NameWrites is given the names of the files before they are written.
+	NameWrites func(count int, name func(int) string)
 }
 
 // Store appends a request's records to their files. Its errors are those of the files package: after a
@@ -104,7 +104,7 @@ func (a *attempt) run(ctx context.Context) error {
 			return err
 		}
 	}
-	a.AwaitTurn(len(a.batch.files), func(i int) string { return a.Bucket + "/" + a.batch.files[i].key })
+	a.NameWrites(len(a.batch.files), func(i int) string { return a.Bucket + "/" + a.batch.files[i].key })
 	if len(a.batch.files) > 0 && (a.IdempotencyKey != "" || a.batch.isUnique()) {
 		return a.followFirstAttempt(ctx, ours)
 	}

@@ -21,7 +21,7 @@ func send(c *rig.Cluster, protocol *ingest.Protocol, hour int, idempotencyKey, b
 	_, err := ingest.Store(context.Background(), c.Files, &ingest.Request{
 		Protocol: protocol, Bucket: "default", IdempotencyKey: idempotencyKey, Arrival: time.Date(2030, 1, 1, hour, 0, 0, 0, time.UTC),
 		Body: strings.NewReader(body), Length: -1, Verify: func() error { return nil }, Reserve: func(int64) error { return nil },
-		AwaitTurn: func(int, func(int) string) {},
+		NameWrites: func(int, func(int) string) {},
 	})
 	return err
 }

@@ -6,7 +6,6 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -18,7 +17,7 @@ func (x *exchange) append() error {
 	}
 	request := x.request(catalog.Verb_VERB_APPEND)
 	request.VerbOfURL, request.Conditions = catalog.Verb_VERB_PUT, x.conditions("")
-	request.Conditions.Size, request.LetNextIn = &offset, httpserver.Queue(x.r)
+	request.Conditions.Size = &offset
 	attributes, err := x.attributesOfAppend(request, offset)
 	if err != nil {
 		return err

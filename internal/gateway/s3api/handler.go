@@ -23,6 +23,7 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/gateway/recording"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
@@ -50,6 +51,7 @@ type handler struct {
 	// documents bounds the memory of XML bodies, and decoding the cores that they keep busy.
 	documents, decoding *flow.Limit
 	signingKeys         *signingKeys
+	recorders           *recording.Recorders
 }
 
 // New returns the handler of a port that serves nothing but S3.
@@ -62,6 +64,7 @@ func New(c Config) http.Handler {
 		decoding:  flow.NewSemaphore(rt, decodedAtOnce),
 
 		signingKeys: keys,
+		recorders:   recording.New(),
 	}
 }
 
@@ -137,6 +140,7 @@ func (x *exchange) serve() (operation string, err error) {
 	if err != nil {
 		return "", err
 	}
+	upload := x.recorders.Enter(x.r, x.caller.FlowKey(), x.name())
 	if err := route.allow(x.caller, x.bucket, x.key); err != nil {
 		return route.name, err
 	}
@@ -146,7 +150,10 @@ func (x *exchange) serve() (operation string, err error) {
 	if err := httpserver.Admit(x.r, x.caller.FlowKey(), x.caller); err != nil {
 		return route.name, err
 	}
-	httpserver.AwaitTurn(x.r, x.write(route))
+	if err := upload.Await(); err != nil {
+		return route.name, err
+	}
+	x.nameWrites(route)
 	defer x.document.Release()
 	return route.name, route.serve(x)
 }

@@ -1,0 +1,175 @@
+// Package recording keeps the order of ffmpeg's uploads. ffmpeg sends a segment, the playlist that lists it, and the delete of a
+// segment that is no longer listed, each on a connection of its own or in a few pipelines, and reads no answer. If they raced, an old
+// playlist could stay, a viewer could get 404, or a delete could pass its put. No other request waits for another connection.
+//
+// A recorder is an address with a key, and so may be many cameras. Its writes are placed by when their connections were accepted.
+// A write waits only for those with an earlier place, so no two can wait for each other (order.go).
+// And as ffmpeg never learns of a refusal, a write that builds on a refused one is held back (refused.go).
+package recording
+
+import (
+	"context"
+	"hash/maphash"
+	"net/http"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/gateway/httpserver"
+)
+
+// Recorders are those of one port.
+type Recorders struct {
+	seed     maphash.Seed
+	patience patience
+
+	mu sync.Mutex
+	// uploads has, for each recorder, the write that each connection is busy with. A pipeline keeps its last one until it ends.
+	uploads map[uint64]map[httpserver.Recorder]*Upload
+	// entered counts the writes.
+	entered  uint64
+	outcomes *simplelru.LRU[uint64, outcome]
+}
+
+// New returns Recorders that have seen no write.
+func New() *Recorders {
+	outcomes, _ := simplelru.NewLRU[uint64, outcome](keptOutcomes, nil) // It fails only for a size of zero.
+	return &Recorders{seed: maphash.MakeSeed(), patience: defaultPatience, uploads: map[uint64]map[httpserver.Recorder]*Upload{}, outcomes: outcomes}
+}
+
+// role is what a write is to its recording.
+type role uint8
+
+const (
+	segment role = 1 << iota
+	playlist
+	deletion
+)
+
+func roleOf(method, name string) role {
+	switch extension := strings.ToLower(path.Ext(name)); {
+	case method == http.MethodDelete:
+		return deletion
+	case extension == ".m3u8", extension == ".m3u", extension == dashExtension:
+		return playlist
+	default:
+		return segment
+	}
+}
+
+// Upload is a recorder's put or delete. A nil one stands for any other request.
+type Upload struct {
+	all *Recorders
+	// request is only for the upload's own goroutine.
+	request *http.Request
+	conn    httpserver.Recorder
+
+	recorder, place, number uint64
+	name                    string
+	role                    role
+	arrived                 time.Time
+	// pipelined is set if more writes may lie behind it on its connection.
+	pipelined bool
+	// carried has the roles of its connection's writes so far, and folder is that of their last segment, or else its own.
+	carried role
+	folder  string
+
+	// started is closed once it waits for no other write, at startedAt. done is closed once no other need wait for it.
+	started, done chan struct{}
+	startedAt     time.Time
+	start, finish func()
+}
+
+// Enter gives a request its place, if it is a recorder's. It comes before anything that may refuse the write to a name.
+func (all *Recorders) Enter(r *http.Request, key flow.Key, name string) *Upload {
+	conn, ok := httpserver.RecorderOf(r)
+	if !ok {
+		return nil
+	}
+	u := &Upload{
+		all: all, request: r, conn: conn, recorder: maphash.Comparable(all.seed, [2]flow.Key{conn.Address(), key}), place: conn.Place(),
+		name: name, role: roleOf(r.Method, name), folder: path.Dir(name), arrived: time.Now().Add(-sender.From(r.Context()).Ages().Least),
+		pipelined: !r.Close && r.Header["Connection"] != nil, started: make(chan struct{}), done: make(chan struct{}),
+	}
+	u.start = sync.OnceFunc(func() {
+		u.startedAt = time.Now()
+		close(u.started)
+	})
+	u.finish = sync.OnceFunc(func() { close(u.done) })
+	all.add(u)
+	conn.AfterRequest(u.end)
+	conn.Identify(u.recorder, u.place)
+	return u
+}
+
+func (all *Recorders) add(u *Upload) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.uploads[u.recorder] == nil {
+		all.uploads[u.recorder] = map[httpserver.Recorder]*Upload{}
+	}
+	all.entered++
+	u.number, u.carried = all.entered, u.role
+	if last := all.uploads[u.recorder][u.conn]; last != nil {
+		if u.pipelined, u.carried = true, u.carried|last.carried; u.role != segment && last.carried&segment != 0 {
+			u.folder = last.folder
+		}
+	} else if recorder, conn := u.recorder, u.conn; u.pipelined {
+		context.AfterFunc(conn.Open(), func() { all.remove(recorder, conn) })
+	} else if !conn.IsFirst() { // A proxy drops ffmpeg's Connection header, and uses any of its own connections.
+		u.place = conn.NewPlace()
+	}
+	all.uploads[u.recorder][u.conn] = u
+}
+
+func (all *Recorders) remove(recorder uint64, conn httpserver.Recorder) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if delete(all.uploads[recorder], conn); len(all.uploads[recorder]) == 0 {
+		delete(all.uploads, recorder)
+	}
+}
+
+// Await returns once an admitted write may be carried out, or fails if it must not be. It may replace the request's body.
+func (u *Upload) Await() error {
+	if u == nil {
+		return nil
+	}
+	u.awaitStrangers()
+	passed := u.awaitEarlier()
+	var err error
+	switch u.role {
+	case playlist:
+		err = u.checkPlaylist(passed)
+	case deletion:
+		err = u.awaitPlaylist()
+	case segment:
+	}
+	if u.start(); err == nil && u.conn.Open().Err() != nil {
+		return errCutShort
+	}
+	return err
+}
+
+func (u *Upload) end(stored bool) {
+	u.noteOutcome(stored)
+	if u.request = nil; !u.pipelined || u.conn.Open().Err() != nil {
+		u.all.remove(u.recorder, u.conn)
+	}
+	u.start()
+	u.finish()
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
