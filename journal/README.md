@@ -74,6 +74,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [surges](surges.md)
 - [clients that do not wait](clients-that-do-not-wait.md)
 - [the order of requests](order-of-requests.md)
+- [no order between connections](no-order-between-connections.md)
 - [requests with two meanings](requests-with-two-meanings.md)
 - [encoded bodies](encoded-bodies.md)
 - [ranges of a growing file](ranges-of-growing-files.md)
