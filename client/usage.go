@@ -35,7 +35,7 @@ func (c *Client) BucketUsage(ctx context.Context, bucket string) (Usage, error) 
 		return Usage{}, err
 	}
 	if answer.Usage == nil {
-		return Usage{}, &Error{Code: ErrUnavailable, Message: "the usage is not known while a shard is down, or until an upgrade has finished and its files are counted"}
+		return Usage{}, &Error{Code: ErrUnavailable, Message: "the usage is not known while a shard is down, or until the files of an earlier release are counted"}
 	}
 	answer.Usage.QuotaBytes = answer.QuotaBytes
 	return *answer.Usage, nil

@@ -147,6 +147,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [what people type and save](what-people-type.md)
 - [rotating keys](rotating-keys.md)
 - [an old authority](an-old-authority.md)
+- [the oldest version is 10](the-oldest-version.md)
 - [what a node may do](what-a-node-may-do.md)
 - [halting at the unknown](halting-at-the-unknown.md)
 - [the log viewer](log-viewer.md)

@@ -1624,3 +1624,20 @@ These lines of the scripts in `internal/cli/testdata` pinned behaviour that was 
   if a damaged name has cost it its body. Every record must still be a line or a rejection.
 - `TestARecordCannotPublishItself` and `TestATemplateThatCannotReachItsKeysPrefixIsRefused` want 400, and no longer 200, where every record is rejected.
 - `TestRecordsKeepTheirOrderInAFileThatTheyReachByTwoNames` was marked, and demanded an order that is no longer promised. `TestRecordsKeepTheirOrderUnderEachNameOfAFile` pins what is.
+
+## Tests of versions 8 and 9
+
+`protocol.Oldest` is 10, so no program serves beside one of those versions ([why](the-oldest-version.md)). The tests that mixed programs begin with 87df9c45.
+
+| test | what became of it |
+|---|---|
+| `TestPromisesHoldThroughAnUpgradeFromTheLastRelease` | Removed, as `TestPromisesHoldThroughAnUpgrade` is now that test |
+| `TestARepeatIsNotRefusedForAnUnfinishedUpgrade`, `TestLimitedKeysWaitForTheClustersVersion`, `TestAGatewayThatIsAddedBeforeTheFinishBarsNoWayBack`, `TestCopiesSpareOtherNamesBeforeAnUpgradeIsFinished`, `TestADoubtIsStoredAsLifeBeforeTheFinish`, the refusals in `TestTheGateOfTheClustersVersion` | Removed with the gates that they tested. `TestAnOlderClusterTakesNoChangeUntilItsVersionHasRisen` tests the one that is left |
+| the last step of `TestTheGateOfTheClustersVersion`, an old program on a folder without a roster | Removed, as version 11 has the format of version 10. The stories in `test/upgrade` still show that 01c5657 refuses the folders |
+| both `TestAPointOfVersion9…`, the marked `TestABusyPrefixOfVersion9StaysPublic` and `TestAMovedNameThatIsRestoredBeforeTheFinishKeepsItsFileAfterIt` | Replaced by `TestAClusterBeforeVersion10IsNeitherCopiedIntoNorBackedUp` |
+| `TestACopyIntoAnUnfinishedUpgradeFollowsARenameOverAYoungerFile` | Its two later stories run into a present cluster, as `TestACopyTellsItsOwnFilesFromTheWorkOfClients` |
+| `TestAFileThatWasFoundEqualCountsAsACopy` | Removed with the ledger. Such a copy is now spared, which the marked `TestACopyWithoutANoteGivesWayToAnOlderFile` shows |
+| both `TestAFileThatIsRenamedBehind…`, and the earlier kind of source in `TestAFileThatIsRenamedDuringARunIsCopied` | The promise is withdrawn for those sources. `TestASourceThatCannotBeFollowed…` and `TestACopyOfAnEarlierReleaseNeedsItsWritersStopped` hold the refusal, and the other copies from them pass `--writers-stopped` |
+| the upgrades from 2bcc5d75 in `test/backup` | They stop all nodes, and no longer need the finish to mend |
+| the marked tests of `old-filled-gap-keeps-its-time` and `upgrade-keeps-some-renamed-files-too-long` | Those are limits, and nothing was fixed. The tests pin that no byte is lost, and that the file is kept |
+| the simulation's model of version 9's rules, and its planted trash before the finish | Removed. `TestUpgrading` mixes 10 and 11, and holds both to the present model |

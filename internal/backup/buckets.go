@@ -33,11 +33,3 @@ func (r *round) bucketsSince(ctx context.Context, before map[string]client.Bucke
 	}
 	return documents, err
 }
-
-func documentsOf(readings map[string]client.BucketReading) map[string][]byte {
-	documents := map[string][]byte{}
-	for name, reading := range readings {
-		documents[name] = reading.Document
-	}
-	return documents
-}

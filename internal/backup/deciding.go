@@ -15,7 +15,7 @@ func (s *Selection) PrepareFor(target client.Identity) error {
 	if err != nil {
 		return err
 	}
-	if copying.SkipsMending(s.point.state.Protocol, target.Version) {
+	if copying.SkipsMending(s.point.state.Protocol) {
 		s.mendBy = rules
 	}
 	if s.intoOwn = target.ID == s.Cluster; !s.intoOwn { // In their own, such a bucket is missing only if somebody has deleted it.

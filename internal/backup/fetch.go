@@ -147,14 +147,13 @@ func (f *fetcher) take(wanted *client.Wanted, file *client.Exported, bytes io.Re
 		v.AsOf = file.AsOf
 	}
 	if !f.chain.describes(id, file.Stamp) {
-		v.Stamp, v.Description = file.Stamp, f.chain.storable(file.Description)
+		v.Stamp, v.Description = file.Stamp, new(file.Description)
 	}
 	if f.lineOf(id, rewrite).Version = v; f.unshared || len(f.lines) >= longestPackLines {
 		f.flush()
 	}
 	f.progress++
 	f.round.changed.Add(1)
-	f.round.noteSighting(file)
 	return nil
 }
 

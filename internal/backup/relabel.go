@@ -46,7 +46,7 @@ func (r *round) relabelUnread(ctx context.Context, unread []*client.Exported) (e
 			}
 			d, kept := now.Description, whole.files[now.FileID].Description
 			d.Headers, d.ETag, d.Checksums, d.Parts, d.MD5 = kept.Headers, kept.ETag, kept.Checksums, kept.Parts, kept.MD5
-			v.Stamp, v.Description = relabelled(now.Stamp), r.chain.storable(d)
+			v.Stamp, v.Description = relabelled(now.Stamp), &d
 		} else if f.Modified.Equal(now.Modified) {
 			continue
 		}

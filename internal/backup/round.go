@@ -11,8 +11,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/base/protocol"
-	"fernhill.example/quarry/internal/restore"
+	"fernhill.example/quarry/internal/copying"
 )
 
 // ErrOtherCluster keeps a new, empty cluster from becoming the newest point of the backup that is to fill it.
@@ -54,7 +53,7 @@ type Summary struct {
 // Round brings the backup up to date. After a failure, the next goes on where this one was.
 func (j *Job) Round(ctx context.Context) (Summary, error) {
 	const attempts = 3
-	r := &round{Job: j, repeatsLeft: 5, doubtsLeft: 3}
+	r := &round{Job: j, repeatsLeft: 5}
 	if j.chain != nil {
 		j.chain.sent = 0
 	}
@@ -72,7 +71,7 @@ func (j *Job) Round(ctx context.Context) (Summary, error) {
 			}
 		}
 		summary, err := r.run(ctx)
-		for errors.Is(err, errOvertaken) || errors.Is(err, errInDoubt) {
+		for errors.Is(err, errOvertaken) {
 			summary, err = r.run(ctx)
 		}
 		j.Full = j.Full && err != nil
@@ -94,10 +93,7 @@ type round struct {
 	scanned bool
 	// repeatsLeft lets a round end beside a backup that overtakes it each time. That one's next point mends the order.
 	repeatsLeft int
-	// doubtsLeft lets it end although public files keep changing. The rest is for public.go too.
-	doubtsLeft int
-	// watched has the public prefixes if the cluster would not show a break. private has names that the point must not show.
-	watched restore.Public
+	// private has names that the point must not show: see public.go.
 	private []string
 
 	changed, read atomic.Int64
@@ -106,8 +102,6 @@ type round struct {
 	// unread has files by their name or their id alone. free has the names that were found to have no file.
 	unread map[client.Wanted]bool
 	free   map[string]bool
-	// sightings are by the files' ids.
-	sightings map[uint64]sighting
 }
 
 func (r *round) noteRead(bytes int64) {
@@ -141,10 +135,7 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	r.watched, r.private, r.sightings = nil, nil, map[uint64]sighting{}
-	if c.state.Protocol < protocol.Safeguards {
-		r.watched = restore.PublicIn(documentsOf(buckets))
-	}
+	r.private = nil
 	cursor, err := r.Client.ChangesCursor(ctx)
 	if err != nil {
 		return Summary{}, err
@@ -189,19 +180,11 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 		return Summary{}, err
 	}
 	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Unread: r.unreadNames(listed), Cursor: cursor}
-	var inDoubt []string
 	if h.Buckets, err = r.bucketsSince(ctx, buckets); err == nil {
-		inDoubt, err = r.namesInDoubt(ctx)
-	}
-	if err == nil {
 		err = r.checkCluster(ctx)
 	}
-	if err == nil && len(inDoubt) > 0 && r.doubtsLeft > 0 {
-		r.doubtsLeft--
-		c.state.Cursor, err = h.Cursor, errInDoubt // The state has all before it, so the next pass is short.
-	}
 	if err == nil {
-		r.closePrefixes(&h, append(inDoubt, r.private...))
+		r.closePrefixes(&h, r.private)
 		err = r.finish(ctx, h)
 	}
 	return Summary{
@@ -245,7 +228,7 @@ func (r *round) checkCluster(ctx context.Context) error {
 
 // identify makes sure that the cluster is the chain's, and returns its version.
 func (r *round) identify(ctx context.Context) (uint32, error) {
-	cluster, err := r.Client.Identity(ctx)
+	cluster, err := copying.Identify(ctx, r.Client)
 	if s := r.chain.state; err == nil && s.Cluster == "" {
 		s.Cluster = cluster.ID
 	} else if err == nil && s.Cluster != cluster.ID {

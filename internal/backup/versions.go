@@ -3,8 +3,6 @@ package backup
 import (
 	"context"
 
-	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
 )
 
@@ -22,7 +20,7 @@ func (s *state) outdate() {
 // adopt comes before a round. It never goes back, as a gateway may not have heard yet that an upgrade is finished.
 func (c *chain) adopt(ctx context.Context, clusterVersion uint32) error {
 	version := min(clusterVersion, protocol.Version)
-	if version < protocol.Safeguards || version <= c.state.Protocol {
+	if version <= c.state.Protocol {
 		return nil
 	}
 	if err := c.saveStep(ctx); err != nil {
@@ -31,21 +29,4 @@ func (c *chain) adopt(ctx context.Context, clusterVersion uint32) error {
 	c.state.outdate()
 	c.state.Protocol = version
 	return nil
-}
-
-// storable returns a description that the chain's version can hold. An earlier one has no doubts, so they lengthen the life itself.
-func (c *chain) storable(d client.Description) *client.Description {
-	if c.state.Protocol >= protocol.Safeguards {
-		return &d
-	}
-	life := &d.Lifetime
-	fromCreation := &life.TTL
-	if life.Slides {
-		life.TTL, fromCreation = min(life.TTL+life.ModifiedDoubt, entry.MaxTTL), &life.LeastLife
-	}
-	if *fromCreation != 0 {
-		*fromCreation = min(*fromCreation+life.CreatedDoubt, entry.MaxTTL)
-	}
-	life.CreatedDoubt, life.ModifiedDoubt = 0, 0
-	return &d
 }

@@ -14,6 +14,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/backup"
+	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/localtree"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -147,7 +148,7 @@ func (r *restoreRun) failBucket(cmd *cobra.Command, bucket restore.Outcome) {
 
 // restoreBuckets brings back no rule or public prefix that someone may have removed, unless it is told to, and says what it sets.
 func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *client.Client, selection *backup.Selection) (restore.Buckets, error) {
-	cluster, err := c.Identity(ctx)
+	cluster, err := copying.Identify(ctx, c)
 	if err != nil {
 		return nil, err
 	}

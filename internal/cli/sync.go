@@ -34,8 +34,8 @@ clusters, and changes no file of the other one. Run it again to resume, or with 
 			}
 			if from != "" || len(args) != 2 || isLocalPath(args[0]) == isLocalPath(args[1]) {
 				return usagef("give a local folder, which begins with / or ., and a BUCKET/PREFIX, in either order; or only --from")
-			} else if options.Overwrite || options.Quick {
-				return usagef("--overwrite and --quick go with --from")
+			} else if options.Overwrite || options.Quick || options.WritersStopped {
+				return usagef("--overwrite, --quick and --writers-stopped go with --from")
 			}
 			expiry, err := lifetime.expiry()
 			if err != nil {
@@ -64,6 +64,7 @@ clusters, and changes no file of the other one. Run it again to resume, or with 
 	flags.BoolVar(&options.Overwrite, "overwrite", false, "with --from, replace rules and files that differ, unless the file here was written later")
 	// With --quick, a second run over 20,000 small files took 16 s, after 31 s for the first. It is off because it misses
 	// bytes that differ in a copy. Use it for all runs but the last (journal/copying-a-cluster.md).
+	flags.BoolVar(&options.WritersStopped, "writers-stopped", false, "with --from, say that nothing changes the source; from 01c5657 or earlier, a run cannot succeed or delete without that")
 	flags.BoolVar(&options.Quick, "quick", false, "with --from, compare no bytes of the files that an earlier run has copied, if neither side has changed")
 	lifetime.register(cmd)
 	tree.register(cmd)

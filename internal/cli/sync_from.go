@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/migrate"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -25,9 +25,6 @@ func (a *app) syncFrom(cmd *cobra.Command, c *client.Client, path string, option
 	if options.Target, err = a.cluster(); err != nil {
 		return err
 	}
-	if cache, err := os.UserCacheDir(); err == nil {
-		options.Ledgers = filepath.Join(cache, "quarry", "copies-1")
-	}
 	source, err := migrate.Open(cmd.Context(), other, a.clientOptions())
 	if err != nil {
 		return err
@@ -36,7 +33,9 @@ func (a *app) syncFrom(cmd *cobra.Command, c *client.Client, path string, option
 	report := &copyReport{app: a, cmd: cmd, Names: map[restore.Result]int64{}, bar: transferProgress(cmd, "copying", 0)}
 	err = migrate.Run(cmd.Context(), source, c, options, report)
 	report.bar.finish()
-	if err != nil {
+	if copying.IsAny(err, copying.ErrOldCluster, migrate.ErrWriters) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w; run this again, and it goes on", err)
 	}
 	if err := a.print(cmd, report, report.describe); err != nil {
@@ -44,6 +43,8 @@ func (a *app) syncFrom(cmd *cobra.Command, c *client.Client, path string, option
 	}
 	if left := report.Names[restore.Taken] + report.Names[migrate.Newer] + report.Names[restore.Failed]; left > 0 {
 		return fmt.Errorf("the copy is not complete: %s named above", formatCount(left, "difference"))
+	} else if source.MayHideFiles(options) {
+		return fmt.Errorf("the copy may lack files, as %w", migrate.ErrWriters)
 	}
 	return nil
 }

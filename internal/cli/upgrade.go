@@ -48,9 +48,7 @@ func (a *app) finishUpgrade(cmd *cobra.Command, c *client.Client, _ []string) er
 	if err != nil {
 		return err
 	}
-	return a.print(cmd, status.Version, func(w io.Writer) {
-		fmt.Fprintf(w, "The cluster has version %d, which is the newest that its nodes speak.\n", status.Version.Cluster)
-	})
+	return a.reportFinish(cmd, c, status.Version)
 }
 
 func isAdopted(v client.VersionStatus) bool {

@@ -9,10 +9,8 @@ import (
 	"fernhill.example/quarry/internal/base/protocol"
 )
 
-// SkipsMending reports whether files that are copied between clusters of these versions miss the upgrade that would have mended them.
-func SkipsMending(source, target uint32) bool {
-	return source < protocol.Safeguards && target >= protocol.Safeguards
-}
+// SkipsMending reports whether files that are copied from a cluster of this version miss the upgrade that would have mended them.
+func SkipsMending(source uint32) bool { return source < protocol.Safeguards }
 
 // Mended returns the description that an upgrade of the source, which has these rules, would have left (see [entry.Entry.Mend]).
 // No description shows which guest names were renamed. All count as such, so that the copy does not expire first.

@@ -13,7 +13,6 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // Folder is a cluster's directory, open for a change of members.
@@ -29,8 +28,6 @@ type Folder struct {
 	dir         string
 	description client.Cluster
 	revived     string
-	// version is the least that the cluster has.
-	version uint32
 }
 
 // ChangeFolder lets change alter the members of the cluster in dir, while no other
@@ -65,7 +62,7 @@ func ChangeFolder(ctx context.Context, dir string, change func(*Folder) error) (
 		return nil, err
 	}
 	for i, member := range f.Members {
-		if i >= known && member.Role == config.Gateway && f.version >= protocol.Safeguards {
+		if i >= known && member.Role == config.Gateway {
 			f.Members[i].HTTPSCertificate = true
 		}
 		if f.Local() && (i >= known || member.Name == f.revived) {
@@ -87,7 +84,6 @@ func (f *Folder) catchUp(ctx context.Context) {
 	var answers []config.Records
 	answers, f.Unchecked = askRecords(ctx, f.Authority, asked)
 	for _, records := range answers {
-		f.version = max(f.version, records.Version)
 		f.Learned = append(f.Learned, f.Learn(records.Nodes)...)
 	}
 	if anyCurrent(answers) {

@@ -1,19 +1,16 @@
 package launch
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"testing"
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // plainFolder has files that list two gateways without HTTPS, apart from the names in removed.
@@ -57,27 +54,5 @@ func TestARotationSaysWhyTheAuthorityIsRefused(t *testing.T) {
 	dir, _ := plainFolder(t, nil, func(w http.ResponseWriter, _ string, _ *config.Authority) { w.WriteHeader(http.StatusUnauthorized) })
 	if _, err := OpenRotation(t.Context(), filepath.Join(dir, ClusterFile), "", client.Options{}); !errors.Is(err, errOtherAuthority) {
 		t.Errorf("it got %v", err)
-	}
-}
-
-func TestAGatewayThatIsAddedBeforeTheFinishBarsNoWayBack(t *testing.T) {
-	for version, finished := range map[uint32]bool{0: false, protocol.Safeguards - 1: false, protocol.Safeguards: true} {
-		dir, old := plainFolder(t, nil, func(w http.ResponseWriter, _ string, _ *config.Authority) {
-			_ = json.NewEncoder(w).Encode(config.Records{Current: true, Version: version})
-		})
-		old.Member("gateway-1").HTTPSCertificate, old.Member("gateway-2").HTTPSCertificate = false, false
-		_, err := old.Save(dir)
-		must(t, err)
-		folder, err := ChangeFolder(t.Context(), dir, func(f *Folder) error {
-			_, err := f.Admit(config.NodeSpec{Role: config.Gateway})
-			return err
-		})
-		must(t, err)
-		saved, readErr := os.ReadFile(filepath.Join(dir, config.AuthorityFile))
-		ca, err := folder.PublicCA([]string{"gateway-1", "gateway-2"})
-		must(t, errors.Join(readErr, err))
-		if newField, newCA := bytes.Contains(saved, []byte("https_certificate")), ca != old.CA; newField != finished || newCA != finished {
-			t.Errorf("at version %d, the authority has the new field: %v, and the CA has changed: %v", version, newField, newCA)
-		}
 	}
 }

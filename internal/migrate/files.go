@@ -22,8 +22,6 @@ type attempt struct {
 	flaw error
 	// obstacle says why a file that could have been replaced was left.
 	obstacle error
-	// unnoted has the copy, if that was found equal but has no note.
-	unnoted []restore.File
 }
 
 func isPlaced(o restore.Outcome) bool {
@@ -58,9 +56,7 @@ func (c *copier) copyFiles(ctx context.Context, files []*original) error {
 			return err
 		}
 		var again []*attempt
-		var unnoted, verified []restore.File
 		for _, a := range attempts {
-			unnoted = append(unnoted, a.unnoted...)
 			if a.flaw != nil && try < copying.Attempts {
 				again = append(again, a)
 				for _, outcome := range a.outcomes {
@@ -69,12 +65,7 @@ func (c *copier) copyFiles(ctx context.Context, files []*original) error {
 			} else {
 				c.conclude(a)
 			}
-			if c.dropsNotes && a.flaw == nil && slices.ContainsFunc(a.outcomes, isPlaced) {
-				verified = append(verified, a.file)
-			}
 		}
-		_ = c.ledger.note(unnoted)                              // Without it a later run only spares more.
-		_ = c.ledger.noteVersions(append(verified, unnoted...)) // Without it a later run has only isRelabelledIn.
 		var err error
 		if attempts, err = c.describeAnew(ctx, again); err != nil {
 			return err
@@ -165,9 +156,6 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 			return c.from.hasTwinAt(ctx, a.original, names)
 		}
 		files = append(files, a.file)
-	}
-	if c.dropsNotes {
-		_ = c.ledger.note(files) // Without it a later run only spares more.
 	}
 	target := restore.IntoClusterBy(c.to, restore.Policy{
 		Spare: func(file *restore.File, found *client.Exported) restore.Result {

@@ -19,7 +19,7 @@ import (
 func TestMain(m *testing.M) { testcluster.Main(m, &testcluster.Shared{}) }
 
 // lastStep has the flags of the run that brings what has changed.
-var lastStep = migrate.Options{Overwrite: true, Delete: true, Quick: true}
+var lastStep = migrate.Options{Overwrite: true, Delete: true, Quick: true, WritersStopped: true}
 
 // results leaves out the names that were copied, or there already.
 type results map[string]restore.Result

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,12 +16,17 @@ import (
 // checkDisplaced is for a file that is about to be replaced. If that is the copy of another file of the source's, as after
 // a rotation, it may go only if the source can send that file again. Copying that first would not do: two files may have swapped names.
 func (c *copier) checkDisplaced(ctx context.Context, by *original, found *client.Exported) (err error) {
-	id := restore.FileNotedIn(c.ledger.noteOf(found))
+	id := restore.FileNotedIn(noteOf(found))
 	if !c.isCopy(found) || id == 0 || id == idOf(by.id) {
 		return nil
 	}
 	c.checks <- struct{}{}
 	defer func() { <-c.checks }()
+	if c.from.MayHideFiles(c.Options) { // Then a file that no listing has may not have gone.
+		if name, err := c.from.whereabouts.nameOf(ctx, c.from, id); name == "" {
+			return fmt.Errorf("the copy here stays, as its file may have another name by now: %s", cmp.Or(err, ErrWriters).Error())
+		}
+	}
 	for range copying.Attempts {
 		if err = c.from.readThrough(ctx, id); err == nil {
 			return nil

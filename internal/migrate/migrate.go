@@ -6,11 +6,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -20,6 +20,9 @@ const (
 	pageNames = 8192
 	atOnce    = 32
 )
+
+// ErrWriters concerns a source that cannot be asked for a file by its id. Listings miss a file that is renamed behind them.
+var ErrWriters = errors.New("the source's release cannot show a file that is renamed during a run: stop its writers, and run this with --writers-stopped")
 
 // Options are what the operator may choose.
 type Options struct {
@@ -31,8 +34,8 @@ type Options struct {
 	Quick bool
 	// Target describes the cluster that is written to, as only its S3 endpoint deletes a bucket.
 	Target client.Cluster
-	// Ledgers is a folder for notes on the copies in a cluster whose version cannot keep them.
-	Ledgers string
+	// WritersStopped is the operator's word that nothing changes the source. One without exports cannot be followed otherwise.
+	WritersStopped bool
 }
 
 // The results beyond those of package restore, whose Restored and Present here mean that the file was also verified.
@@ -77,11 +80,8 @@ type copier struct {
 	postponed []string
 	account   *account
 	buckets   restore.Buckets
-	ledger    *ledger
 	// checks has an element for each call of checkDisplaced that is reading.
 	checks chan struct{}
-	// dropsNotes says that only the ledger will know this run's copies.
-	dropsNotes bool
 	// mends says that the copies need [copying.Mended].
 	mends bool
 	// incomplete says that some file has not been copied.
@@ -91,17 +91,18 @@ type copier struct {
 // Run copies all buckets and files. An error ends it; what concerns one file is only reported.
 func Run(ctx context.Context, from *Source, to *client.Client, options Options, report Reporter) error {
 	c := &copier{Options: options, from: from, to: to, report: report, partial: map[string]*original{}, checks: make(chan struct{}, atOnce)}
-	own, err := to.Identity(ctx)
+	own, err := copying.Identify(ctx, to)
 	if err != nil {
 		return err
 	} else if own.ID == from.id {
 		return errors.New("the source is this very cluster: name the new one with --cluster")
+	} else if options.Delete && from.MayHideFiles(options) {
+		return fmt.Errorf("%w. Until then --delete is refused, as it could remove the only copy of such a file", ErrWriters)
 	}
-	c.ledger, c.dropsNotes = readLedger(options.Ledgers, own.ID), own.Version < protocol.Safeguards
 	if from.earlier == nil { // Those releases took no bulk requests.
 		restore.CarryPipelines(from.documents, from.version, own.Version)
 	}
-	c.mends = copying.SkipsMending(from.version, own.Version)
+	c.mends = copying.SkipsMending(from.version)
 	if c.account, err = from.openAccount(ctx); err != nil {
 		return err
 	}

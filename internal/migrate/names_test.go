@@ -2,6 +2,7 @@ package migrate_test
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -13,7 +14,6 @@ import (
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/migrate"
 	"fernhill.example/quarry/internal/restore"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 func isImport(r *http.Request) bool { return r.URL.Path == "/v1/imports" }
@@ -89,26 +89,27 @@ func TestLinksThatAreMadeDuringARunStayLinks(t *testing.T) {
 }
 
 func TestAFileThatIsRenamedDuringARunIsCopied(t *testing.T) {
-	fromBothKindsOfSource(t, func(_ *testing.T, m *move) {
-		m.from.put("default/log.1", "monday")
-		m.from.put("other/film", "long")
-		m.from.put("work/log", "tuesday")
-		m.once(func(r *http.Request) bool { _, err := m.to.file("other/film").Stat(r.Context()); return err == nil }, func() {
-			m.from.rename("default/log.1", "default/log.2")
-			m.from.rename("work/log", "default/log.1")
-			m.from.put("work/log", "wednesday")
-		})
-		m.sync(migrate.Options{}, results{})
-		m.to.want(map[string]string{"default/log.2": "monday", "default/log.1": "tuesday", "work/log": "wednesday", "other/film": "long"})
-
-		m.from.put("other/clip", "short")
-		m.once(isImport, func() {
-			m.from.rename("default/log.2", "default/copied")
-			m.from.rename("work/log", "default/unlisted")
-		})
-		m.sync(lastStep, results{"default/log.2": migrate.Deleted, "work/log": migrate.Deleted})
-		m.to.want(map[string]string{"default/copied": "monday", "default/log.1": "tuesday", "default/unlisted": "wednesday", "other/film": "long", "other/clip": "short"})
+	m := begin(t)
+	m.from.bucket("other", `{}`)
+	m.from.bucket("work", `{}`)
+	m.from.put("default/log.1", "monday")
+	m.from.put("other/film", "long")
+	m.from.put("work/log", "tuesday")
+	m.once(func(r *http.Request) bool { _, err := m.to.file("other/film").Stat(r.Context()); return err == nil }, func() {
+		m.from.rename("default/log.1", "default/log.2")
+		m.from.rename("work/log", "default/log.1")
+		m.from.put("work/log", "wednesday")
 	})
+	m.sync(migrate.Options{}, results{})
+	m.to.want(map[string]string{"default/log.2": "monday", "default/log.1": "tuesday", "work/log": "wednesday", "other/film": "long"})
+
+	m.from.put("other/clip", "short")
+	m.once(isImport, func() {
+		m.from.rename("default/log.2", "default/copied")
+		m.from.rename("work/log", "default/unlisted")
+	})
+	m.sync(lastStep, results{"default/log.2": migrate.Deleted, "work/log": migrate.Deleted})
+	m.to.want(map[string]string{"default/copied": "monday", "default/log.1": "tuesday", "default/unlisted": "wednesday", "other/film": "long", "other/clip": "short"})
 }
 
 func TestALongRotationDuringARunIsFollowed(t *testing.T) {
@@ -243,28 +244,30 @@ func (w watched) RoundTrip(r *http.Request) (*http.Response, error) {
 	return cmp.Or(w.next, http.DefaultTransport).RoundTrip(r)
 }
 
-// dodgeListings moves a file out of each bucket just before that is listed, so many times, in a source without a census.
-func (m *move) dodgeListings(times int) {
+// A file that moves out of each bucket just before that is listed is never met.
+func TestASourceThatCannotBeFollowedLosesNoCopyAndIsNotCalledComplete(t *testing.T) {
+	m := begin(t)
 	m.from.bucket("work", `{}`)
 	m.from.put("default/restless", "a")
+	m.from.put("default/steady", "b")
+	m.toSource = withoutCensus{}
+	m.sync(migrate.Options{}, results{})
 	here, there := "default", "work"
 	m.toSource = watched{withoutCensus{}, func(r *http.Request) {
-		if r.URL.Path == "/v1/files/"+here+"/" && times > 0 {
+		if r.URL.Path == "/v1/files/"+here+"/" {
 			m.from.rename(here+"/restless", there+"/restless")
-			here, there, times = there, here, times-1
+			here, there = there, here
 		}
 	}}
-	got := must(m.try(migrate.Options{}))
-	if m.to.each(func(name, _ string, _ *client.Exported) { got[name] = restore.Restored }); len(got) == 0 {
-		m.to.t.Error("the file is neither copied nor named")
+	if _, err := m.try(migrate.Options{Delete: true}); !errors.Is(err, migrate.ErrWriters) {
+		t.Errorf("a run that deletes got %v", err)
 	}
-}
-
-func TestAFileThatIsRenamedBehindSeveralListingsIsCopied(t *testing.T) {
-	begin(t).dodgeListings(6)
-}
-
-func TestAFileThatIsRenamedBehindEveryListingIsCopiedOrNamed(t *testing.T) {
-	knownbug.Open(t, "sync-from-misses-a-file-behind-every-listing")
-	begin(t).dodgeListings(1000)
+	m.to.want(map[string]string{"default/restless": "a", "default/steady": "b"})
+	for transport, want := range map[http.RoundTripper]bool{withoutCensus{}: true, http.DefaultTransport: false} {
+		source := must(migrate.Open(t.Context(), m.from.cluster, client.Options{Transport: transport}))
+		if got := source.MayHideFiles(migrate.Options{}); got != want {
+			t.Errorf("through %T, the source may hide files: %v", transport, got)
+		}
+		source.Close()
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -16,9 +17,17 @@ func (s *Source) noteOn(file *original) string {
 	return restore.NoteOn(s.id, idOf(file.id), file.version, file.size, file.Modified.UnixNano())
 }
 
+// noteOf returns the note of a copy that nobody has changed, or nothing.
+func noteOf(found *client.Exported) string {
+	if _, version := entry.SplitNote(found.CopyOf); version == entry.ChangedCopy || version == entry.RelabelledCopy {
+		return ""
+	}
+	return found.CopyOf
+}
+
 // isCopy reports whether a file is a copy of one of the source's, which nobody has changed since.
 func (c *copier) isCopy(found *client.Exported) bool {
-	return strings.HasPrefix(c.ledger.noteOf(found), c.from.id+"/")
+	return strings.HasPrefix(noteOf(found), c.from.id+"/")
 }
 
 // spare keeps a run that comes after the writers have moved from undoing their work. It returns nothing if the file may be replaced.
@@ -26,9 +35,9 @@ func (c *copier) isCopy(found *client.Exported) bool {
 func (c *copier) spare(ctx context.Context, a *attempt, found *client.Exported) restore.Result {
 	later := found.Modified.After(a.Modified) || found.Named.After(a.Modified) && found.Named.After(a.Named)
 	switch {
-	case c.ledger.isRelabelled(found, c.from.id), !c.isCopy(found) && (later || a.isRelabelledIn(found) && !c.isAsImported(ctx, a.original, found)):
+	case found.CopyOf == c.from.id+"/"+entry.RelabelledCopy, !c.isCopy(found) && (later || a.isRelabelledIn(found) && !c.isAsImported(ctx, a.original, found)):
 		return Newer
-	case c.Overwrite, slices.Contains(a.written, c.ledger.noteOf(found)), c.isCopy(found) && slices.ContainsFunc(found.AllNames(), c.account.hasWritten):
+	case c.Overwrite, slices.Contains(a.written, noteOf(found)), c.isCopy(found) && slices.ContainsFunc(found.AllNames(), c.account.hasWritten):
 		return ""
 	}
 	return restore.Taken

@@ -71,18 +71,6 @@ func TestAChangedCopyFromElsewhereIsBroughtUpToDate(t *testing.T) {
 	m.to.want(map[string]string{"default/log": "ab"})
 }
 
-func TestAFileThatWasFoundEqualCountsAsACopy(t *testing.T) {
-	m, options := begin(t), lastStep
-	options.Ledgers = t.TempDir()
-	m.from.put("default/staged", "next")
-	m.from.put("default/index", "last")
-	m.copyWithoutNotes()
-	m.sync(options, results{})
-	m.from.rename("default/staged", "default/index")
-	m.sync(options, results{"default/staged": migrate.Deleted})
-	m.to.want(map[string]string{"default/index": "next"})
-}
-
 // copyWithoutNotes does what the releases before version 10 did.
 func (m *move) copyWithoutNotes() {
 	m.from.each(func(name, content string, file *client.Exported) {

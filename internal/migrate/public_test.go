@@ -70,6 +70,7 @@ func TestAReopenedPrefixOfAnOldSourceGetsNoNameThatWasOnlyPrivate(t *testing.T) 
 	m := begin(t)
 	m.from.bucket("site", `{"public_prefixes": ["www/"]}`)
 	m.from.put("site/secret", "private")
+	m.toSource = beforeVersion10{}
 	m.sync(migrate.Options{}, results{})
 	steps := []struct {
 		path string

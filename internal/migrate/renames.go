@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -96,11 +95,11 @@ func (c *copier) followRenames(ctx context.Context) error {
 		c.postponed = append(c.postponed, file.listed...)
 	}
 	tries := map[uint64]int{}
-	for round := 0; ; round++ {
+	for {
 		if err := c.owePostponed(ctx); err != nil {
 			return err
 		}
-		located, err := c.locateOwed(ctx, round)
+		located, err := c.locateOwed(ctx)
 		if err != nil {
 			return fromSource(err)
 		}
@@ -133,17 +132,11 @@ func (c *copier) owePostponed(ctx context.Context) error {
 }
 
 // locateOwed returns the names of the owed files that still exist.
-func (c *copier) locateOwed(ctx context.Context, round int) (map[uint64][]string, error) {
+func (c *copier) locateOwed(ctx context.Context) (map[uint64][]string, error) {
 	owed := c.account.owed
 	switch {
 	case c.from.exports():
 		return c.from.locate(ctx, slices.Sorted(maps.Keys(owed)))
-	case round == 0: // There was no census, so any file that the run has not met may be an old one.
-		met := map[uint64]bool{}
-		for _, name := range c.account.reported {
-			met[name.file] = true
-		}
-		return c.from.search(ctx, func(id uint64) bool { return owed[id] || !met[id] })
 	case len(owed) > 0:
 		return c.from.search(ctx, func(id uint64) bool { return owed[id] })
 	}
@@ -198,10 +191,9 @@ func (s *Source) locate(ctx context.Context, ids []uint64) (map[uint64][]string,
 }
 
 // search is locate for a release without exports, where it takes a look at every name.
-// A file may be renamed meanwhile, so it lists again for as long as that brings new names.
 func (s *Source) search(ctx context.Context, isWanted func(id uint64) bool) (map[uint64][]string, error) {
 	located := map[uint64][]string{}
-	for names, err := range s.pagesUntilSettled(ctx) {
+	for names, err := range s.pages(ctx) {
 		if err != nil {
 			return nil, err
 		}
@@ -220,27 +212,4 @@ func (s *Source) search(ctx context.Context, isWanted func(id uint64) bool) (map
 		}
 	}
 	return located, nil
-}
-
-// pagesUntilSettled yields each name once. Writers that keep making files cannot keep it from ending.
-func (s *Source) pagesUntilSettled(ctx context.Context) iter.Seq2[[]string, error] {
-	return func(yield func([]string, error) bool) {
-		seen := map[uint64]bool{}
-		isRepeated := func(name string) (was bool) {
-			key := xxhash.Sum64String(name)
-			was, seen[key] = seen[key], true
-			return was
-		}
-		for listing := range followTries {
-			before := len(seen)
-			for names, err := range s.pages(ctx) {
-				if !yield(slices.DeleteFunc(names, isRepeated), err) || err != nil {
-					return
-				}
-			}
-			if listing > 0 && len(seen) == before {
-				return
-			}
-		}
-	}
 }

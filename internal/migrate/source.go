@@ -116,6 +116,9 @@ func (s *Source) Close() {
 
 func (s *Source) exports() bool { return s.earlier == nil }
 
+// MayHideFiles reports whether a run may end without a word about a file that has existed throughout: see [ErrWriters].
+func (s *Source) MayHideFiles(options Options) bool { return !s.exports() && !options.WritersStopped }
+
 // pages yields the names of all buckets.
 func (s *Source) pages(ctx context.Context) iter.Seq2[[]string, error] {
 	return func(yield func([]string, error) bool) {

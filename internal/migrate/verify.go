@@ -61,7 +61,7 @@ func (c *copier) verify(ctx context.Context, a *attempt) error {
 	case sourceErr != nil:
 		a.end(restore.Failed, fmt.Errorf("it was not verified: %w", fromSource(sourceErr)))
 	default:
-		if a.flaw = a.compare(&copied, placed); a.flaw != nil && ours && c.ledger.noteOf(&copied) == "" { // Somebody has changed it since.
+		if a.flaw = a.compare(&copied, placed); a.flaw != nil && ours && noteOf(&copied) == "" { // Somebody has changed it since.
 			a.flaw = nil
 			a.end(Newer, nil)
 		}
@@ -69,8 +69,6 @@ func (c *copier) verify(ctx context.Context, a *attempt) error {
 	if spared := c.spare(ctx, a, &copied); a.flaw != nil && spared != "" {
 		a.flaw = nil
 		a.end(spared, nil)
-	} else if a.flaw == nil && !ours && spared != Newer && !c.isCopy(&copied) {
-		a.unnoted = []restore.File{{Description: copied.Description, Size: copied.Size, CopyOf: a.file.CopyOf}}
 	}
 	return nil
 }

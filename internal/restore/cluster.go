@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/copying"
 )
 
@@ -57,8 +56,6 @@ type cluster struct {
 	Policy
 	// namesAreFree is set while batches meet no files. They are then sent without a look at what is there.
 	namesAreFree atomic.Bool
-	// hasSafeguards says that the cluster has reached that version. It is valid once knowsVersion is set.
-	hasSafeguards, knowsVersion atomic.Bool
 }
 
 // IntoCluster needs the admin token. The buckets must be there: see [MakeBuckets].
@@ -85,14 +82,6 @@ func (c *cluster) put(ctx context.Context, files []File, report func(Outcome)) (
 	defer cancel()
 	if files = c.withoutRefused(files, report); len(files) == 0 {
 		return nil
-	}
-	if err := c.learnVersion(ctx); err != nil {
-		return err
-	}
-	if !c.hasSafeguards.Load() { // It keeps no notes, and its earlier gateways refuse them.
-		for i := range files {
-			files[i].CopyOf = ""
-		}
 	}
 	if err := eachFile(ctx, len(files), func(ctx context.Context, i int) error { return c.leadWithPresentName(ctx, &files[i]) }); err != nil {
 		return err
@@ -132,19 +121,6 @@ func (c *cluster) put(ctx context.Context, files []File, report func(Outcome)) (
 		}
 	}
 	return err
-}
-
-func (c *cluster) learnVersion(ctx context.Context) error {
-	if c.knowsVersion.Load() {
-		return nil
-	}
-	identity, err := c.client.Identity(ctx)
-	if err != nil {
-		return err
-	}
-	c.hasSafeguards.CompareAndSwap(false, identity.Version >= protocol.Safeguards)
-	c.knowsVersion.Store(true)
-	return nil
 }
 
 // withoutRefused reports the names that must not be written, and leaves out the files that have no other.

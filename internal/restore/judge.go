@@ -49,7 +49,7 @@ func isFree(found *client.Exported) bool {
 // judge returns what becomes of a name that has a file, or nothing if that is to be replaced.
 func (c *cluster) judge(ctx context.Context, file *File, name string, found *client.Exported) (Result, error) {
 	spared := c.Spare(file, found)
-	if !file.resembles(found) || spared == "" && (!file.asKnownTo(found).sameAttributes(&found.Description) || c.staysBehind(file, found)) {
+	if !file.resembles(found) || spared == "" && (!file.asKnownTo(found).sameAttributes(&found.Description) || staysBehind(file, found)) {
 		return spared, nil
 	} else if twins, err := file.mayBeTwins(ctx, found); twins || err != nil {
 		return spared, err

@@ -33,10 +33,10 @@ func (f *File) mayBeTwins(ctx context.Context, found *client.Exported) (bool, er
 }
 
 // staysBehind reports whether a copy would keep earlier times than the file has. Last-Modified and the rules of tiers go by those.
-func (c *cluster) staysBehind(file *File, found *client.Exported) bool {
+func staysBehind(file *File, found *client.Exported) bool {
 	has := found.AllNames()
 	getsLink := slices.ContainsFunc(file.AllNames(), func(name string) bool { return !slices.Contains(has, name) })
-	return file.TierSet.After(found.TierSet) || file.Named.After(found.Named) && (!getsLink || !c.hasSafeguards.Load())
+	return file.TierSet.After(found.TierSet) || file.Named.After(found.Named) && !getsLink
 }
 
 // leadWithPresentName puts a name first that seems to have the file already, so that the others are linked to that.

@@ -110,7 +110,7 @@ func (c *cluster) link(ctx context.Context, file *File, placed, fileID, name str
 		importLink = c.client.ImportRulingLink
 	}
 	options := []client.WriteOption{ours}
-	if c.hasSafeguards.Load() && !file.Named.IsZero() {
+	if !file.Named.IsZero() {
 		options = append(options, client.NamedAt(file.Named))
 	}
 	linkAs := func(name string) error {

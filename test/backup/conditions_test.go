@@ -9,7 +9,6 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/restore"
-	"fernhill.example/quarry/test/testcluster"
 )
 
 func TestARenameReplacesOnlyTheDestinationThatItNames(t *testing.T) {
@@ -31,30 +30,6 @@ func TestARenameReplacesOnlyTheDestinationThatItNames(t *testing.T) {
 	}
 	_, err = draft.Rename(ctx, name, client.IfDestination(later.FileID, later.ETag))
 	must(t, err)
-}
-
-func TestCopiesSpareOtherNamesBeforeAnUpgradeIsFinished(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds an earlier commit")
-	}
-	t.Parallel()
-	options := small
-	options.Program = testcluster.LastRelease(t)
-	cluster := testcluster.Start(t, options)
-	for _, gateway := range cluster.Role("gateway") {
-		gateway.Install(t, testcluster.Binary(t))
-	}
-	cluster.WaitHealthy(t)
-	c, ctx := connect(t, cluster), t.Context()
-	file := c.File("default", "report")
-	wrote(t)(file.Put(ctx, strings.NewReader("first"), client.IfOnlyName()))
-	wrote(t)(file.Link(ctx, c.File("default", "kept")))
-	if _, err := file.Put(ctx, strings.NewReader("second"), client.IfOnlyName()); !errors.Is(err, client.ErrPreconditionFailed) {
-		t.Fatalf("a put into a linked file: %v", err)
-	}
-	wantRestore(t, restore.IntoCluster(c, restore.Overwrite), map[string]restore.Result{file.String(): restore.Restored}, oldFile([]byte("old"), file.String()))
-	cluster.File(t, "report").WantContent([]byte("old"))
-	cluster.File(t, "kept").WantContent([]byte("first"))
 }
 
 func TestOverwritingReplacesALogThatKeepsGrowing(t *testing.T) {

@@ -1,13 +1,14 @@
 package backup_test
 
 import (
+	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -16,30 +17,20 @@ func liveRules(firstTTL string) []byte {
 		{"prefix": "new/", "ttl_seconds": ` + firstTTL + `}, {"prefix": "done/", "ttl_seconds": 3600, "ttl_anchor": "modified"}]}`)
 }
 
-func startLastRelease(t *testing.T) *testcluster.Cluster {
+func startVersion9(t *testing.T) *testcluster.Cluster {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("builds an earlier commit")
 	}
 	options := small
-	options.Program = testcluster.LastRelease(t)
+	options.Program = testcluster.ReleaseOfVersion9(t)
 	return testcluster.Start(t, options)
 }
 
-func installPresent(t *testing.T, cluster *testcluster.Cluster) {
-	t.Helper()
-	present := testcluster.Binary(t)
-	for _, node := range cluster.Nodes {
-		node.Install(t, present)
-		cluster.WaitHealthy(t)
-	}
-	cluster.UseProgram(present)
-}
-
-// startWithIncompleteRecords runs the last release, which forgets the first rule of live/done/log, and the bucket of archive/shared.
+// startWithIncompleteRecords runs version 9, which forgets the first rule of live/done/log, and the bucket of archive/shared.
 func startWithIncompleteRecords(t *testing.T) *testcluster.Cluster {
 	t.Helper()
-	cluster := startLastRelease(t)
+	cluster := startVersion9(t)
 	c, ctx, done := connectAsAdmin(t, cluster), t.Context(), wrote(t)
 	must(t, c.PutBucketDocument(ctx, "live", liveRules("7200")))
 	must(t, c.PutBucketDocument(ctx, "archive", []byte(`{}`)))
@@ -71,15 +62,22 @@ func wantSharedFileKept(t *testing.T, cluster *testcluster.Cluster) {
 
 func TestAnUpgradeMendsIncompleteRecordsAndABackupKeepsThat(t *testing.T) {
 	t.Parallel()
-	cluster, place := startWithIncompleteRecords(t), t.TempDir()
-	installPresent(t, cluster)
-	wantExit(t, cluster, 0, "upgrade", "finish")
-	backUp(t, cluster, place)
-	restored := cluster.Beside(t, small)
-	wantExit(t, restored, 0, "restore", place)
-	for _, each := range []*testcluster.Cluster{cluster, restored} {
-		wantFirstRuleFollowed(t, connectAsAdmin(t, each))
-		wantSharedFileKept(t, each)
+	for _, from := range []string{"version 9", "an unfinished upgrade of the last release"} {
+		t.Run(from, func(t *testing.T) {
+			t.Parallel()
+			cluster, place := startWithIncompleteRecords(t), t.TempDir()
+			if from != "version 9" {
+				cluster.Roll(t, testcluster.LastRelease(t))
+			}
+			cluster.RestartWith(t, testcluster.Binary(t))
+			backUp(t, cluster, place)
+			restored := cluster.Beside(t, small)
+			wantExit(t, restored, 0, "restore", place)
+			for _, each := range []*testcluster.Cluster{cluster, restored} {
+				wantFirstRuleFollowed(t, connectAsAdmin(t, each))
+				wantSharedFileKept(t, each)
+			}
+		})
 	}
 }
 
@@ -141,7 +139,7 @@ func TestALinkedFileThatVersion9HasMovedFollowsItsNewBucketAfterARestore(t *test
 // startWithGuests has two files of two hours with a name in a bucket of a day. Only archive/moved has got there by a rename.
 func startWithGuests(t *testing.T) *testcluster.Cluster {
 	t.Helper()
-	cluster := startLastRelease(t)
+	cluster := startVersion9(t)
 	c, ctx, done := connectAsAdmin(t, cluster), t.Context(), wrote(t)
 	must(t, c.PutBucketDocument(ctx, "live", liveRules("7200")))
 	must(t, c.PutBucketDocument(ctx, "archive", []byte(`{"rules": [{"ttl_seconds": 86400}]}`)))
@@ -179,8 +177,7 @@ func TestAnOldPointLeavesTheFilesThatTheirOwnClusterHasMended(t *testing.T) {
 	t.Parallel()
 	cluster, place := startWithGuests(t), t.TempDir()
 	backUp(t, cluster, place)
-	installPresent(t, cluster)
-	wantExit(t, cluster, 0, "upgrade", "finish")
+	cluster.RestartWith(t, testcluster.Binary(t))
 	c, ids := connectAsAdmin(t, cluster), map[string]uint64{}
 	for _, name := range []string{"archive/moved", "archive/linked", "archive/permanent"} {
 		file, _ := export(t, c, name)
@@ -194,13 +191,14 @@ func TestAnOldPointLeavesTheFilesThatTheirOwnClusterHasMended(t *testing.T) {
 	}
 }
 
-func TestAPlainLinkFromAnOldBackupKeepsNoFile(t *testing.T) {
-	knownbug.Open(t, "upgrade-keeps-some-renamed-files-too-long")
+// No description from before version 10 shows whether a link was renamed, so the longer rule counts until the file gets an expiry of its own.
+func TestAPlainLinkFromAnOldBackupKeepsItsFile(t *testing.T) {
+	t.Parallel()
 	cluster, place := startWithGuests(t), t.TempDir()
 	backUp(t, cluster, place)
 	restored := cluster.Beside(t, small)
 	wantExit(t, restored, 0, "restore", place)
-	if life := describe(t, connectAsAdmin(t, restored), "archive/linked").Lifetime; life.TTL != 2*time.Hour {
+	if life := describe(t, connectAsAdmin(t, restored), "archive/linked").Lifetime; life.TTL != 24*time.Hour {
 		t.Errorf("the file has %+v", life)
 	}
 }
@@ -212,8 +210,7 @@ func TestALastGoodVersionFromBeforeTheFinishIsMended(t *testing.T) {
 	for place := range places {
 		backUp(t, cluster, place)
 	}
-	installPresent(t, cluster)
-	wantExit(t, cluster, 0, "upgrade", "finish")
+	cluster.RestartWith(t, testcluster.Binary(t))
 	cluster.PauseRepack(t)
 	c := connectAsAdmin(t, cluster)
 	for _, file := range []client.File{c.File("live", "done/log"), c.File("archive", "shared")} {
@@ -232,16 +229,66 @@ func TestALastGoodVersionFromBeforeTheFinishIsMended(t *testing.T) {
 	}
 }
 
-func TestAMovedNameThatIsRestoredBeforeTheFinishKeepsItsFileAfterIt(t *testing.T) {
-	knownbug.Open(t, "old-copy-takes-a-moved-name-for-a-link")
-	cluster, place, options := startWithGuests(t), t.TempDir(), small
+func TestAClusterBeforeVersion10IsNeitherCopiedIntoNorBackedUp(t *testing.T) {
+	t.Parallel()
+	cluster, place := startWithGuests(t), t.TempDir()
 	backUp(t, cluster, place)
-	options.Program = testcluster.LastRelease(t)
-	restored := cluster.Beside(t, options)
-	installPresent(t, restored)
-	wantExit(t, restored, 0, "restore", place, "--prefix", "archive/")
-	wantExit(t, restored, 0, "upgrade", "finish")
-	if moved := describe(t, connectAsAdmin(t, restored), "archive/moved"); moved.Lifetime.TTL != 24*time.Hour {
+	target, commands := startVersion9Beside(t, cluster), [][]string{
+		{"restore", place, "--prefix", "archive/"}, {"sync", "--from", cluster.Dir}, {"backup", t.TempDir()},
+	}
+	for _, program := range []string{testcluster.ReleaseOfVersion9(t), testcluster.LastRelease(t)} {
+		target.RestartWith(t, program)
+		target.UseProgram(testcluster.Binary(t)) // Only as the command line.
+		for _, command := range commands {
+			if said := wantExit(t, target, 1, command...); !strings.Contains(said, "quarry upgrade finish") {
+				t.Errorf("%v said: %s", command, said)
+			}
+		}
+		if buckets := target.Status(t).Buckets; len(buckets) != 1 {
+			t.Fatalf("the refused commands have left the buckets %v", buckets)
+		}
+		wantExit(t, target, 0, "restore", place, "--to", t.TempDir())
+	}
+	target.WaitHealthy(t)
+	wantExit(t, target, 0, "upgrade", "finish")
+	wantExit(t, target, 0, commands[0]...)
+	if moved := describe(t, connectAsAdmin(t, target), "archive/moved"); moved.Lifetime.TTL != 24*time.Hour {
 		t.Errorf("the file has %+v", moved)
 	}
+}
+
+func startVersion9Beside(t *testing.T, other *testcluster.Cluster) *testcluster.Cluster {
+	options := small
+	options.Program = testcluster.ReleaseOfVersion9(t)
+	return other.Beside(t, options)
+}
+
+func TestTheFinishNamesTheFilesThatAreKeptInDoubt(t *testing.T) {
+	t.Parallel()
+	cluster, place := startWithGuests(t), t.TempDir()
+	c, ctx, done := connectAsAdmin(t, cluster), t.Context(), wrote(t)
+	const rule = `{"rules": [{"ttl_seconds": 5000, "ttl_anchor": %q}]}`
+	must(t, c.PutBucketDocument(ctx, "rotating", fmt.Appendf(nil, rule, "created")))
+	done(c.File("rotating", "log").Put(ctx, strings.NewReader("rotated")))
+	done(c.File("rotating", "log").Rename(ctx, c.File("rotating", "log.1")))
+	done(c.File("rotating", "log").Put(ctx, strings.NewReader("current")))
+	must(t, c.PutBucketDocument(ctx, "rotating", fmt.Appendf(nil, strings.Replace(rule, "5000", "3600", 1), "modified")))
+	backUp(t, cluster, place)
+	wantNamed := func(cluster *testcluster.Cluster, want ...string) {
+		t.Helper()
+		cluster.WaitHealthy(t)
+		_, list, _ := strings.Cut(wantExit(t, cluster, 0, "upgrade", "finish"), `"quarry expire" says otherwise:`)
+		list, _, _ = strings.Cut(list, "quarry: ")
+		if got := strings.Fields(list); !slices.Equal(got, want) {
+			t.Errorf("the finish names %q, not %q", got, want)
+		}
+	}
+
+	cluster.RestartWith(t, testcluster.Binary(t))
+	wantNamed(cluster, "live/new/a", "rotating/log.1")
+	wantExit(t, cluster, 0, "expire", "rotating/log.1", "--ttl", "2h")
+	wantNamed(cluster, "live/new/a")
+	restored := cluster.Beside(t, small)
+	wantExit(t, restored, 0, "restore", place)
+	wantNamed(restored, "live/new/a", "live/new/b", "rotating/log.1")
 }

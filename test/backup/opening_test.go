@@ -12,7 +12,6 @@ import (
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/backup"
 	"fernhill.example/quarry/internal/backup/store"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -89,81 +88,6 @@ func TestAPrefixThatIsClosedAndReopenedDuringARoundIsPublicOnlyInTheNext(t *test
 	must(t, errors.Join(hide(), reopen()))
 }
 
-// oldSite is a cluster of the last release, which does not show since when its two prefixes have been public.
-type oldSite struct {
-	*client.Client
-	t       *testing.T
-	cluster *testcluster.Cluster
-}
-
-func startOldSite(t *testing.T) oldSite {
-	cluster := startLastRelease(t)
-	s := oldSite{connect(t, cluster), t, cluster}
-	must(t, s.publish("always/", "site/"))
-	wrote(t)(s.File("default", "always/index").Put(t.Context(), strings.NewReader("index")))
-	return s
-}
-
-func (s oldSite) publish(prefixes ...string) error {
-	return s.ChangeBucketSettings(s.t.Context(), "default", client.BucketSettings{PublicPrefixes: prefixes})
-}
-
-// backUpHiding has a private file under site/ between two readings of the settings, so many times.
-func (s oldSite) backUpHiding(times int) (_ *backup.Selection, warnings string) {
-	ctx, secret, hidden := s.t.Context(), s.File("default", "site/passwords"), false
-	return s.backUp(func(path string) error {
-		if path == "/v1/buckets/default" && !hidden && times > 0 {
-			hidden, times = true, times-1
-			closeErr := s.publish("always/")
-			_, err := secret.Put(ctx, strings.NewReader("secret"))
-			return errors.Join(closeErr, err)
-		} else if path == "/v1/buckets" && hidden {
-			hidden = false
-			return errors.Join(secret.Delete(ctx), s.publish("always/", "site/"))
-		}
-		return nil
-	})
-}
-
-// backUp does something after each request of a round. It returns the point, and the warnings.
-func (s oldSite) backUp(after func(path string) error) (_ *backup.Selection, warnings string) {
-	t, ctx := s.t, s.t.Context()
-	var mu sync.Mutex
-	var failure error
-	gateways, err := client.LoadCluster(filepath.Join(s.cluster.Dir, "cluster.json"))
-	must(t, err)
-	watched, err := client.New(gateways, client.Options{Transport: afterEach(func(r *http.Request) {
-		mu.Lock()
-		defer mu.Unlock()
-		failure = errors.Join(failure, after(r.URL.Path))
-	})})
-	must(t, err)
-	archive, err := backup.OpenOrCreate(ctx, store.Folder(t.TempDir()), nil)
-	must(t, err)
-	job := &backup.Job{Archive: archive, Client: watched, RetryFor: time.Minute, Warn: func(err error) { warnings += err.Error() }}
-	_, err = job.Round(ctx)
-	must(t, errors.Join(err, failure))
-	point, err := archive.Point(ctx, time.Time{})
-	must(t, err)
-	return point.Select(""), warnings
-}
-
-func TestAPointOfVersion9DropsAFileThatWasThereOnlyWhileItsPrefixWasClosed(t *testing.T) {
-	t.Parallel()
-	all, warnings := startOldSite(t).backUpHiding(1)
-	if !strings.Contains(string(all.Buckets["default"]), "site/") || all.Bytes != int64(len("index")) || warnings != "" {
-		t.Errorf("a point has %d bytes and %s, after the warnings %q", all.Bytes, all.Buckets["default"], warnings)
-	}
-}
-
-func TestAPointOfVersion9ClosesAndNamesAPrefixThatStaysInDoubt(t *testing.T) {
-	t.Parallel()
-	all, warnings := startOldSite(t).backUpHiding(1000)
-	if settings := string(all.Buckets["default"]); strings.Contains(settings, "site/") || !strings.Contains(settings, "always/") || !strings.Contains(warnings, "site/passwords") {
-		t.Errorf("a point has %d bytes and %s, after the warnings %q", all.Bytes, settings, warnings)
-	}
-}
-
 func TestALastGoodVersionIsPublicOnlyIfItHasBeen(t *testing.T) {
 	t.Parallel()
 	cluster, place := testcluster.Start(t, small), t.TempDir()
@@ -190,17 +114,5 @@ func TestALastGoodVersionIsPublicOnlyIfItHasBeen(t *testing.T) {
 		if settings := string(point.Select("").Buckets["default"]); !strings.Contains(settings, `["always/"]`) || !strings.Contains(said, "private") {
 			t.Errorf("a point has %s, after %q", settings, said)
 		}
-	}
-}
-
-func TestABusyPrefixOfVersion9StaysPublic(t *testing.T) {
-	knownbug.Open(t, "backup-closes-a-busy-public-prefix")
-	s := startOldSite(t)
-	all, _ := s.backUp(func(string) error {
-		_, err := s.File("default", "site/playlist").Put(t.Context(), strings.NewReader("live"))
-		return err
-	})
-	if !strings.Contains(string(all.Buckets["default"]), "site/") {
-		t.Errorf("the point has %s", all.Buckets["default"])
 	}
 }

@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"encoding/json"
+	"maps"
 	"strings"
 	"testing"
 
@@ -11,11 +13,59 @@ import (
 )
 
 // test/faults makes the same upgrade under load. This holds the state that such a load does not make.
-func TestTheLastReleasesStateAndBackupOutliveAnUpgrade(t *testing.T) {
+func TestAnEarlierReleasesStateAndBackupOutliveAnUpgrade(t *testing.T) {
 	if testing.Short() {
-		t.Skip("builds an earlier commit")
+		t.Skip("builds earlier commits")
 	}
-	old, present, options := testcluster.LastRelease(t), testcluster.Binary(t), small
+	t.Parallel()
+	t.Run("version 9, with all nodes stopped", func(t *testing.T) {
+		outliveUpgrade(t, testcluster.ReleaseOfVersion9(t), func(cluster *testcluster.Cluster, before snapshot, check func()) snapshot {
+			cluster.RestartWith(t, testcluster.Binary(t))
+			check()
+			return withPresumedRename(before)
+		})
+	})
+	t.Run("the last release, node by node", func(t *testing.T) {
+		old, present := testcluster.LastRelease(t), testcluster.Binary(t)
+		outliveUpgrade(t, old, func(cluster *testcluster.Cluster, before snapshot, check func()) snapshot {
+			for _, program := range []string{present, old, present} {
+				cluster.Roll(t, program)
+				check()
+			}
+			return before
+		})
+	})
+}
+
+// withPresumedRename is what comes of a point of version 9, which does not show that a link was never renamed.
+func withPresumedRename(s snapshot) snapshot {
+	s.Files = maps.Clone(s.Files)
+	for _, name := range []string{"logs/linked", "logs/linked-too", "default/guest"} {
+		file := s.Files[name]
+		file.RulingNames, file.RulingPresumed = []string{"default/guest"}, true
+		s.Files[name] = file
+	}
+	return s
+}
+
+// finished is what version 11 makes of earlier buckets.
+func finished(t *testing.T, s snapshot) snapshot {
+	s.Buckets = maps.Clone(s.Buckets)
+	for name, document := range s.Buckets {
+		var settings map[string]json.RawMessage
+		must(t, json.Unmarshal([]byte(document), &settings))
+		settings["ignore_pipelines"] = json.RawMessage("true")
+		encoded, err := json.Marshal(settings)
+		must(t, err)
+		s.Buckets[name] = string(encoded)
+	}
+	return s
+}
+
+// outliveUpgrade takes a step that installs the present program, and returns what the old backup must restore.
+func outliveUpgrade(t *testing.T, old string, install func(cluster *testcluster.Cluster, before snapshot, check func()) snapshot) {
+	t.Parallel()
+	present, options := testcluster.Binary(t), small
 	options.Program = old
 	cluster, place := testcluster.Start(t, options), t.TempDir()
 	c, ctx, done := connect(t, cluster), t.Context(), wrote(t)
@@ -32,16 +82,10 @@ func TestTheLastReleasesStateAndBackupOutliveAnUpgrade(t *testing.T) {
 	backUp(t, cluster, place)
 	before := snapshotOf(t, c)
 
-	for _, program := range []string{present, old, present} {
-		for _, node := range cluster.Nodes {
-			node.Install(t, program)
-			cluster.WaitHealthy(t)
-		}
-		snapshotOf(t, c).wantSame(t, before)
-	}
-	cluster.UseProgram(present)
+	inBackup := install(cluster, before, func() { snapshotOf(t, c).wantSame(t, before) })
+	cluster.WaitHealthy(t)
 	wantExit(t, cluster, 0, "upgrade", "finish")
-	snapshotOf(t, c).wantSame(t, before)
+	snapshotOf(t, c).wantSame(t, finished(t, before))
 	wantRestored := func(want snapshot) {
 		t.Helper()
 		fresh := cluster.Beside(t, small)
@@ -49,12 +93,7 @@ func TestTheLastReleasesStateAndBackupOutliveAnUpgrade(t *testing.T) {
 		wantExit(t, fresh, 0, "restore", place)
 		snapshotOf(t, connect(t, fresh)).wantSame(t, want)
 	}
-	for _, name := range []string{"logs/linked", "logs/linked-too", "default/guest"} { // The old point does not show that this link was never renamed.
-		file := before.Files[name]
-		file.RulingNames, file.RulingPresumed = []string{"default/guest"}, true
-		before.Files[name] = file
-	}
-	wantRestored(before)
+	wantRestored(finished(t, inBackup))
 
 	limited := testcluster.Endpoint{URL: cluster.Gateways[0], Token: reader.Token}
 	limited.Do(t, "GET", "/v1/files/logs/ruled", nil).Want(t, 200)
@@ -79,16 +118,13 @@ func TestTheLastReleaseGoesOnWithABackupUntilTheUpgradeIsFinished(t *testing.T) 
 	if testing.Short() {
 		t.Skip("builds an earlier commit")
 	}
+	t.Parallel()
 	old, present, options := testcluster.LastRelease(t), testcluster.Binary(t), small
 	options.Program = old
 	cluster, place := testcluster.Start(t, options), t.TempDir()
 	c, done := connect(t, cluster), wrote(t)
 	install := func(program string) {
-		for _, node := range cluster.Nodes {
-			node.Install(t, program)
-			cluster.WaitHealthy(t)
-		}
-		cluster.UseProgram(program)
+		cluster.Roll(t, program)
 		done(c.File("default", "programs").Append(t.Context(), []byte(program)))
 	}
 	backUp(t, cluster, place)

@@ -16,17 +16,11 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-func TestPromisesHoldThroughAnUpgrade(t *testing.T) { upgradeUnderLoad(t, testcluster.OldestRolling) }
-
-func TestPromisesHoldThroughAnUpgradeFromTheLastRelease(t *testing.T) {
-	upgradeUnderLoad(t, testcluster.LastRelease)
-}
-
-func upgradeUnderLoad(t *testing.T, build func(testing.TB) string) {
+func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds an earlier commit, and takes minutes")
 	}
-	old := build(t)
+	old := testcluster.LastRelease(t)
 	trial{
 		cluster: testcluster.Options{Meta: 3, Stores: 4, Gateways: 2, Repackers: 1, ExpiryGranularity: time.Second, Program: old},
 		load:    (*workload.Workload).RunWithTrash,

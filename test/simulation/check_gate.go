@@ -2,23 +2,28 @@ package simulation
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// firstNewField is where the numbers of the newest version's fields begin.
+// firstNewField is where the numbers of the newest version's fields and enum values begin.
 const firstNewField = 100 * protocol.Version
 
-// gatekeeper holds that no call or answer has a field of the newest version while an old program may be running. The
+// gatekeeper holds that no call or answer has a field of the newest version while an old program may be running, or come back. The
 // simulation's old programs are this one under another number, so they would not refuse it as the real ones do.
 type gatekeeper struct {
 	rpc.Network
@@ -36,20 +41,52 @@ func (g gatekeeper) Call(ctx context.Context, address string, route rpc.Route, r
 
 func (g gatekeeper) check(route rpc.Route, sent rpc.Message) {
 	message, ok := sent.(protoreflect.ProtoMessage)
-	if !ok || g.cluster.mayBeUpgraded || len(g.cluster.old()) == 0 {
+	if !ok || g.cluster.mayBeUpgraded {
 		return
 	}
 	if proposal, ok := sent.(*meta.ProposeRequest); ok {
 		g.checkCommand(route, proposal)
 	}
+	g.cluster.refuseNew(message, route.Name)
+}
+
+func (c *cluster) refuseNew(message protoreflect.ProtoMessage, where string) {
 	if err := protorange.Range(message.ProtoReflect(), func(values protopath.Values) error {
-		if field := values.Path.Index(-1).FieldDescriptor(); field != nil && field.Number() >= firstNewField {
-			return fmt.Errorf("%s has passed the gate: it is in %s before the upgrade has finished", field.FullName(), route.Name)
+		last := values.Index(-1)
+		field := last.Step.FieldDescriptor()
+		if number, _ := last.Value.Interface().(protoreflect.EnumNumber); number >= firstNewField || field != nil && field.Number() >= firstNewField {
+			return fmt.Errorf("%v has passed the gate: it is in %s before the upgrade has finished", values.Path, where)
 		}
 		return nil
 	}); err != nil {
-		g.cluster.world.Fail(err)
+		c.world.Fail(err)
 	}
+}
+
+// checkStored holds the same of what the replicas have stored. A state machine can write a new field that nobody has sent.
+func (c *cluster) checkStored() {
+	for _, m := range c.with(config.Meta) {
+		m.state.Scan([]byte{'s'}, []byte{'s' + 1}, func(key, value []byte) bool {
+			group, state := binary.BigEndian.Uint32(key[1:]), &raftgroup.State{}
+			c.checkRecord(state, value)
+			m.keysOf(group, state.Slot).Scan(nil, []byte{0xff}, func(key, value []byte) bool {
+				if schema := meta.RecordSchema(group, key); schema != nil {
+					kind, _ := protoregistry.GlobalTypes.FindMessageByName(schema.Name()) // Its package is linked in.
+					c.checkRecord(kind.New().Interface(), value)
+				}
+				return true
+			})
+			return true
+		})
+	}
+}
+
+func (c *cluster) checkRecord(record proto.Message, stored []byte) {
+	if err := record.(rpc.Message).UnmarshalVTUnsafe(stored); err != nil {
+		c.world.Fail(err)
+	}
+	c.refuseNew(record, "a replica's records")
+	c.record.exercised["check: records before the finish"]++
 }
 
 // checkCommand looks into what is meant for the log, which a proposal carries as bytes.

@@ -100,7 +100,6 @@ func (r *record) histories() (histories [][]porcupine.Operation) {
 		case o.kind != kindRule && o.info == nil && !o.refused():
 			continue
 		}
-		s.releases, s.finishing = r.releasesDuring(interval{o.during.from, s.clock.to}), r.finishing
 		if r.disturbed(o.during) {
 			s.clock.from -= clockLag
 		}

@@ -78,28 +78,12 @@ func (f *file) expires() interval {
 type step struct {
 	*operation
 	clock interval
-	// releases are those that it may have met, and release is the one being tried.
-	releases  []release
-	finishing interval
-	release   release
 }
 
 // outcomes returns each state in which the operation can leave a family while
 // getting the answer that it got, or for a change without one, while taking
-// effect. Expiry and the instant of an upgrade are the only freedoms.
+// effect. Expiry is the only freedom.
 func (s step) outcomes(before family) (after []family) {
-	if s.family != ruledFamily {
-		return s.outcomesInRelease(before)
-	}
-	for _, s.release = range s.releases {
-		for _, f := range s.mend(before) {
-			after = append(after, s.outcomesInRelease(f)...)
-		}
-	}
-	return after
-}
-
-func (s step) outcomesInRelease(before family) (after []family) {
 	if s.kind == kindRule {
 		return s.outcomesOfRule(before)
 	}
@@ -183,7 +167,7 @@ func (s step) changed(old *file, in family) *file {
 		}
 		if names := in.namesOf(old); len(names) > 1 {
 			for _, name := range names {
-				f.ruled = f.ruled.named(s.name, name, in.rules[f.creator.name], s.release)
+				f.ruled = f.ruled.named(s.name, name, in.rules[f.creator.name])
 			}
 		}
 	}
@@ -201,7 +185,7 @@ func (s step) changed(old *file, in family) *file {
 	case catalog.Verb_VERB_SET_EXPIRY:
 		f.expiry, f.ruled = r.Expiry, ruled{}
 	case catalog.Verb_VERB_LINK, catalog.Verb_VERB_RENAME:
-		if f.ruled = f.ruled.named(s.name, s.destination, in.rules[f.creator.name], s.release); s.family == ruledFamily {
+		if f.ruled = f.ruled.named(s.name, s.destination, in.rules[f.creator.name]); s.family == ruledFamily {
 			f.namedAs[s.destination] = slices.Max(f.namedAs[:]) + 1
 		}
 	default:

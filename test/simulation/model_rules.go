@@ -41,70 +41,14 @@ type ruled struct {
 	origin int
 	// slidingOrigin is set likewise if another name's rule gave the span from the last change. The file follows both.
 	slidingOrigin int
-	// lost is set if the former release has left it two spans and one origin. It then follows every TTL.
-	// mended is set once this release has looked whether rules still have those spans.
-	lost, mended bool
 }
 
-func (r ruled) leftBy(under release) ruled {
-	r.lost = r.lost || under == formerRelease && r.origin != 0 && r.life.fromChange != 0 && r.life.fromChange < r.life.fromCreation
-	return r
-}
-
-// mend is the adoption of this release by the shards of a family's files, which a step may be the first to show.
-func (s step) mend(before family) []family {
-	after := []family{before}
-	for name, subject := range before.files {
-		if subject == nil || !subject.ruled.lost || subject.ruled.mended || s.release != thisRelease || slices.Index(before.files[:], subject) < name {
-			continue
-		}
-		mended, rules, l := *subject, before.rules[subject.creator.name], subject.ruled.life
-		stands := func(span life) bool { return span == rules.wide || span == rules.narrow }
-		if mended.ruled.mended = true; !stands(life{l.fromCreation, 0}) || !stands(life{l.fromChange, l.fromChange}) {
-			mended.ruled = ruled{life: forEver()}
-		}
-		var next []family
-		for _, f := range after {
-			next = slices.Concat(next,
-				onlyIf(subject.expires().to >= s.finishing.from-clockError-clockLag, f.with(subject, &mended)),
-				onlyIf(subject.expires().from-clockError <= min(s.finishing.to, s.clock.to), f.with(subject, nil)),
-				onlyIf(len(s.releases) > 1, f))
-		}
-		after = next
-	}
-	return after
-}
-
-// release says whose contract a shard keeps. The former one remembers only the last rule that has lengthened a life.
-type release int
-
-const (
-	thisRelease release = iota
-	formerRelease
-)
-
-// releasesDuring returns both only for an operation that overlaps the finishing of an upgrade.
-func (r *record) releasesDuring(during interval) (releases []release) {
-	if during.to >= r.finishing.from {
-		releases = append(releases, thisRelease)
-	}
-	if during.from < r.finishing.to {
-		releases = append(releases, formerRelease)
-	}
-	return releases
-}
-
-func (r ruled) keptBy(name int, rule life, under release) ruled {
+func (r ruled) keptBy(name int, rule life) ruled {
 	longer := r.life.longer(cmp.Or(rule, forEver()))
 	switch {
 	case longer == forEver(), r.origin == 0:
 		return ruled{life: longer}
 	case longer == r.life:
-		return r
-	case under == formerRelease:
-		return ruled{life: longer, origin: name + 1}.leftBy(under)
-	case r.lost:
-		r.life = longer
 		return r
 	}
 	kept := ruled{life: longer, origin: r.origin, slidingOrigin: cmp.Or(r.slidingOrigin, r.origin)}
@@ -123,15 +67,15 @@ func (r ruled) keptBy(name int, rule life, under release) ruled {
 func (r ruled) comesFrom(name int) bool { return name+1 == r.origin || name+1 == r.slidingOrigin }
 
 // named is for a link or a rename.
-func (r ruled) named(from, to int, rules *ruling, under release) ruled {
+func (r ruled) named(from, to int, rules *ruling) ruled {
 	if r == (ruled{}) || r.life == forEver() {
 		return r
 	}
 	r.origin = cmp.Or(r.origin, from+1)
-	if r = r.leftBy(under); rules.of(to) == (life{}) {
+	if rules.of(to) == (life{}) {
 		return r
 	}
-	return r.keptBy(to, rules.of(to), under)
+	return r.keptBy(to, rules.of(to))
 }
 
 // outcomesOfRule is outcomes for the arrival of new rules in one shard. Each takes every revision, in order, at an instant of its own.
@@ -147,7 +91,7 @@ func (s step) outcomesOfRule(before family) (after []family) {
 		var next []family
 		for _, f := range after {
 			for _, f := range s.expire(f, name) {
-				next = append(next, f.with(subject, s.ruling.applied(f, subject, s.release)))
+				next = append(next, f.with(subject, s.ruling.applied(f, subject)))
 			}
 		}
 		after = next
@@ -171,14 +115,14 @@ func (f family) namesOf(subject *file) (names []int) {
 	return names
 }
 
-func (r *ruling) applied(f family, old *file, under release) *file {
+func (r *ruling) applied(f family, old *file) *file {
 	if old.ruled == (ruled{}) {
 		return old
 	}
 	names := f.namesOf(old)
 	changed := *old
 	if r.existing && (r.narrow == life{} || !slices.Contains(names, 0)) {
-		if changed.ruled = (ruled{life: r.wide}); under == thisRelease && len(names) > 1 {
+		if changed.ruled = (ruled{life: r.wide}); len(names) > 1 {
 			changed.ruled.origin = names[0] + 1
 		}
 		return &changed
@@ -188,18 +132,13 @@ func (r *ruling) applied(f family, old *file, under release) *file {
 			names = append(names, origin-1)
 		}
 	}
-	for name := range familyNames {
-		if was := r.previous.of(name); old.ruled.lost && under == thisRelease && was != (life{}) && was != forEver() {
-			names = append(names, name)
-		}
-	}
 	follow := func(name int) {
 		if r.of(name) != r.previous.of(name) || r.existing && (name != 0 || r.narrow == life{}) {
-			changed.ruled = changed.ruled.keptBy(name, r.of(name), under)
+			changed.ruled = changed.ruled.keptBy(name, r.of(name))
 		}
 	}
 	for _, name := range names { // An origin stays one if another rule only becomes as long.
-		if under == thisRelease && changed.ruled.comesFrom(name) {
+		if changed.ruled.comesFrom(name) {
 			follow(name)
 		}
 	}

@@ -11,13 +11,11 @@ func TestTheModelFollowsTheOriginOfEachSpan(t *testing.T) {
 	first := &ruling{wide: sliding}
 	mixed := &ruling{previous: first, wide: sliding, narrow: fixed}
 	lifted := &ruling{previous: mixed, wide: forEver(), narrow: fixed}
-	for under, want := range map[release]life{thisRelease: forEver(), formerRelease: sliding.longer(fixed)} {
-		renamed := &file{ruled: ruled{life: sliding}.named(wideName, narrowName, first, under)}
-		for _, rules := range []*ruling{mixed, lifted} {
-			renamed = rules.applied(family{files: [familyNames]*file{narrowName: renamed}}, renamed, under)
-		}
-		if renamed.ruled.life != want {
-			t.Errorf("release %d gives the life %v, want %v", under, renamed.ruled.life, want)
-		}
+	renamed := &file{ruled: ruled{life: sliding}.named(wideName, narrowName, first)}
+	for _, rules := range []*ruling{mixed, lifted} {
+		renamed = rules.applied(family{files: [familyNames]*file{narrowName: renamed}}, renamed)
+	}
+	if renamed.ruled.life != forEver() {
+		t.Errorf("the life is %v", renamed.ruled.life)
 	}
 }

@@ -267,9 +267,6 @@ func plantedOutageBugs() []plantedBug {
 // plantedUpgradeBugs each skip the gate of the cluster's version.
 func plantedUpgradeBugs() []plantedBug {
 	return []plantedBug{
-		{"a bucket gets a trash before the upgrade has finished", `has passed the gate`, []edit{
-			{"gateway/buckets/settings.go", "change == nil || change.TrashSeconds == nil && change.QuotaBytes == nil", "true"},
-		}},
 		{"a shard adopts its leader's version, not the cluster's", `gave up on a sound disk: .*too old`, []edit{
 			{"maintenance/upgrade/upgrade.go", "version := client.Roster().ClusterVersion", "var version uint32\nfor _, n := range client.Roster().Nodes { version = max(version, n.NewestVersion) }"},
 		}},

@@ -19,7 +19,7 @@ import (
 
 const trashBucket = "recycled"
 
-// useTrash waits until the cluster allows a trash. The other clients' bucket gets a short one, which must change none of
+// useTrash sets up trashes. The other clients' bucket gets a short one, which must change none of
 // their answers, and be empty in the end. A second bucket keeps files for longer than any run, and has clients of its own.
 func (l *load) useTrash() {
 	l.setTrash(roster.DefaultBucket, oneOf[uint32](l.world, 2, 20, 200))

@@ -33,6 +33,7 @@ type upgrader struct {
 
 func (u *upgrader) run() {
 	for len(u.old()) > 0 {
+		u.checkStored()
 		u.install(oneOf(u.world, u.old()...), protocol.Spoken())
 		if m := u.victim(); u.world.Elapsed() < u.end && u.world.Chance(0.15) && m.speaks == protocol.Spoken() {
 			u.install(m, formerProgram())
@@ -42,6 +43,7 @@ func (u *upgrader) run() {
 			u.finishTooEarly()
 		}
 	}
+	u.checkStored()
 	u.mayBeUpgraded, u.record.finishing.from = true, u.world.Elapsed()
 	if u.world.Chance(0.7) {
 		u.raceWithAnOldProgram()

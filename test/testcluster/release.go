@@ -9,17 +9,14 @@ import (
 	"testing"
 )
 
-// oldestRolling is the oldest commit from which a cluster must upgrade node by node. It speaks only version 8.
-const oldestRolling = "ca38779072ac6f75c9446b411d817168bd6d6ac3"
-
-// OldestRolling returns the path of that commit's program.
-func OldestRolling(t testing.TB) string {
+// LastRelease returns the path of the newest release's program, from which a cluster must upgrade node by node. It speaks versions 8 to 10.
+func LastRelease(t testing.TB) string {
 	t.Helper()
-	return Release(t, oldestRolling)
+	return Release(t, "87df9c45e7727b4088a1fbdbf0533a36864cc448")
 }
 
-// LastRelease returns the path of the newest release's program, which speaks versions 8 and 9.
-func LastRelease(t testing.TB) string {
+// ReleaseOfVersion9 returns the path of the program before that, from which a cluster upgrades with all nodes stopped.
+func ReleaseOfVersion9(t testing.TB) string {
 	t.Helper()
 	return Release(t, "2bcc5d75462f16a5c8fd82ec561849ed6ea5d401")
 }
@@ -48,7 +45,8 @@ func buildRelease(commit string) (string, error) {
 		return "", fmt.Errorf("this test builds the release %.7s from the repository's history, and git cannot find that in %s. "+
 			"Run it in a full clone; \"git fetch --unshallow\" completes a shallow one: %w\n%s", commit, root, err, output)
 	}
-	for _, argv := range [][]string{{"tar", "-xf", archive}, {"go", "build", "-buildvcs=false", "-o", path, "./cmd/quarry"}} {
+	// Without the paths, which differ each time, the tests of all packages share what has been compiled.
+	for _, argv := range [][]string{{"tar", "-xf", archive}, {"go", "build", "-buildvcs=false", "-trimpath", "-o", path, "./cmd/quarry"}} {
 		command := exec.Command(argv[0], argv[1:]...)
 		command.Dir = sources
 		command.Env = append(command.Environ(), "CGO_ENABLED=0", "GOWORK=off")
@@ -65,6 +63,24 @@ func (c *Cluster) UseProgram(path string) {
 	for _, node := range c.Nodes {
 		node.Argv[0] = path
 	}
+}
+
+// Roll gives one node after another a program, and waits for the cluster's health in between.
+func (c *Cluster) Roll(t testing.TB, program string) {
+	t.Helper()
+	for _, node := range c.Nodes {
+		node.Install(t, program)
+		c.WaitHealthy(t)
+	}
+	c.UseProgram(program)
+}
+
+// RestartWith kills all nodes, and starts them with another program.
+func (c *Cluster) RestartWith(t testing.TB, program string) {
+	t.Helper()
+	c.KillAll(t)
+	c.UseProgram(program)
+	c.Up(t)
 }
 
 func (c *Cluster) program() (string, error) {

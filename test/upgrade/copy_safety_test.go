@@ -137,22 +137,28 @@ func (m *move) limitedReads(cluster *testcluster.Cluster) map[string]int {
 	return statuses
 }
 
-func TestACopyIntoAnUnfinishedUpgradeFollowsARenameOverAYoungerFile(t *testing.T) {
+func TestACopyOfAnEarlierReleaseNeedsItsWritersStopped(t *testing.T) {
 	t.Parallel()
-	m := &move{t: t, from: testcluster.Start(t, testcluster.Options{Shards: 2}), names: map[string]bool{}}
-	m.to = m.from.Beside(t, testcluster.Options{Shards: 2, Program: testcluster.LastRelease(t)})
-	for _, node := range m.to.Nodes {
-		node.Install(t, testcluster.Binary(t))
-		m.to.WaitHealthy(t)
+	for _, commit := range slices.Concat(movedByCopying, releases) {
+		t.Run(commit[:7], func(t *testing.T) {
+			t.Parallel()
+			m := beginMove(t, testcluster.Release(t, commit))
+			m.write("PUT", "default/log", "", []byte("line"))
+			wantOutput(t, m.to, 1, "--writers-stopped", "sync", "--from", m.from.Dir)
+			m.write("POST", "default/log", "?rename=default%2Flog.1", nil)
+			wantOutput(t, m.to, 1, "--delete is refused", "sync", "--from", m.from.Dir, "--delete")
+			m.do(m.to, "GET", pathOf("default/log"), nil).WantBody(t, []byte("line"))
+			m.sync(0, "and 1 were deleted", "--delete")
+			m.do(m.to, "GET", pathOf("default/log.1"), nil).WantBody(t, []byte("line"))
+		})
 	}
-	m.to.UseProgram(testcluster.Binary(t))
-	m.write("PUT", "default/staged", "", []byte("staged"))
-	m.write("PUT", "default/index", "", []byte("index"))
-	m.sync(0, "Copied and verified 2 names")
-	m.write("POST", "default/staged", "?rename=default%2Findex", nil)
-	m.sync(0, "Copied and verified 1 name", "--overwrite", "--delete")
+}
+
+func TestACopyTellsItsOwnFilesFromTheWorkOfClients(t *testing.T) {
+	t.Parallel()
+	m := beginMove(t, testcluster.Binary(t))
 	m.keepAPinnedCopyThroughARotation()
-	m.tellCopiesFromWorkAfterTheFinish()
+	m.tellCopiesFromWork()
 }
 
 func (m *move) keepAPinnedCopyThroughARotation() {
@@ -167,7 +173,7 @@ func (m *move) keepAPinnedCopyThroughARotation() {
 	m.sync(0, "Copied and verified 1 name")
 }
 
-func (m *move) tellCopiesFromWorkAfterTheFinish() {
+func (m *move) tellCopiesFromWork() {
 	names := []string{"default/untouched", "default/rewritten", "default/linked", "default/mortal"}
 	for _, name := range names {
 		m.write("PUT", name+".old", "", []byte("old"))
@@ -178,7 +184,6 @@ func (m *move) tellCopiesFromWorkAfterTheFinish() {
 	m.do(m.to, "PUT", pathOf("default/rewritten"), []byte("YOUNG"))
 	m.do(m.to, "POST", pathOf("default/linked")+"?link=default%2Fmine", nil, newIdempotencyKey())
 	m.do(m.to, "POST", pathOf("default/mortal")+"?expiry", nil, "Quarry-TTL: 5000")
-	wantOutput(m.t, m.to, 0, "", "upgrade", "finish")
 	for _, name := range names {
 		m.write("POST", name+".old", "?rename="+testcluster.Escape(name), nil)
 	}

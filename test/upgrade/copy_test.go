@@ -113,7 +113,7 @@ func (m *move) fill() {
 
 func (m *move) sync(wantCode int, says string, flags ...string) {
 	m.t.Helper()
-	wantOutput(m.t, m.to, wantCode, says, append([]string{"sync", "--from", filepath.Join(m.from.Dir, "cluster.json")}, flags...)...)
+	wantOutput(m.t, m.to, wantCode, says, append([]string{"sync", "--writers-stopped", "--from", filepath.Join(m.from.Dir, "cluster.json")}, flags...)...)
 }
 
 func (m *move) copyAndResume(isEarlier bool) {

@@ -3,8 +3,6 @@ package upgrade
 import (
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -21,8 +19,19 @@ var oneOfEach = []string{"meta-2", "store-2", "gateway-2", "repacker-1"}
 
 func TestThisProgramLeavesANodeOfARunningOlderReleaseAlone(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2, Program: testcluster.Release(t, releases[0])})
-	refuseEach(t, cluster, testcluster.Binary(t), tooNew)
+	start := func(t *testing.T, program string) *testcluster.Cluster {
+		t.Parallel()
+		return testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2, Program: program})
+	}
+	t.Run(releases[0][:7], func(t *testing.T) {
+		refuseEach(t, start(t, testcluster.Release(t, releases[0])), testcluster.Binary(t), tooNew)
+	})
+	t.Run("version 9, and the last release before its finish", func(t *testing.T) {
+		cluster := start(t, testcluster.ReleaseOfVersion9(t))
+		refuseEach(t, cluster, testcluster.Binary(t), tooNew)
+		cluster.RestartWith(t, testcluster.LastRelease(t))
+		refuseEach(t, cluster, testcluster.Binary(t), tooNew)
+	})
 }
 
 // refuseEach tries a program on some nodes, each of which then goes on with its own.
@@ -39,7 +48,7 @@ func refuseEach(t *testing.T, cluster *testcluster.Cluster, program, complaint s
 
 func TestTheGateOfTheClustersVersion(t *testing.T) {
 	t.Parallel()
-	old, present, far := testcluster.OldestRolling(t), testcluster.Binary(t), testcluster.FarProgram(t)
+	old, present, far := testcluster.LastRelease(t), testcluster.Binary(t), testcluster.FarProgram(t)
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2, Program: old})
 	file := testcluster.FilePath("kept")
 	cluster.Gateway(0).Do(t, "PUT", file, []byte("kept")).Want(t, http.StatusOK)
@@ -62,17 +71,7 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 	absent.Restart(t)
 	cluster.WaitHealthy(t)
 	wantOutput(t, cluster, 0, `"quarry upgrade finish" moves there`, "status")
-	wantOutput(t, cluster, 1, `run "quarry upgrade finish"`, "bucket", "settings", "default", "--trash", "1d")
-	wantOutput(t, cluster, 0, "none", "bucket", "settings", "default", "--trash", "none")
-	for _, limit := range []string{"--right=create", "--prefix=a/", "--for=1d"} {
-		wantOutput(t, cluster, 1, `run "quarry upgrade finish"`, "key", "create", "early", "--all-buckets", "--right=read", limit)
-	}
-	wantTagsRefused(t, cluster, "kept")
-	tryRiskyRules(t, cluster, http.StatusConflict)
-	wantOutput(t, cluster, 1, `run "quarry upgrade finish"`, "bucket", "settings", "default", "--quota", "1GB")
-	wantOutput(t, cluster, 0, "none", "bucket", "settings", "default", "--quota", "none")
-	wantOutput(t, cluster, 1, "until an upgrade has finished", "bucket", "usage")
-	// None of these has left anything that the old program cannot read.
+	// Nothing is left that the old program cannot read.
 	for _, program := range []string{old, present} {
 		cluster.Node("meta-2").Install(t, program)
 		cluster.WaitHealthy(t)
@@ -90,20 +89,12 @@ func TestTheGateOfTheClustersVersion(t *testing.T) {
 	if err := tag(t, cluster, "kept"); err != nil {
 		t.Fatal(err)
 	}
-	tryRiskyRules(t, cluster, http.StatusOK)
 	cluster.WaitUsage(t, "default", client.Usage{Files: 1, Bytes: 4})
 	wantOutput(t, cluster, 0, "1d", "bucket", "settings", "default", "--trash", "1d")
 	wantOutput(t, cluster, 0, "team/", "key", "create", "limited", "--all-buckets", "--right=create", "--prefix=team/", "--for=1d")
 	cluster.Gateway(1).Do(t, "DELETE", file, nil).Want(t, http.StatusNoContent)
 	refuseEach(t, cluster, old, "this program is too old")
-	// The folders are marked too, in case an identity goes back.
-	absent.Kill(t)
-	if err := os.Remove(filepath.Join(cluster.Dir, "identity", absent.Name, "roster")); err != nil {
-		t.Fatal(err)
-	}
 	cluster.KillAll(t)
-	absent.WantRefusedBy(t, old, "written by a newer Quarry")
-
 	cluster.Up(t)
 	cluster.WaitHealthy(t)
 	wantOutput(t, cluster, 0, "the trash has 1 file, and purging it would free 12 B", "status")

@@ -50,6 +50,11 @@ func TestUpgradeFromFormat11(t *testing.T) {
 	story{cluster: testcluster.Options{Stores: 6, Shards: 4}, stop: killAll}.from(t, testcluster.Release(t, withFormat11))
 }
 
+func TestUpgradeFromVersion9(t *testing.T) {
+	t.Parallel()
+	story{cluster: testcluster.Options{Stores: 6, Shards: 4}, stop: killAll}.from(t, testcluster.ReleaseOfVersion9(t))
+}
+
 func TestUpgradeWhoseFirstStartsAreKilled(t *testing.T) {
 	story{
 		cluster: testcluster.Options{Stores: 6, Shards: 4}, stop: killAll,
@@ -175,8 +180,12 @@ func (a *archive) serveWithout(absent []string) {
 
 // wantRefusedBy holds that the old program, which could misread the folders, leaves them as they are.
 func (a *archive) wantRefusedBy(old string) {
+	complaint := "written by a newer Quarry"
+	if old == testcluster.ReleaseOfVersion9(a.t) { // Its folders have the present format.
+		complaint = "this program is too old"
+	}
 	for _, node := range a.Nodes {
-		node.WantRefusedBy(a.t, old, "written by a newer Quarry")
+		node.WantRefusedBy(a.t, old, complaint)
 	}
 }
 

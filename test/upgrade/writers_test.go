@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -56,28 +56,46 @@ func (w *writer) send(ctx context.Context, gateway testcluster.Endpoint) error {
 }
 
 // underWrites calls stop while writers are at work. Each is left with a request whose outcome it does not know.
-func (a *archive) underWrites(stop func()) (writers []*writer) {
+func (a *archive) underWrites(stop func()) []*writer {
+	return a.underWritesOf([]int{0, 0, 0, 0, 0, 0, 10, 100, 100, 1000, 1000, 50_000, 1<<20 + 1}, 0, func([]*writer) { stop() })
+}
+
+// underWritesOf has a writer for each size, which pauses after each request.
+func (a *archive) underWritesOf(sizes []int, pause time.Duration, work func([]*writer)) (writers []*writer) {
 	ctx, cancel := context.WithCancel(a.t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
 	gateway := a.Gateway(0)
-	for i, size := range []int{0, 0, 0, 0, 0, 0, 10, 100, 100, 1000, 1000, 50_000, 1<<20 + 1} {
+	for i, size := range sizes {
 		w := &writer{name: fmt.Sprintf("writer-%d/", i), size: size}
 		writers = append(writers, w)
 		running.Go(func() {
 			for w.send(ctx, gateway) == nil {
+				time.Sleep(pause)
 			}
 		})
 	}
+	a.awaitWrites(writers)
+	work(writers)
+	return writers
+}
+
+// awaitWrites returns once each writer has had some more answers.
+func (a *archive) awaitWrites(writers []*writer) {
+	a.t.Helper()
+	var before []int64
+	for _, w := range writers {
+		before = append(before, w.done.Load())
+	}
 	testcluster.Eventually(a.t, testcluster.Timeout, func() error {
-		if slices.ContainsFunc(writers, func(w *writer) bool { return w.done.Load() < 5 }) {
-			return errors.New("a writer does not get going")
+		for i, w := range writers {
+			if w.done.Load() < before[i]+5 {
+				return fmt.Errorf("%s gets no further than %d writes", w.name, w.done.Load())
+			}
 		}
 		return nil
 	})
-	stop()
-	return writers
 }
 
 // checkWriters holds that all that was acknowledged is there, and that the repeat of each last request applies it once.

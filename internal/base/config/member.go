@@ -31,8 +31,8 @@ type Member struct {
 	// S3Port is a gateway's, just above its HTTPPort.
 	S3Port    int  `json:"s3_port,omitempty"`
 	PublicTLS bool `json:"public_tls,omitempty"`
-	// HTTPSCertificate says that a gateway is sure to show clients its second certificate. It is not set while the cluster
-	// can go back to a program before version 10, which shows the first, and refuses an authority with this field.
+	// HTTPSCertificate says that a gateway is sure to show clients its second certificate. One that was admitted
+	// before version 10 may show the first.
 	HTTPSCertificate bool `json:"https_certificate,omitempty"`
 	// Serial is random, and zero for a founder. Two copies of the authority may each give
 	// out the same name and id. The cluster takes the first to join, and tells them apart by this.

@@ -40,6 +40,9 @@ func SchemaOf(message protoreflect.ProtoMessage) *Schema {
 	return compile(message.ProtoReflect().Descriptor(), map[protoreflect.FullName]*Schema{})
 }
 
+// Name is that of the message's type.
+func (s *Schema) Name() protoreflect.FullName { return s.name }
+
 func compile(message protoreflect.MessageDescriptor, compiled map[protoreflect.FullName]*Schema) *Schema {
 	if s := compiled[message.FullName()]; s != nil {
 		return s

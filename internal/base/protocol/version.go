@@ -23,7 +23,7 @@ const (
 	// Version is the newest that this program speaks.
 	Version = afterNewest - 1
 	// Oldest is the oldest. A cluster of an earlier one must stop all its nodes to move to this program.
-	Oldest = First
+	Oldest = Safeguards
 )
 
 // Other features have come with the version Trash. Each is asked for by its own name.

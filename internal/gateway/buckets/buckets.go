@@ -114,22 +114,18 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if err := checkRules(rules, call.Existing); err != nil {
 		return err
 	}
-	put := &roster.PutBucket{Bucket: call.Bucket, Expected: expected, Match: call.Match, Existing: call.Existing, KeepsNever: call.KeepsNever}
-	var err error
-	if put.Settings, err = s.checkSettings(ctx, call.Settings); err != nil {
+	if err := checkSettings(call.Settings); err != nil {
 		return err
 	}
-	if put.Settings, err = s.checkPipelines(ctx, put.Settings); err != nil {
+	settings, err := s.checkPipelines(ctx, call.Settings)
+	if err != nil {
 		return err
 	}
-	if put.Settings, err = s.checkS3Settings(ctx, put.Settings); err != nil {
+	if settings, err = s.checkS3Settings(ctx, settings); err != nil {
 		return err
 	}
-	var refused error
+	put := &roster.PutBucket{Bucket: call.Bucket, Settings: settings, Expected: expected, Match: call.Match, Existing: call.Existing, KeepsNever: call.KeepsNever}
 	if rules != nil {
-		if refused = s.checkBeforeSafeguards(ctx, put); refused != nil && !errors.Is(refused, roster.ErrRefused) {
-			return refused
-		}
 		put.Rules = (&entry.RuleSet{Rules: rules}).CloneVT()
 		for _, rule := range put.Rules.Rules {
 			rule.Bucket = call.Bucket
@@ -145,13 +141,7 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if len(call.Match) > 0 && s.meta.Roster().Allows(protocol.KeptRefusals) {
 		command.RefusalKey = binary.BigEndian.AppendUint64(slices.Clone(receipt.Key), xxhash.Sum64String(strings.Join(call.Match, ",")))
 	}
-	if refused != nil { // It may repeat a call from before the bucket had a trash, so it only asks.
-		command = &roster.Command{Receipt: receipt}
-	}
 	then, first, err := s.meta.ChangeRosterOnce(ctx, command)
-	if refused != nil && err == nil && first == nil {
-		return refused
-	}
 	for err == nil && first == nil && expected != roster.Expected_EXPECTED_PRESENT && then.LeftoversOf(call.Bucket) != nil {
 		if err = s.discardLeftovers(ctx, then.LeftoversOf(call.Bucket)); err == nil {
 			then, first, err = s.meta.ChangeRosterOnce(ctx, command)

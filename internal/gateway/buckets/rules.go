@@ -11,7 +11,6 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -41,24 +40,6 @@ func RulesBytes(rules []*entry.Rule) (bytes int64) {
 		bytes += int64(768 + 8*(len(rule.Name)+len(rule.Prefix)))
 	}
 	return bytes
-}
-
-// checkBeforeSafeguards refuses new rules with which an earlier version of the cluster could end files that should stay.
-func (s *Service) checkBeforeSafeguards(ctx context.Context, put *roster.PutBucket) error {
-	if s.files.HasSafeguards() {
-		return nil
-	}
-	current, err := s.meta.RefreshRosterFor(ctx, keyring.From(ctx).FlowKey())
-	if err != nil || s.files.HasSafeguards() {
-		return err
-	}
-	if len(put.Existing) > 0 && (put.Settings.SizeVT() > 0 || current.RuleSet.TrashFor(put.Bucket) > 0) {
-		return s.files.NeedSafeguards(ctx, `"existing" beside a setting, or in a bucket with a trash,`)
-	}
-	return s.meta.EachShard(func(shard uint32) error { // One that misses the change would count it from its return.
-		_, err := s.meta.Ask(ctx, shard, catalog.SummaryQuery())
-		return err
-	})
 }
 
 // announceRules hands the rules to every shard. One that this misses gets them before it ends any file by

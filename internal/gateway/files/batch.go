@@ -134,9 +134,6 @@ func (s *Service) groupByName(ctx context.Context, all []Append, batched []batch
 			Fields: a.Fields, Decoded: a.Decoded, sender: sender, ingest: a.Ingest,
 		}
 		if a.Restore != nil {
-			if b.Err = s.checkObjectTagsAtOnce(a.Restore.Attributes.GetObjectTags()); b.Err != nil {
-				continue
-			}
 			requests[i], b.attributes = *a.Restore, a.Restore.Attributes
 			requests[i].sender = sender
 			_, _ = b.finalZeros.Write(a.Data)

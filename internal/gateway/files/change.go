@@ -73,8 +73,6 @@ type Request struct {
 	assembly *catalog.Assembly
 	// sender is the key that the request came with, or nil for the cluster's own.
 	sender *keyring.Key
-	// receipt is that of an earlier attempt at a link or a rename, if its check has met one.
-	receipt *catalog.Receipt
 	// yielded is set once a put has been stored under a later change's expiry or tier.
 	yielded bool
 }
@@ -115,7 +113,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		}
 		w.recycle()
 	}()
-	receipt := request.receipt
+	var receipt *catalog.Receipt
 	if request.Body != nil || request.Prepare != nil {
 		if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
 			return nil, err
@@ -138,9 +136,6 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		return nil, refusal(replayed)
 	} else if replayed != nil {
 		return replayed.Info, nil
-	}
-	if err := s.settleOnlyName(ctx, request); err != nil {
-		return nil, err
 	}
 	s.compressIfHeavy(w)
 	info, err := s.committer.commit(ctx, w)
@@ -167,7 +162,7 @@ func (s *Service) receiveInTime(ctx context.Context, w *write) (receipt *catalog
 		defer decoded.Close()
 		r.Body = decoded
 	}
-	if r := w.request; r.KeepMD5 && s.HasSafeguards() {
+	if r := w.request; r.KeepMD5 {
 		sum := md5.New()
 		r.Body = io.TeeReader(r.Body, sum)
 		defer func() { w.md5 = sum.Sum(nil) }()
@@ -192,13 +187,7 @@ func (s *Service) check(ctx context.Context, request *Request) error {
 	if err := cmp.Or(checkConditionBytes(request), checkTags(keyring.From(ctx), request.Conditions)); err != nil {
 		return err
 	}
-	if err := s.CheckObjectTags(ctx, request.Attributes.GetObjectTags()); err != nil {
-		return err
-	}
-	if err := s.checkName(ctx, request.Name); err != nil {
-		return err
-	}
-	return s.checkBeforeSafeguards(ctx, request)
+	return s.checkName(ctx, request.Name)
 }
 
 // maxConditionBytes has room for over 200 ETags. Conditions go into the log of every replica of a shard.

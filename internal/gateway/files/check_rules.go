@@ -3,7 +3,6 @@ package files
 import (
 	"context"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -29,14 +28,9 @@ func (w *write) checkRules(ctx context.Context) {
 	}
 }
 
-// knownRules returns zeros to a cluster that lacks these fields.
 func (w *write) knownRules() (revision uint64, check catalog.RulesCheck) {
-	switch known := w.meta.Roster(); {
-	case !known.Allows(protocol.Safeguards):
-		return 0, catalog.RulesCheck_RULES_CHECK_FAILED
-	case w.rulesCheck == nil:
-		return known.RuleSet.GetRevision(), catalog.RulesCheck_RULES_CHECK_UNTRIED
-	default:
-		return known.RuleSet.GetRevision(), *w.rulesCheck
+	if check = catalog.RulesCheck_RULES_CHECK_UNTRIED; w.rulesCheck != nil {
+		check = *w.rulesCheck
 	}
+	return w.meta.Roster().RuleSet.GetRevision(), check
 }

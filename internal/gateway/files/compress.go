@@ -2,7 +2,6 @@ package files
 
 import (
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/codec"
@@ -27,8 +26,7 @@ func (s *Service) compressIfHeavy(w *write) {
 		return
 	}
 	now := s.rt.Elapsed()
-	// Before CompressedRows, each short record would be a command of its own.
-	pays := paysUnder(s.allRecords.add(now, length), length) && s.meta.Roster().Allows(protocol.CompressedRows)
+	pays := paysUnder(s.allRecords.add(now, length), length)
 	paysAsLong := length >= longRecordBytes && s.longRecords.add(now, length) > heavyBytes
 	if pays || paysAsLong {
 		w.body.compress()

@@ -7,7 +7,6 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/lease"
@@ -107,7 +106,7 @@ func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask ask
 		fileQuery.ConfinedTo, fileQuery.Public = confinedTo, keyring.From(ctx).IsPublic()
 		shard := f.shardOf(r.target)
 		v := &version{cover: f.session.BeginRead(shard), memory: f.memory.Claim(flowKeyOf(ctx))}
-		if fileQuery.Follows = losses >= starvingLosses && r.target.Pointer == nil && f.meta.Roster().Allows(protocol.Safeguards); fileQuery.Follows {
+		if fileQuery.Follows = losses >= starvingLosses && r.target.Pointer == nil; fileQuery.Follows {
 			for other := range uint32(f.meta.Shards()) {
 				v.otherCovers = append(v.otherCovers, f.session.BeginRead(other+1))
 			}

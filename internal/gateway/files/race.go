@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -46,10 +45,7 @@ func (r *race) lose(ctx context.Context, names ...string) {
 		return
 	}
 	r.end()
-	length := catalog.LongestBarrier
-	if r.meta.Roster().Allows(protocol.Safeguards) {
-		length = min(max(length, r.attemptTime()), catalog.LongestSteadying)
-	}
+	length := min(max(catalog.LongestBarrier, r.attemptTime()), catalog.LongestSteadying)
 	r.steadyAt, r.over = now+length, make(chan struct{})
 	for _, name := range names {
 		if name != "" {

@@ -73,9 +73,6 @@ func (x *exchange) attributesOfAppend(request *files.Request, offset int64) (*en
 	if slices.ContainsFunc(said.Fields, isNew) || newTags || x.has("X-Amz-Storage-Class") && tier != info.Tier {
 		return nil, invalidRequest("an append cannot change an object's headers, metadata, tags or storage class")
 	}
-	if !x.Files.HasSafeguards() { // The shard would put these in the place of all that the object has.
-		return nil, nil
-	}
 	return first, nil
 }
 

@@ -50,18 +50,7 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ta
 	}
 	fields, keepsFields := attributes.GetFields(), attributes == nil
 	if x.replacesTags() {
-		tags, err := x.replacingTags(tags)
-		if err != nil {
-			return err
-		}
-		if tags != nil {
-			attributes = &entry.Attributes{Fields: fields, KeepsFields: keepsFields, ObjectTags: tags}
-		}
-	}
-	if keepsFields && (a != "" || attributes != nil) {
-		if err := x.Files.NeedSafeguards(x.ctx, "a copy onto itself that sets a checksum or tags and keeps the metadata"); err != nil {
-			return err
-		}
+		attributes = &entry.Attributes{Fields: fields, KeepsFields: keepsFields, ObjectTags: cmp.Or(tags, &entry.ObjectTags{})}
 	}
 	if request.Attributes = attributes; a != "" {
 		if from.length > longestCopy {
@@ -125,9 +114,6 @@ func (x *exchange) noteSource(from *source, part files.Range) ([]*entry.Field, e
 		return fields, err
 	}
 	fields = append(fields, &entry.Field{Name: originalField, Value: from.info.ETag()}, &entry.Field{Name: placeField, Value: place(part.From, from.info.Size)})
-	if err := x.Files.NeedSafeguards(x.ctx, "a copy in parts onto itself"); err != nil {
-		return nil, err
-	}
 	fields = append(fields, &entry.Field{Name: labelsField, Value: strconv.FormatUint(from.info.Attributes.LabelsDigest(from.info.Tier), 10)})
 	if part.To >= from.info.Size || named {
 		fields = append(fields, &entry.Field{Name: endField, Value: "yes"})

@@ -2,13 +2,11 @@ package s3api
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 	"net/url"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -62,27 +60,10 @@ func (x *exchange) deleteTags() error {
 }
 
 func (x *exchange) setTags(tags *entry.ObjectTags) error {
-	tags, err := x.replacingTags(tags)
-	switch {
-	case err != nil:
-	case tags == nil:
-		_, err = x.Files.Stat(x.ctx, x.name())
-	default:
-		request := x.request(catalog.Verb_VERB_SET_TAGS)
-		request.Attributes = &entry.Attributes{ObjectTags: tags}
-		_, err = x.Files.Change(x.ctx, request)
-	}
+	request := x.request(catalog.Verb_VERB_SET_TAGS)
+	request.Attributes = &entry.Attributes{ObjectTags: cmp.Or(tags, &entry.ObjectTags{})} // The empty set removes an object's.
+	_, err := x.Files.Change(x.ctx, request)
 	return err
-}
-
-// replacingTags turns no tags into the empty set, which removes an object's. In a cluster that cannot have any yet, they stay nil.
-func (x *exchange) replacingTags(tags *entry.ObjectTags) (*entry.ObjectTags, error) {
-	set := cmp.Or(tags, &entry.ObjectTags{})
-	err := x.Files.CheckObjectTags(x.ctx, set)
-	if tags == nil && errors.Is(err, files.ErrTagsNeedUpgrade) {
-		return nil, nil
-	}
-	return set, err
 }
 
 // requestedTags returns those that a request gives the object that it makes, or nil.
@@ -105,7 +86,7 @@ func (x *exchange) admitTags(items []*entry.Field) (*entry.ObjectTags, error) {
 	if err != nil {
 		return nil, badRequest("InvalidTag", "%v", err)
 	}
-	return tags, x.Files.CheckObjectTags(x.ctx, tags)
+	return tags, nil
 }
 
 // replacesTags reports whether a copy is to have the request's tags, and not its source's.

@@ -34,10 +34,18 @@ var recordSchemas = sync.OnceValue(func() map[space]*protocol.Schema {
 	}
 })
 
+// RecordSchema returns that of the value under a key, or nil if that is no message.
+func RecordSchema(key []byte) *protocol.Schema {
+	if len(key) == 0 {
+		return nil
+	}
+	return recordSchemas()[space(key[0])]
+}
+
 // CheckRecord says what this program does not understand in a record that another replica has stored.
 func CheckRecord(key, value []byte) error {
-	if len(key) > 0 && recordSchemas()[space(key[0])] != nil {
-		return recordSchemas()[space(key[0])].Check(value)
+	if schema := RecordSchema(key); schema != nil {
+		return schema.Check(value)
 	}
 	return nil
 }

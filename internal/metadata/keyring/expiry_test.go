@@ -5,25 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-func TestLimitedKeysWaitForTheClustersVersion(t *testing.T) {
-	play(t, func(p *sim.Process, maker, _ *Ring, way *link, _ *Key) {
-		for _, scope := range []Scope{{Right: Create}, {Right: Read, Prefix: "a/"}, {Right: Read, Expiry: p.Now().Add(time.Hour)}} {
-			if _, _, err := maker.Create(t.Context(), "", "name", scope); !errors.Is(err, roster.ErrRefused) || len(way.roster.Keys) != 1 {
-				t.Errorf("%+v: %v", scope, err)
-			}
-		}
-	})
-}
-
 func TestAKeyAndItsURLsExpireOnAGatewayThatIsCutOff(t *testing.T) {
 	play(t, func(p *sim.Process, maker, other *Ring, way *link, _ *Key) {
-		way.roster.ClusterVersion = protocol.LimitedKeys
 		_, key, err := maker.Create(t.Context(), "", "name", Scope{Right: Read, Expiry: p.Now().Add(5 * time.Second)})
 		if err != nil {
 			t.Error(err)
@@ -45,7 +33,6 @@ func TestAKeyAndItsURLsExpireOnAGatewayThatIsCutOff(t *testing.T) {
 
 func TestASlowClockAdmitsNoExpiredKeyOrURL(t *testing.T) {
 	play(t, func(p *sim.Process, maker, slow *Ring, way *link, _ *Key) {
-		way.roster.ClusterVersion = protocol.LimitedKeys
 		_, key, err := maker.Create(t.Context(), "", "name", Scope{Right: Read, Expiry: p.Now().Add(time.Hour)})
 		if err != nil {
 			t.Error(err)
@@ -80,7 +67,6 @@ func TestAFastClockLengthensNoSharedURL(t *testing.T) {
 
 func TestExpiredKeysMakeRoomAndOthersDoNot(t *testing.T) {
 	play(t, func(p *sim.Process, maker, fast *Ring, way *link, _ *Key) {
-		way.roster.ClusterVersion = protocol.LimitedKeys
 		brief, _, err := maker.Create(t.Context(), "", "brief", Scope{Right: Read, Expiry: p.Now().Add(time.Hour)})
 		for err == nil {
 			_, _, err = maker.Create(t.Context(), "", "lasting", Scope{Right: Read})

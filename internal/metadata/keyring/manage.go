@@ -11,7 +11,6 @@ import (
 	"unicode/utf8"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -29,9 +28,6 @@ var (
 	ErrInvalid   = errors.New("bad key")
 	ErrNoSuchKey = errors.New("no such key")
 )
-
-var errNeedsUpgrade = fmt.Errorf(`%w: a key with a prefix, an expiry or the right to create needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`,
-	roster.ErrRefused, protocol.LimitedKeys)
 
 // Scope is what a key may do, where, and until when. All but the right may be left out, and then limit nothing.
 type Scope struct {
@@ -66,7 +62,7 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, scope Sc
 			return nil, nil, fmt.Errorf("%w: only the admin_token and the authority_token make an admin key for all buckets", ErrForbidden)
 		}
 		add := &roster.Command_AddKey{AddKey: &roster.AddKey{Key: record, Revocations: current.Revocations, RotationsBelow: current.Rotations + 1}}
-		command, refusal := &roster.Command{Kind: add, Receipt: receipt}, r.admit(record, current)
+		command, refusal := &roster.Command{Kind: add, Receipt: receipt}, r.admit(record)
 		if refusal != nil { // The command then only asks for a receipt, as this may be a repeat.
 			command.Kind, receipt.Note = nil, nil
 		}
@@ -90,12 +86,8 @@ func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, scope Sc
 }
 
 // admit says why a valid key cannot be made just now.
-func (r *Ring) admit(record *roster.Key, current *roster.Roster) error {
-	limited := record.Prefix != "" || record.ExpiresAt != 0 || Right(record.Right) == Create
-	switch expiry := ExpiryOf(record); {
-	case limited && !current.Allows(protocol.LimitedKeys):
-		return errNeedsUpgrade
-	case r.hasPassedForAll(expiry) || expiry.After(r.ClusterTime().Add(entry.MaxTTL)):
+func (r *Ring) admit(record *roster.Key) error {
+	if expiry := ExpiryOf(record); r.hasPassedForAll(expiry) || expiry.After(r.ClusterTime().Add(entry.MaxTTL)) {
 		return fmt.Errorf("%w: its expiry must lie in the future, by at most a hundred years", ErrInvalid)
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -175,7 +174,7 @@ func BenchmarkJudgeAnAppend(b *testing.B) {
 
 func judgeAppends(b *testing.B, scope Scope) {
 	b.Helper()
-	ring, _ := (&group{&roster.Roster{ClusterVersion: protocol.LimitedKeys}}).gateway(task.System())
+	ring, _ := (&group{&roster.Roster{}}).gateway(task.System())
 	_, made, err := ring.Create(b.Context(), "", "name", scope)
 	if err != nil {
 		b.Fatal(err)

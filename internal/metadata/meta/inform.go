@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/commit"
@@ -47,7 +46,7 @@ func (s *Server) informWitnesses(ctx context.Context) {
 				}
 			}
 			w.store, known[store.Name], all = store, w, append(all, w)
-			w.Disputed = store.Disk == roster.Disk_DISK_FOREIGN && s.client.Roster().Allows(protocol.Safeguards)
+			w.Disputed = store.Disk == roster.Disk_DISK_FOREIGN
 		}
 		latest := s.host.LatestPoints()
 		s.probePanels(latest)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
@@ -173,9 +172,6 @@ func (s *Server) probePanels(led []*timeline.Point) {
 func (s *Server) Groups() []raftgroup.GroupStatus {
 	groups := s.host.Status()
 	for i, g := range groups {
-		if !s.client.Roster().Allows(protocol.Safeguards) {
-			groups[i].End = nil // An older program refuses a report that has it.
-		}
 		if g.Leader == s.id && witness.IsJoint(s.durablePanels[g.Group].Load()) {
 			groups[i].Panel = s.durablePanels[g.Group].Load() // A restart might still need its former members.
 		}

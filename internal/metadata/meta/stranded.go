@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/commit"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
@@ -20,7 +19,7 @@ import (
 // memberships describes this node's replicas, but for the empty ones.
 func (s *Server) memberships() (all []*Membership) {
 	for _, status := range s.host.Status() {
-		if status.Founded && s.client.Roster().Allows(protocol.Safeguards) {
+		if status.Founded {
 			leads := status.Leader == s.id && status.RecoveryState == raftgroup.Confirmed
 			all = append(all, &Membership{Group: status.Group, Voters: status.Voters, Applied: status.Applied, Leads: leads})
 		}
@@ -53,9 +52,6 @@ func (s *Server) askMemberships(ctx context.Context, group uint32, nodes []uint6
 
 // livesElsewhere reports whether one of a group's holders leads it, and does so without this node's vote.
 func (s *Server) livesElsewhere(ctx context.Context, group uint32, g *roster.Group) bool {
-	if !s.client.Roster().Allows(protocol.Safeguards) { // The holders cannot say yet, so the roster's word must do.
-		return true
-	}
 	for _, m := range s.askMemberships(ctx, group, g.Holders()) {
 		if m.GetLeads() && !slices.Contains(m.Voters, s.id) {
 			return true
@@ -66,7 +62,7 @@ func (s *Server) livesElsewhere(ctx context.Context, group uint32, g *roster.Gro
 
 // deniedVoters returns, in a recovery, those whom a shard's replica takes for voters, and to whom the roster denies a vote.
 func (s *Server) deniedVoters(status raftgroup.GroupStatus, g *roster.Group) []uint64 {
-	if s.rt.Elapsed() >= time.Duration(s.recoveringUntil.Load()) || !s.client.Roster().Allows(protocol.Safeguards) || status.Group == roster.RootGroup || !status.Founded {
+	if s.rt.Elapsed() >= time.Duration(s.recoveringUntil.Load()) || status.Group == roster.RootGroup || !status.Founded {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(status.Voters), func(node uint64) bool { return slices.Contains(g.Holders(), node) })

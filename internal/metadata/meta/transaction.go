@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -64,10 +63,7 @@ func (c *Client) SteadyName(ctx context.Context, name string, from, length time.
 	ctx, shard := sender.Detach(ctx), entry.ShardOfName(name, c.Shards())
 	// A random number stands for the process, so that no command of the request itself ends the barrier.
 	timing := &catalog.Timing{Process: c.rt.Random(), Barrier: int64(catalog.LongestBarrier)}
-	steady := &catalog.SteadyName{Name: name, Timing: timing}
-	if c.Roster().Allows(protocol.Safeguards) {
-		steady.Extension, steady.Backdating = int64(length-catalog.LongestBarrier), int64(c.rt.Elapsed()-from)
-	}
+	steady := &catalog.SteadyName{Name: name, Timing: timing, Extension: int64(length - catalog.LongestBarrier), Backdating: int64(c.rt.Elapsed() - from)}
 	c.rt.Go(func() {
 		_, _ = c.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_SteadyName{SteadyName: steady}})
 		if c.rt.Wait(ctx, over, length) {

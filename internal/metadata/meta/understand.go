@@ -39,6 +39,19 @@ func (s *Server) checkRecord(group uint32, key, value []byte) error {
 	return nil
 }
 
+// RecordSchema returns that of the value which a group stores under a key, or nil if that is no message.
+func RecordSchema(group uint32, key []byte) *protocol.Schema {
+	switch {
+	case group != roster.RootGroup:
+		return catalog.RecordSchema(key)
+	case bytes.Equal(key, rosterKey):
+		return rosterSchema
+	case bytes.HasPrefix(key, []byte{receiptSpace}):
+		return receiptSchema
+	}
+	return nil
+}
+
 // mustDecode takes the error of decoding a command that has passed checkCommand.
 func mustDecode(err error) {
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -26,10 +25,8 @@ func (s *Server) keepReportingUsage(ctx context.Context) {
 	defer commits.Wait()
 	var noted notedCharges
 	task.Every(ctx, s.rt, usagePause, func() {
-		if s.client.Roster().Allows(protocol.Quotas) {
-			records := s.reportUsage(ctx, commits, &noted)
-			task.Sleep(ctx, s.rt, min(time.Duration(records)*pausePerUsage, longestUsagePause-usagePause))
-		}
+		records := s.reportUsage(ctx, commits, &noted)
+		task.Sleep(ctx, s.rt, min(time.Duration(records)*pausePerUsage, longestUsagePause-usagePause))
 	})
 }
 
@@ -79,13 +76,9 @@ func (s *Server) peekUsage(shard uint32) (*ShardUsage, *catalog.FullBuckets) {
 
 // countUsage has a shard count all its files, or gives up at the first failure.
 func (s *Server) countUsage(ctx context.Context, shard uint32) {
-	commands := []*catalog.Command{
-		{Kind: &catalog.Command_AdoptVersion{AdoptVersion: protocol.Quotas}}, // The shard may be a second behind the roster.
-		{Kind: &catalog.Command_CountUsage{CountUsage: true}},
-	}
 	for {
-		results, err := s.client.DoAll(ctx, shard, commands)
-		if _, leading := s.host.Leading(shard); !leading || err != nil || !results[1].SweepAgain || !task.Sleep(ctx, s.rt, countPause) {
+		result, err := s.client.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_CountUsage{CountUsage: true}})
+		if _, leading := s.host.Leading(shard); !leading || err != nil || !result.SweepAgain || !task.Sleep(ctx, s.rt, countPause) {
 			return
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -42,9 +41,6 @@ type notedCharges map[uint32]*roster.Charges_Shard
 // noteCharges returns what has been noted afterwards.
 func (s *Server) noteCharges(ctx context.Context, reports []*ShardUsage, before notedCharges) notedCharges {
 	current, noted, moved := s.client.Roster(), notedCharges{}, &roster.Charges{}
-	if !current.Allows(protocol.Safeguards) {
-		return nil
-	}
 	for _, report := range reports {
 		charges := chargesOf(report, current.RuleSet)
 		if noted[report.Shard] = before[report.Shard]; s.haveMoved(before[report.Shard], charges, current.RuleSet) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/kv"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
@@ -183,9 +182,9 @@ func (s *Server) Usage() (byBucket map[string]*catalog.Usage, known bool) {
 }
 
 // Usage returns what a bucket had a moment ago. That is nil if it is not known: while a shard
-// is down or still counting, or until the cluster's version allows it.
+// is down or still counting.
 func (c *Client) Usage(ctx context.Context, bucket string) (*catalog.Usage, error) {
-	for deadline := c.rt.Elapsed() + retryTimeout; c.Roster().Allows(protocol.Quotas); {
+	for deadline := c.rt.Elapsed() + retryTimeout; ; {
 		response, _, err := c.call(ctx, roster.RootGroup, usageRoute, &UsageRequest{Bucket: bucket}, attemptTimeout)
 		totals := response.GetUsage()
 		if totals.GetWhole() {
@@ -195,5 +194,4 @@ func (c *Client) Usage(ctx context.Context, bucket string) (*catalog.Usage, erro
 			return nil, err
 		}
 	}
-	return nil, nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/slab"
@@ -67,7 +66,7 @@ func (c *Client) sendSlice(ctx context.Context, to string, request *store.Append
 		if !errors.Is(err, rpc.ErrBroken) || calls == mostCalls {
 			return err
 		}
-		request.Repeat = c.meta.Roster().Allows(protocol.Safeguards)
+		request.Repeat = true
 	}
 }
 
