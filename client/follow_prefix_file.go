@@ -13,7 +13,7 @@ import (
 
 const longestFollowedLine, utf16MarkBytes = 16 << 20, 2
 
-// compressedName has the names that a search decodes.
+// compressedName has the usual names of compressed files.
 var compressedName = regexp.MustCompile(`(?i)\.(t?gz|gzip|t?zst|zstd)([._-]\d+)*$`)
 
 var (

@@ -37,8 +37,9 @@ func (a *app) grepCommand() *cobra.Command {
 		Use:   "grep PATTERN BUCKET/PREFIX",
 		Short: "Print the lines that match a pattern, in all files under a prefix",
 		Long: `Print the lines that match a pattern, in all files whose names begin with
-BUCKET/PREFIX. A gateway does the searching, and decodes gzip and zstd. The pattern
-has RE2's syntax, which is much like that of grep -E.
+BUCKET/PREFIX. A gateway does the searching, and decodes compressed files. The
+pattern has RE2's syntax, which is much like that of grep -E. A line that a log
+shipper has wrapped in JSON also matches by the text that the application wrote.
 
 --since and --until go by the second in which a line was stored.
 

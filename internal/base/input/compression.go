@@ -11,7 +11,7 @@ const CompressionBytes = 10
 // No text begins like any of these.
 var magicNumbers = []struct{ name, magic string }{
 	{"gzip", "\x1f\x8b\x08"}, {"zstd", "\x28\xb5\x2f\xfd"}, {"xz", "\xfd7zXZ\x00"}, {"lz4", "\x04\x22\x4d\x18"}, {"lz4", "\x02\x21\x4c\x18"},
-	{"snappy", "\xff\x06\x00\x00sNaPpY"}, {"snappy", "\x82SNAPPY\x00"}, {"s2", "\xff\x06\x00\x00S2sTwO"}, {"zip", "PK\x03\x04"}, {"7z", "7z\xbc\xaf\x27\x1c"},
+	{"snappy", "\xff\x06\x00\x00sNaPpY"}, {"Java's snappy", "\x82SNAPPY\x00"}, {"s2", "\xff\x06\x00\x00S2sTwO"}, {"zip", "PK\x03\x04"}, {"7z", "7z\xbc\xaf\x27\x1c"},
 	{"lzip", "LZIP\x01"}, {"lzop", "\x89LZO\x00"}, {"compress", "\x1f\x9d\x90"}, {"Parquet", "PAR1\x15"},
 }
 

@@ -1,6 +1,97 @@
-// Package logline says what the texts of a stored line are: the line itself, and what a log shipper or
-// the ingest has wrapped into it as JSON. A search matches a line by any of them, so an index must cover them all.
+// Package logline says what texts a stored line has beside itself: those that a log shipper or the ingest has wrapped
+// into it as JSON. A search matches a line by any of them, so an index must cover them all. They depend on nothing but its bytes.
 package logline
+
+import (
+	"bytes"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
 
 // MaxBytes bounds an ingested line, with its end. It has room for a text of a MiB in which each byte takes an escape of six, and for its labels.
 const MaxBytes = 8 << 20
+
+// Decoder has the buffers for one line at a time. Its zero value is ready.
+type Decoder struct{ outer, inner []byte }
+
+// MayHaveTexts reports whether a line that begins so can be an envelope.
+func MayHaveTexts(start []byte) bool { return len(start) > 0 && start[0] == '{' }
+
+// Texts yields what an envelope says, line by line: its message, and each other string that has an escape, decoded.
+// Any other line has none. A text is valid until the next.
+func (d *Decoder) Texts(line []byte, yield func(text []byte) bool) {
+	if len(line) >= MaxBytes || !isEnvelope(line) {
+		return
+	}
+	for in := (stringReader{rest: line}); in.next(); {
+		isMessage := !in.isName && namesMessage(in.name) && (in.depth == 1 || string(in.outermost) == "body")
+		if !isMessage && bytes.IndexByte(in.quoted, '\\') < 0 {
+			continue
+		}
+		if text := unquote(&d.outer, in.quoted); !yieldLines(text, yield) || isMessage && !d.yieldWrapped(text, yield) {
+			return
+		}
+	}
+}
+
+// yieldWrapped yields the message within a message. Fluent Bit and Vector push their own envelope as the line of Loki's.
+func (d *Decoder) yieldWrapped(message []byte, yield func([]byte) bool) bool {
+	for in := (stringReader{rest: message}); MayHaveTexts(message) && in.next(); {
+		if !in.isName && in.depth == 1 && namesShippersMessage(in.name) && !yieldLines(unquote(&d.inner, in.quoted), yield) {
+			return false
+		}
+	}
+	return true
+}
+
+func namesShippersMessage(name []byte) bool {
+	return string(name) == "message" || string(name) == "log"
+}
+
+func namesMessage(name []byte) bool {
+	return string(name) == "line" || string(name) == "body" || namesShippersMessage(name)
+}
+
+// isEnvelope is true of a document of the bulk API, and of an object with a time and a message, or with what OTLP has in its place.
+func isEnvelope(line []byte) bool {
+	hasTime, hasContent := false, false
+	for in := (stringReader{rest: line}); MayHaveTexts(line) && !(hasTime && hasContent) && in.next(); {
+		if !in.isName || in.depth != 1 {
+			continue
+		}
+		switch string(in.name) {
+		case "@timestamp", "_index", "_id":
+			return true
+		case "time", "timestamp", "date":
+			hasTime = true
+		case "event_name", "attributes", "resource", "scope":
+			hasContent = true
+		default:
+			hasContent = hasContent || namesMessage(in.name)
+		}
+	}
+	return hasTime && hasContent
+}
+
+func unquote(buffer *[]byte, quoted []byte) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	*buffer, _ = jsontext.AppendUnquote((*buffer)[:0], quoted) // It replaces what is not Unicode, and stops at what is not JSON.
+	return *buffer
+}
+
+// yieldLines cuts a text as a search cuts a file, but an empty text is one line.
+func yieldLines(text []byte, yield func([]byte) bool) bool {
+	for {
+		line, rest, ends := bytes.Cut(text, []byte("\n"))
+		if ends {
+			line = bytes.TrimSuffix(line, []byte("\r"))
+		}
+		if !yield(line) {
+			return false
+		} else if text = rest; len(text) == 0 {
+			return true
+		}
+	}
+}

@@ -15,6 +15,8 @@ type jsonReader struct {
 	at, depth int
 	// escaped says that the last string has a backslash.
 	escaped bool
+	// overEscaped says that some string so far has an escape which appendString might not write.
+	overEscaped bool
 	err     error
 }
 
@@ -180,7 +182,10 @@ func (r *jsonReader) skipString() {
 		if r.escaped = true; !r.skip('\\') {
 			r.fail("a closing quote, and no control character,")
 			return
-		} else if !r.skip('"') && !r.skipAny(`\/bfnrt`) && !r.skipCodePoint() {
+		} else if r.skip('"') || r.skipAny(`\nrt`) {
+			continue
+		}
+		if r.overEscaped = true; !r.skipAny("/bf") && !r.skipCodePoint() {
 			r.fail("a valid escape")
 			return
 		}

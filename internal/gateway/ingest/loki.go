@@ -23,6 +23,8 @@ type lokiDecoder struct {
 	*batch
 	// stream has the labels as its members.
 	stream origin
+	// respells is set once a body in JSON has shown needless escapes.
+	respells bool
 	// These are buffers.
 	line, metadata, quoted, unquoted []byte
 }

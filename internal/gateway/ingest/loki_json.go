@@ -26,6 +26,7 @@ func (d *lokiDecoder) decodeJSON(text []byte) error {
 		for range in.elements {
 			hasStreams = true
 			if stream := in.value(); stream != nil && d.err == nil {
+				d.respells = in.overEscaped && !d.beforeWholeLines
 				d.decodeJSONStream(stream)
 			}
 		}
@@ -192,7 +193,7 @@ func (d *lokiDecoder) decodeJSONEntry(in *jsonReader) {
 // respell drops the escapes that a string does not need, such as those of accents, so that it is stored as if it had come in protobuf.
 // The result is valid until the next call.
 func (d *lokiDecoder) respell(value []byte) []byte {
-	if d.beforeWholeLines || value[0] != '"' || !hasOptionalEscape(value) || !d.mayBuild(len(value)) {
+	if !d.respells || value[0] != '"' || bytes.IndexByte(value, '\\') < 0 || !d.mayBuild(len(value)) {
 		return value
 	}
 	d.unquoted, _ = jsontext.AppendUnquote(d.unquoted[:0], value) // It replaces what is not Unicode.
@@ -200,16 +201,6 @@ func (d *lokiDecoder) respell(value []byte) []byte {
 		return quoted
 	}
 	return value
-}
-
-func hasOptionalEscape(quoted []byte) bool {
-	for at := bytes.IndexByte(quoted, '\\'); at >= 0; at = bytes.IndexByte(quoted, '\\') {
-		if c := quoted[at+1]; c == 'u' || c == '/' || c == 'b' || c == 'f' {
-			return true
-		}
-		quoted = quoted[at+2:]
-	}
-	return false
 }
 
 func parseLokiTime(text []byte) (at time.Time, _ error) {

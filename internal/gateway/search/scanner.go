@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/input"
+	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/gateway/search/match"
 )
 
@@ -37,6 +38,8 @@ type scanner struct {
 	text    io.Reader
 	key     string
 	encode  Encoder
+	// borrowLine waits for a buffer of logline.MaxBytes.
+	borrowLine func() (buffer []byte, giveBack func(), err error)
 	// lastStart is the greatest offset at which a line may begin. amidLine is set until the first one has begun.
 	lastStart int64
 	amidLine  bool
@@ -76,6 +79,8 @@ func (s *scanner) scan(ctx context.Context) (ended bool, err error) {
 			s.lastStart = max(s.lastStart, s.offset)
 		case s.offset == 0 && input.IsUTF16(s.unread):
 			return false, errUTF16
+		case s.offset == 0 && input.Compression(s.unread) != "":
+			return false, compressedError(input.Compression(s.unread))
 		case newline >= 0:
 			s.scanLines(ctx, s.unread[:bytes.LastIndexByte(s.unread, '\n')+1])
 		case atEnd:
@@ -149,7 +154,10 @@ func (s *scanner) scanLongLine(ctx context.Context) error {
 	f := found{offset: s.offset, from: len(s.lines), to: len(s.lines) + MaxLineBytes}
 	s.lines = append(s.lines, s.unread[:MaxLineBytes]...)
 	line := &longLine{ctx: ctx, scanner: s}
-	matches := s.pattern.MatchesStream(line)
+	matches, err := s.matchesLong(line)
+	if err != nil {
+		return err
+	}
 	if _, err := io.Copy(io.Discard, line); err != nil {
 		return err
 	}
@@ -159,6 +167,22 @@ func (s *scanner) scanLongLine(ctx context.Context) error {
 		s.lines = s.lines[:f.from]
 	}
 	return nil
+}
+
+// matchesLong holds a line whole if it may have texts. A failure to read it shows when its rest is read.
+func (s *scanner) matchesLong(line *longLine) (bool, error) {
+	if !logline.MayHaveTexts(s.unread) {
+		return s.pattern.MatchesStream(line), nil
+	}
+	buffer, giveBack, err := s.borrowLine()
+	if err != nil {
+		return false, err
+	}
+	defer giveBack()
+	if count, _ := io.ReadFull(line, buffer); count < len(buffer) {
+		return s.pattern.MatchesLine(buffer[:count]), nil
+	}
+	return s.pattern.MatchesStream(io.MultiReader(bytes.NewReader(buffer), line)), nil
 }
 
 // longLine reads a scanner's next line, without its end.

@@ -54,6 +54,7 @@ type Service struct {
 	files                        *files.Service
 	buffers                      rpc.BufferPool
 	searches, aheadMemory, cores *flow.Limit
+	longLines                    *flow.Limit
 }
 
 // NewService returns a Service that reads through a files.Service.
@@ -63,6 +64,7 @@ func NewService(rt task.Runtime, f *files.Service) *Service {
 		searches:    flow.NewLimit(rt, flow.Config{Capacity: mostSearches, Queue: 256, Wait: 5 * time.Second}),
 		aheadMemory: flow.NewLimit(rt, flow.Config{Capacity: min(aheadBytes, int64(runtime.GOMAXPROCS(0))*32<<20)}),
 		cores:       flow.NewSemaphore(rt, int64(runtime.GOMAXPROCS(0))),
+		longLines:   flow.NewSemaphore(rt, mostLongLines),
 	}
 }
 
@@ -174,7 +176,7 @@ func (r *search) report(sink Sink) (done bool, err error) {
 			found, passed, ended, failure = found[:most], found[most].offset, false, nil
 		}
 		left, s.source.reported = left-int64(len(found)), s.source.reported+int64(len(found))
-		enough := s.source.reported >= r.LimitPerFile
+		enough := s.source.reported >= r.LimitPerFile || ended && s.lateFormat != nil
 		for _, f := range found {
 			if err := sink.Match(s.record(f)); err != nil {
 				return false, err

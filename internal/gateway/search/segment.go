@@ -1,8 +1,17 @@
 package search
 
 import (
+	"cmp"
+	"errors"
+	"math"
+
+	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
+
+// mostLongLines are held whole at once in a gateway, beside the memory of their segments.
+const mostLongLines = 8
 
 // segment is the lines of a file that begin in [from, to). It is scanned in the background, as far as it has room for matches.
 type segment struct {
@@ -11,17 +20,23 @@ type segment struct {
 	from, to int64
 	// last is set on the segment that closes its source.
 	last bool
+	// lateFormat is set if only the scan has shown the file to be compressed. The segment is then all of the file, and those behind it are void.
+	lateFormat *format
 
 	// scanning tells whether the segment has ended. Until it does tell, the fields below are its own.
 	scanning *task.Future[bool]
 	scanner
 	core               core
 	buffer, lineBuffer *[]byte
+	// met is the format that the scan has stopped at.
+	met *format
 }
+
+func (s *segment) format() *format { return cmp.Or(s.lateFormat, s.source.format) }
 
 // bufferBytes leaves room to find the end of a short file.
 func (s *segment) bufferBytes() int64 {
-	if s.source.format != nil {
+	if s.format() != nil {
 		return scanBytes
 	}
 	return min(scanBytes, s.source.size-s.from+2)
@@ -30,14 +45,18 @@ func (s *segment) bufferBytes() int64 {
 func (s *segment) memoryBytes() int64 {
 	text := s.bufferBytes()
 	bytes := 32<<10 + 2*text + min(encodingGrowth*text, MaxLineBytes) + min(text, mostFound)*bytesPerFound
-	if s.source.format != nil {
-		bytes += s.source.format.memoryBytes + min(s.source.size, windowBytes)
+	if s.format() != nil {
+		bytes += s.format().memoryBytes + min(s.source.size, windowBytes)
 	}
 	return bytes + s.search.pattern.MemoryBytes(text)
 }
 
 // start drops the matches that the segment has, and looks for the next.
 func (s *segment) start() {
+	if s.met != nil { // Only the first in the queue is started again, and the search owns the memory for any one segment.
+		s.releaseBuffers()
+		s.scanner, s.lateFormat, s.met, s.to = scanner{}, s.met, nil, math.MaxInt64
+	}
 	s.scanning = task.Start(s.search.rt, func() (ended bool, err error) {
 		if s.from == s.to {
 			return true, nil
@@ -48,6 +67,7 @@ func (s *segment) start() {
 			s.lineBuffer = s.search.buffers.Get(len(*s.buffer))
 			s.lines, s.key, s.encode = *s.lineBuffer, s.source.key, s.search.Encode
 			s.pattern, s.room, s.offset, s.lastStart = s.search.pattern, *s.buffer, s.from, s.to
+			s.borrowLine = s.borrowLongLine
 			s.most = int(min(s.search.Limit, s.search.LimitPerFile, mostFound))
 			// Only the segment before can tell whether a line begins right at the edge, so that line is its own.
 			if s.amidLine = s.from > s.source.from; s.last {
@@ -57,16 +77,40 @@ func (s *segment) start() {
 				return false, err
 			}
 		}
-		return s.scan(s.source.ctx)
+		ended, err = s.scan(s.source.ctx)
+		if name, ok := errors.AsType[compressedError](err); ok && s.format() == nil {
+			s.met, err = formatNamed(string(name))
+		}
+		return ended, err
 	})
+}
+
+// borrowLongLine waits without a core, which those who have the buffers may need.
+func (s *segment) borrowLongLine() ([]byte, func(), error) {
+	s.core.leave(s.search)
+	permit, err := s.search.longLines.Acquire(s.source.ctx, keyring.From(s.search.ctx).FlowKey(), 1)
+	if err = cmp.Or(err, s.core.take(s.search)); err != nil {
+		permit.Release()
+		return nil, nil, err
+	}
+	buffer := s.search.buffers.Get(logline.MaxBytes)
+	return *buffer, func() {
+		s.search.buffers.Put(buffer)
+		permit.Release()
+	}, nil
+}
+
+func (s *segment) releaseBuffers() {
+	if s.buffer != nil {
+		s.search.buffers.Put(s.buffer)
+		s.search.buffers.Put(s.lineBuffer)
+		s.buffer, s.lineBuffer = nil, nil
+	}
 }
 
 func (s *segment) close() {
 	_, _ = s.scanning.Result() // It has been reported, or is not wanted.
-	if s.buffer != nil {
-		s.search.buffers.Put(s.buffer)
-		s.search.buffers.Put(s.lineBuffer)
-	}
+	s.releaseBuffers()
 	if s.last {
 		s.source.Close()
 	}

@@ -87,7 +87,7 @@ func (s *source) narrow(ctx context.Context, at place) (err error) {
 	if s.Span.From >= to {
 		return nil
 	}
-	switch s.format, err = s.findFormat(ctx); {
+	switch s.format, err = s.findFormat(ctx, max(s.Span.From, at.Offset)); {
 	case err != nil:
 	case s.format != nil:
 		s.from, s.to = at.Offset, math.MaxInt64

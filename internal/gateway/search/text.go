@@ -3,16 +3,19 @@ package search
 import (
 	"bufio"
 	"cmp"
+	"compress/bzip2"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/input"
@@ -27,57 +30,65 @@ var errUTF16 = fmt.Errorf("%w: it is in UTF-16, and a search reads UTF-8", ErrUn
 // zstdWindowBytes is the most that zstd uses without --long or --ultra.
 const zstdWindowBytes = 8 << 20
 
+// compressedError names the format that stands where text was expected.
+type compressedError string
+
+func (e compressedError) Error() string {
+	return fmt.Sprintf("%v: it is compressed with %s, and a search undoes only one layer of gzip, zstd, bzip2, lz4 or framed snappy", ErrUndecodable, string(e))
+}
+
+func (compressedError) Unwrap() error { return ErrUndecodable }
+
 // format is a way in which users compress their files.
 type format struct {
-	encodings   []string
-	begins      func(start []byte) bool
 	memoryBytes int64
 	decode      func(io.Reader) (io.Reader, error)
 }
 
-var formats = []*format{
-	{[]string{"gzip", "x-gzip"}, beginsGzip, 128 << 10, func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }},
-	{[]string{"zstd"}, beginsZstd, zstdWindowBytes + 2<<20, func(r io.Reader) (io.Reader, error) {
+// formats go by the names of input.Compression.
+var formats = map[string]*format{
+	"gzip": {128 << 10, func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }},
+	"zstd": {zstdWindowBytes + 2<<20, func(r io.Reader) (io.Reader, error) {
 		// With a concurrency of one it starts no goroutine, and need not be closed.
 		return zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxMemory(zstdWindowBytes))
 	}},
+	"bzip2":  {4 << 20, func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }},
+	"lz4":    {16 << 20, func(r io.Reader) (io.Reader, error) { return lz4.NewReader(r), nil }},
+	"snappy": {256 << 10, func(r io.Reader) (io.Reader, error) { return snappy.NewReader(r), nil }},
 }
 
-// compressedName allows for the number or date that a rotation adds.
-var compressedName = regexp.MustCompile(`(?i)\.(t?gz|gzip|t?zst|zstd)([._-]\d+)*$`)
+// formatNamed returns nil for "".
+func formatNamed(name string) (*format, error) {
+	if name != "" && formats[name] == nil {
+		return nil, compressedError(name)
+	}
+	return formats[name], nil
+}
 
-// findFormat returns nil for a plain file. A name alone does not decide, because an append with a Content-Encoding is stored decoded.
-func (s *source) findFormat(ctx context.Context) (*format, error) {
-	encoding := strings.ToLower(s.Info.Attributes.Field(entry.EncodingField))
-	for _, f := range formats {
-		if slices.Contains(f.encodings, encoding) {
-			return f, nil
-		}
-	}
-	if s.Info.Attributes.IsEncoded() {
+var likelyCompressed = regexp.MustCompile(`(?i)gz|zst|bz2|bzip|lz4|snappy`)
+
+// findFormat takes the offset from which the file is wanted. Without an encoding, only the first bytes decide.
+//
+// To read those here would double the reads of small files. So it returns nil where the scanner will see them, and they are likely plain.
+// That costs no answer if it is wrong, but such a file is then decoded only in its turn.
+func (s *source) findFormat(ctx context.Context, from int64) (*format, error) {
+	switch encoding := strings.ToLower(s.Info.Attributes.Field(entry.EncodingField)); {
+	case encoding == "gzip", encoding == "x-gzip":
+		return formats["gzip"], nil
+	case encoding == "zstd":
+		return formats["zstd"], nil
+	case s.Info.Attributes.IsEncoded():
 		return nil, fmt.Errorf("%w: a search knows %s, but not %.80q", ErrUndecodable, files.Encodings, encoding)
-	}
-	mayBeCompressed := compressedName.MatchString(s.key)
-	if !mayBeCompressed && s.Span.From == 0 { // The scanner will see its first bytes.
+	case from == 0 && !likelyCompressed.MatchString(path.Base(s.key)+" "+s.Info.Attributes.Field(entry.TypeField)):
 		return nil, nil
 	}
-	start, err := io.ReadAll(s.Section(ctx, files.Range{To: min(s.size, zstd.HeaderMaxSize)}))
-	if input.IsUTF16(start) {
+	start, err := io.ReadAll(s.Section(ctx, files.Range{To: min(s.size, input.CompressionBytes)}))
+	if err != nil {
+		return nil, err
+	} else if input.IsUTF16(start) {
 		return nil, errUTF16
 	}
-	for _, f := range formats {
-		if mayBeCompressed && f.begins(start) {
-			return f, err
-		}
-	}
-	return nil, err
-}
-
-func beginsGzip(start []byte) bool { return strings.HasPrefix(string(start), "\x1f\x8b") }
-
-// beginsZstd also knows a skippable frame, with which pzstd begins.
-func beginsZstd(start []byte) bool {
-	return strings.HasPrefix(string(start), "\x28\xb5\x2f\xfd") || new(zstd.Header).Decode(start) == nil
+	return formatNamed(input.Compression(start))
 }
 
 type readerFunc func([]byte) (int, error)
@@ -86,7 +97,7 @@ func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
 // openText returns the file's text from an offset on. Each read of it ends with the segment holding a core.
 func (s *segment) openText(offset int64) (io.Reader, error) {
-	if s.source.format == nil {
+	if s.format() == nil {
 		return s.openStored(offset), nil
 	}
 	stored := s.openStored(0)
@@ -97,7 +108,7 @@ func (s *segment) openText(offset int64) (io.Reader, error) {
 		}
 		return cmp.Or(unread, s.source.ctx.Err(), fmt.Errorf("%w: %w", ErrUndecodable, err))
 	}
-	decoder, err := s.source.format.decode(bufio.NewReaderSize(readerFunc(func(buffer []byte) (int, error) {
+	decoder, err := s.format().decode(bufio.NewReaderSize(readerFunc(func(buffer []byte) (int, error) {
 		count, err := stored.Read(buffer)
 		if err != nil && err != io.EOF {
 			unread = err

@@ -1,5 +1,5 @@
 // Package match finds the lines of a text that a regular expression matches. It answers as package regexp
-// would for each line, but looks only at lines which have a literal that every match needs, and at those with a DFA if it can.
+// would for each line and for its logline texts, but looks only at lines which have a literal that every match needs, and at those with a DFA if it can.
 package match
 
 import (
@@ -12,6 +12,8 @@ import (
 	"regexp/syntax"
 	"slices"
 	"unicode/utf16"
+
+	"fernhill.example/quarry/internal/base/logline"
 )
 
 // These bound the work for each byte of text.
@@ -27,6 +29,8 @@ type Pattern struct {
 	dfa          *dfa
 	expression   *regexp.Regexp
 	instructions int64
+	spellings    *spellings
+	asserts      bool
 }
 
 // Compile takes the syntax of RE2.
@@ -54,6 +58,7 @@ func Compile(pattern string) (*Pattern, error) {
 	if p.dfa != nil && len(p.literals) > passesPerDFA {
 		p.required = required{}
 	}
+	p.spellings, p.asserts = spellingsOf(p.literals), asserts(simplified)
 	if parsed.MaxCap() > 0 {
 		pattern = withoutCaptures(pattern)
 	}
@@ -99,9 +104,15 @@ type Line struct {
 // Lines returns the matching ones of some whole lines. The last needs no newline. It stops early if the context ends.
 func (p *Pattern) Lines(ctx context.Context, text []byte) iter.Seq[Line] {
 	return func(yield func(Line) bool) {
-		probes := appendProbes(make([]probe, 0, 8), p.literals, text)
+		sample, decoder := sampleOf(text), decoders.Get().(*logline.Decoder)
+		defer decoders.Put(decoder)
+		probes := appendProbes(make([]probe, 0, 8), p.literals, sample)
+		filter, hitsMatch := probes, p.exact
+		if len(probes) > 0 && bytes.IndexByte(text, '\\') >= 0 {
+			filter, hitsMatch = p.spellings.appendProbes(make([]probe, 0, 8), sample), false
+		}
 		for from := 0; from < len(text) && ctx.Err() == nil; {
-			hit := firstHit(probes, text, from)
+			hit := firstHit(filter, text, from)
 			if hit == len(text) {
 				return
 			}
@@ -110,7 +121,7 @@ func (p *Pattern) Lines(ctx context.Context, text []byte) iter.Seq[Line] {
 			if rest := bytes.IndexByte(text[hit:], '\n'); rest >= 0 {
 				line.Text, line.To = bytes.TrimSuffix(text[line.From:hit+rest], []byte("\r")), hit+rest+1
 			}
-			if (p.exact || p.matches(line.Text)) && !yield(line) {
+			if (hitsMatch || p.matchesLine(line.Text, probes, decoder)) && !yield(line) {
 				return
 			}
 			from = line.To
@@ -118,11 +129,32 @@ func (p *Pattern) Lines(ctx context.Context, text []byte) iter.Seq[Line] {
 	}
 }
 
-func (p *Pattern) matches(line []byte) bool {
-	if p.dfa == nil {
-		return p.expression.Match(line)
+// MatchesLine takes one line without its end.
+func (p *Pattern) MatchesLine(line []byte) bool {
+	decoder := decoders.Get().(*logline.Decoder)
+	defer decoders.Put(decoder)
+	return p.matchesLine(line, appendProbes(nil, p.literals, sampleOf(line)), decoder)
+}
+
+func (p *Pattern) matchesLine(line []byte, probes []probe, decoder *logline.Decoder) (matches bool) {
+	// Without an escape each text is a part of the line, and so only an assertion can tell them apart.
+	if matches = p.matches(line, probes); !matches && logline.MayHaveTexts(line) && (p.asserts || bytes.IndexByte(line, '\\') >= 0) {
+		decoder.Texts(line, func(text []byte) bool {
+			matches = p.matches(text, probes)
+			return !matches
+		})
 	}
-	return p.dfa.matchesAtEnd(p.dfa.run(p.dfa.start, line))
+	return matches
+}
+
+func (p *Pattern) matches(text []byte, probes []probe) bool {
+	switch {
+	case p.exact:
+		return hasAny(probes, text)
+	case p.dfa == nil:
+		return p.expression.Match(text)
+	}
+	return p.dfa.matchesAtEnd(p.dfa.run(p.dfa.start, text))
 }
 
 // firstHit returns a place in the first line that may match, or the text's length.

@@ -13,16 +13,25 @@ type probe struct {
 	index int
 	// found is where the literal was last found, or the text's length if it comes no more.
 	found int
+	// These are as in spellings. A probe for what is coded has no literal.
+	loose bool
+	coded *codeUnits
 }
 
-// appendProbes chooses by the text itself, since no table knows that a log is full of some "q" or "7".
-func appendProbes(probes []probe, literals []literal, text []byte) []probe {
-	var counts [256]int
+type byteCounts [256]int
+
+// sampleOf asks the text itself, since no table knows that a log is full of some "q" or "7".
+func sampleOf(text []byte) *byteCounts {
+	counts := new(byteCounts)
 	for from, step := 0, max(len(text)/samples, 4*sampleBytes); from < len(text); from += step {
 		for _, b := range text[from:min(from+sampleBytes, len(text))] {
 			counts[b]++
 		}
 	}
+	return counts
+}
+
+func appendProbes(probes []probe, literals []literal, counts *byteCounts) []probe {
 	for _, l := range literals {
 		count := func(i int) int {
 			if l.mask[i] != 0 {
@@ -36,9 +45,9 @@ func appendProbes(probes []probe, literals []literal, text []byte) []probe {
 				rarest = i
 			}
 		}
-		probes = append(probes, probe{l, l.text[rarest], rarest, -1})
+		probes = append(probes, probe{literal: l, rare: l.text[rarest], index: rarest, found: -1})
 		if l.mask[rarest] != 0 {
-			probes = append(probes, probe{l, l.text[rarest] ^ caseBit, rarest, -1})
+			probes = append(probes, probe{literal: l, rare: l.text[rarest] ^ caseBit, index: rarest, found: -1})
 		}
 	}
 	return probes
@@ -48,6 +57,9 @@ func appendProbes(probes []probe, literals []literal, text []byte) []probe {
 func (p *probe) next(text []byte, from int) int {
 	if p.found >= from {
 		return p.found
+	} else if p.coded != nil {
+		p.found = p.coded.next(text, from)
+		return p.found
 	}
 	p.found = len(text)
 	for last := len(text) - len(p.text); from <= last; from++ {
@@ -55,12 +67,22 @@ func (p *probe) next(text []byte, from int) int {
 		if skipped < 0 {
 			break
 		}
-		if from += skipped; p.begins(text[from:]) {
+		if from += skipped; !p.loose && p.begins(text[from:]) || p.loose && p.surrounds(text, from+p.index) {
 			p.found = from
 			break
 		}
 	}
 	return p.found
+}
+
+// hasAny looks at another text than the probes' own.
+func hasAny(probes []probe, text []byte) bool {
+	for _, p := range probes {
+		if p.found = -1; p.next(text, 0) < len(text) {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *literal) begins(text []byte) bool {

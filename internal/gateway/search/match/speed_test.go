@@ -1,6 +1,8 @@
 package match
 
 import (
+	"bytes"
+	"fmt"
 	"regexp/syntax"
 	"testing"
 
@@ -23,8 +25,31 @@ func BenchmarkLines(b *testing.B) {
 			})
 		}
 		run("regexp", &Pattern{expression: whole.expression})
-		run("literals", &Pattern{expression: whole.expression, required: whole.required})
+		run("literals", &Pattern{expression: whole.expression, required: whole.required, spellings: whole.spellings})
 		run("dfa", &Pattern{dfa: newDFA(parsed.Simplify())})
 		run("both", whole)
+	}
+}
+
+// BenchmarkEnvelopes searches an application's JSON lines as the ingest stores those of Loki's protocol.
+func BenchmarkEnvelopes(b *testing.B) {
+	var text []byte
+	for line := range bytes.Lines(ledger.New(1, ledger.MaxSize).Record(nil, 0)) {
+		var own []byte
+		for field := range bytes.FieldsSeq(line) {
+			name, value, _ := bytes.Cut(field, []byte("="))
+			own = fmt.Appendf(own, `,"%s":"%s"`, name, value)
+		}
+		text = fmt.Appendf(text, `{"time":"2030-01-01T10:00:00Z","line":%q,"labels":{"app":"shop"}}`+"\n", "{"+string(own[1:])+"}")
+	}
+	for _, pattern := range []string{`c0ffee1234`, `"trace":"c0ffee`, `Köln`, `"service":"billing"`, `(?i)error|timeout`, `\d{5}\s\w+=\d$`} {
+		p, _ := Compile(pattern)
+		b.Run(pattern, func(b *testing.B) {
+			b.SetBytes(int64(len(text)))
+			for b.Loop() {
+				for range p.Lines(b.Context(), text) {
+				}
+			}
+		})
 	}
 }

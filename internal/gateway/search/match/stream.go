@@ -8,7 +8,7 @@ import (
 
 const streamBytes = 128 << 10
 
-// MatchesStream is for one line that is too long to hold. It takes an error for the line's end, and may stop reading before that.
+// MatchesStream is for one line that is too long to hold, or that has no texts. It takes an error for the line's end, and may stop reading before that.
 func (p *Pattern) MatchesStream(line io.Reader) bool {
 	in := bufio.NewReaderSize(line, streamBytes)
 	switch {
@@ -23,7 +23,7 @@ func (p *Pattern) MatchesStream(line io.Reader) bool {
 func (p *Pattern) hasLiteral(in *bufio.Reader) bool {
 	for {
 		text, err := in.Peek(streamBytes)
-		if found := firstHit(appendProbes(nil, p.literals, text), text, 0) < len(text); found || err != nil {
+		if found := hasAny(appendProbes(nil, p.literals, sampleOf(text)), text); found || err != nil {
 			return found
 		}
 		_, _ = in.Discard(streamBytes - maxInstructions*utf8.UTFMax) // It keeps more than any literal, and cannot fail.
