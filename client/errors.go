@@ -41,6 +41,8 @@ const (
 	ErrQuotaExceeded Code = "quota_exceeded"
 	// ErrDataLost means that some of the bytes asked for are on no store. The file's other ranges can still be read.
 	ErrDataLost Code = "data_lost"
+	// ErrSearchIncomplete ends a search that may have missed a file which was renamed meanwhile. The lines before it are right.
+	ErrSearchIncomplete Code = "search_incomplete"
 )
 
 var (

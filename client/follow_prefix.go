@@ -3,23 +3,22 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	// listPause is the least time between two listings of a followed prefix.
-	listPause = 500 * time.Millisecond
-	// The mostFollowed files that changed last have a stream each. Of the others, so many are read at once when a listing shows that they have grown.
-	mostFollowed, mostCatchingUp = 256, 16
-	// A listing can miss a file that is being renamed. So a file counts as gone only when goneAfter
-	// listings in a row have missed it, and its position is kept for forgottenAfter.
-	goneAfter, forgottenAfter = 4, 1200
+	// Up to mostStreams files that have changed lately have a stream each. One that has been idle for streamPatience gives way to a busy one.
+	mostStreams, streamPatience = 256, 5 * time.Second
+	// Of the others, mostCatchingUp are read at once when they have grown. Old lines have readers of their own, so that they hold up no new ones.
+	mostCatchingUp, mostReadingOldLines = 16, 8
+	// A file that has left the prefix keeps its position and its stream for lingerTime, as its writer may not have noticed.
+	lingerTime = 10 * time.Minute
+	// It takes firstLooks to find the files that are there already, as a listing can miss one that is being renamed.
+	firstLooks = 2
 )
 
 // FollowPrefix yields each whole line that is appended to the files whose keys begin with a prefix, until ctx ends.
@@ -32,17 +31,15 @@ const (
 //
 // A [*FileError] says that a file is compressed, in UTF-16 or unreadable, and is left out; that it was rewritten ([ErrChanged]), and is read
 // from its start again; that lost bytes hide where to begin ([ErrDataLost]), and it is read from its end;
-// that it is out of reach for now ([ErrUnavailable]); or that it went before all of it may have
-// been read ([io.ErrUnexpectedEOF]). Any other error is the end.
+// that it is out of reach for now ([ErrUnavailable]); or that it went before all of it may have been read ([io.ErrUnexpectedEOF]).
+// With the prefix as its key, that last error says that whole files may have come and gone unseen. Any other error is the end.
 func (c *Client) FollowPrefix(ctx context.Context, bucket, prefix string, start func(File, Info) (int64, error)) iter.Seq2[Line, error] {
-	if start == nil {
-		start = func(_ File, version Info) (int64, error) { return version.Size, nil }
-	}
 	return func(yield func(Line, error) bool) {
 		ctx, cancel := context.WithCancelCause(ctx)
 		p := &prefixFollower{
 			client: c, bucket: bucket, prefix: prefix, start: start,
-			files: map[string]*followedFile{}, events: make(chan followEvent, 64), catchingUp: make(chan struct{}, mostCatchingUp),
+			files: map[string]*followedFile{}, due: map[*followedFile]bool{},
+			events: make(chan followEvent, 64), catchingUp: make(chan struct{}, mostCatchingUp),
 		}
 		defer p.running.Wait()
 		defer cancel(nil)
@@ -65,113 +62,186 @@ type followEvent struct {
 	err  error
 }
 
-// prefixFollower lists a prefix again and again, and has those files read that need it.
+// prefixFollower has those files read that the prefix's feed names. It spends nothing on the others.
 type prefixFollower struct {
 	client         *Client
 	bucket, prefix string
 	start          func(File, Info) (int64, error)
-	// files are by their ids.
-	files      map[string]*followedFile
-	events     chan followEvent
-	catchingUp chan struct{}
-	running    sync.WaitGroup
+	events         chan followEvent
+	catchingUp     chan struct{}
+	running        sync.WaitGroup
+
+	// The task that watches has the rest to itself. files are by their ids, and due has those that are being read, or may need to be.
+	files map[string]*followedFile
+	due   map[*followedFile]bool
+	// departed has the files that have left the prefix, in that order.
+	departed []departedFile
+	// cursor is the place in the feed. It is empty while the cluster has none. looks counts those that have ended, and listings those that have begun.
+	cursor          string
+	looks, listings int
 }
 
-type listedFile struct {
-	Key            string    `json:"key"`
-	Size           int64     `json:"size"`
-	Modified       time.Time `json:"modified"`
-	ID             string    `json:"file_id"`
-	RewriteVersion int64     `json:"rewrite_version"`
+type departedFile struct {
+	*listedFile
+	at time.Time
 }
 
 func (p *prefixFollower) watch(ctx context.Context) error {
-	for first := true; ; first = false {
-		began := time.Now()
-		listed, err := p.list(ctx)
-		if first && err == nil {
-			listed, err = p.withMissed(ctx, listed)
-		}
-		if err != nil {
+	for p.looks < firstLooks {
+		if err := p.look(ctx); err != nil {
 			return err
 		}
-		for id, l := range listed {
-			if p.files[id] == nil {
-				f := &followedFile{prefix: p, read: listedFile{ID: id, RewriteVersion: l.RewriteVersion}}
-				if p.files[id] = f; first && l.Size > 0 {
-					f.read.Size, f.start = l.Size, p.start
-				}
-			}
-			p.files[id].listed.Store(&l)
-			p.files[id].missed = -1
+	}
+	failed := p.readOldLines(ctx)
+	for pause := feedPause; ; {
+		for range len(failed) {
+			p.due[<-failed] = true
 		}
 		p.tend(ctx)
 		select {
-		case <-time.After(max(listPause, min(4*time.Since(began), 20*listPause))):
+		case <-time.After(pause):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		began := time.Now()
+		if err := p.look(ctx); err != nil {
+			return err
+		}
+		if pause = feedPause; p.cursor == "" {
+			pause = max(listPause, min(4*time.Since(began), 20*listPause))
+		}
 	}
 }
 
-// withMissed lists again, as a file that the first listing has missed during a rename would later count as new.
-func (p *prefixFollower) withMissed(ctx context.Context, first map[string]listedFile) (map[string]listedFile, error) {
-	all, err := p.list(ctx)
-	if err != nil {
-		return nil, err
-	}
-	maps.Copy(all, first)
-	return all, nil
-}
-
-func (p *prefixFollower) list(ctx context.Context) (map[string]listedFile, error) {
-	listed := map[string]listedFile{}
-	for after := ""; ; {
-		page, err := decode[struct {
-			Files []listedFile
-			Next  string
-		}](ctx, p.client, p.client.File(p.bucket, "").request(http.MethodGet, "list&prefix="+escape(p.prefix)+"&after="+escape(after)))
-		for _, l := range page.Files {
-			if _, known := listed[l.ID]; !known && l.ID != "" { // A link that the key may not use has no id.
-				listed[l.ID] = l
-			} else if l.ID == "" && l.Size > 0 {
-				return nil, errors.New("the gateway is too old: its listing has no file ids")
+// note takes a word on a file. The first looks only say where the files end that are there already.
+func (p *prefixFollower) note(l listedFile) {
+	f := p.files[l.ID]
+	if f == nil {
+		if f = (&followedFile{prefix: p, read: listedFile{ID: l.ID, RewriteVersion: l.RewriteVersion}}); p.looks < firstLooks {
+			if f.read.Size = l.Size; l.Size > 0 && !l.Gone {
+				f.start = orAtEnd(p.start)
 			}
 		}
-		if after = page.Next; after == "" || err != nil {
-			return listed, err
-		}
+		p.files[l.ID] = f
+	} else if last := f.listed.Load(); !l.Gone && !last.Gone && last.Key == l.Key && last.Size == l.Size && last.RewriteVersion == l.RewriteVersion {
+		f.seenIn = p.listings
+		return
 	}
+	if l.Gone {
+		p.departed = append(p.departed, departedFile{&l, time.Now()})
+	}
+	if f.listed.Swap(&l) != nil || p.looks >= firstLooks {
+		p.due[f], f.mayStream = true, !l.Gone
+	}
+	f.seenIn = p.listings
 }
 
-// tend starts and stops the files' readers.
-func (p *prefixFollower) tend(ctx context.Context) {
-	byRecency := slices.SortedFunc(maps.Values(p.files), func(a, b *followedFile) int {
+func orAtEnd(start func(File, Info) (int64, error)) func(File, Info) (int64, error) {
+	if start == nil {
+		return func(_ File, version Info) (int64, error) { return version.Size, nil }
+	}
+	return start
+}
+
+func newestFirst(files iter.Seq[*followedFile]) []*followedFile {
+	return slices.SortedFunc(files, func(a, b *followedFile) int {
 		first, second := a.listed.Load(), b.listed.Load()
 		return cmp.Or(second.Modified.Compare(first.Modified), cmp.Compare(first.ID, second.ID))
 	})
-	streams := 0
-	for _, f := range byRecency {
-		f.missed++
-		if f.stop != nil && f.busy.Load() && (streams >= mostFollowed || f.missed >= forgottenAfter) {
-			f.stop()
-		}
-		switch {
-		case f.busy.Load():
-		case f.missed >= forgottenAfter:
-			delete(p.files, f.read.ID)
-			fallthrough
-		case f.missed >= goneAfter:
-			f.conclude(ctx)
-		case f.missed > 0 || f.isLeftOut():
-		case streams < mostFollowed:
-			f.begin(ctx, f.stream)
-		case f.isBehind():
-			f.begin(ctx, f.catchUp)
+}
+
+// readOldLines has the newest files streamed, and takes up the others in the background. It hands back those that are left to do.
+func (p *prefixFollower) readOldLines(ctx context.Context) <-chan *followedFile {
+	files := newestFirst(maps.Values(p.files))
+	for _, f := range files[:min(len(files), mostStreams)] {
+		p.due[f], f.mayStream = true, !f.listed.Load().Gone
+	}
+	if p.start == nil || len(files) <= mostStreams {
+		return nil
+	}
+	files = files[mostStreams:]
+	waiting, failed := make(chan *followedFile, len(files)), make(chan *followedFile, len(files))
+	for _, f := range files {
+		waiting <- f
+	}
+	close(waiting)
+	for range mostReadingOldLines {
+		p.running.Go(func() {
+			for f := range waiting {
+				if ctx.Err() == nil && f.busy.CompareAndSwap(false, true) {
+					f.run(ctx, ctx, func(ctx context.Context, out lineSender) (err error) {
+						if f.needsReading() {
+							err = f.catchUp(ctx, out)
+						}
+						if err != nil {
+							failed <- f
+						}
+						return err
+					})
+				}
+			}
+		})
+	}
+	return failed
+}
+
+// tend starts and stops the readers of the files that are due.
+func (p *prefixFollower) tend(ctx context.Context) {
+	p.forgetDeparted()
+	due, streams := newestFirst(maps.Keys(p.due)), 0
+	for _, f := range due {
+		if f.stop != nil && !f.busy.Load() {
 			f.stop = nil
-		}
-		if f.busy.Load() {
+		} else if f.stop != nil {
 			streams++
 		}
+	}
+	for rank, f := range due {
+		if !f.busy.CompareAndSwap(false, true) {
+			if f.stop != nil && rank >= mostStreams && due[0].listed.Load().Modified.Sub(f.listed.Load().Modified) > streamPatience {
+				f.stop()
+			}
+			continue
+		}
+		switch l := f.listed.Load(); {
+		case streams < mostStreams && !l.Gone && !f.isLeftOut(l) && (f.mayStream || f.needsReading()):
+			requests, stop := context.WithCancel(ctx)
+			f.stop, f.mayStream, streams = stop, false, streams+1
+			p.running.Go(func() {
+				defer stop()
+				f.run(ctx, requests, f.stream)
+			})
+		case f.needsReading():
+			f.stop = nil
+			p.running.Go(func() {
+				p.catchingUp <- struct{}{}
+				defer func() { <-p.catchingUp }()
+				f.run(ctx, ctx, f.catchUp)
+			})
+		default:
+			f.stop = nil
+			f.busy.Store(false)
+			delete(p.due, f)
+		}
+	}
+}
+
+func (p *prefixFollower) forgetDeparted() {
+	for ; len(p.departed) > 0 && time.Since(p.departed[0].at) > lingerTime; p.departed = p.departed[1:] {
+		if f := p.files[p.departed[0].ID]; f != nil && f.listed.Load() == p.departed[0].listedFile {
+			if delete(p.files, p.departed[0].ID); f.stop != nil {
+				f.stop() // It stays due until all that it had at its departure has been read.
+			}
+		}
+	}
+}
+
+func (p *prefixFollower) send(ctx context.Context, event followEvent) {
+	if ctx.Err() != nil { // No line may follow one that was dropped.
+		return
+	}
+	select {
+	case p.events <- event:
+	case <-ctx.Done():
 	}
 }

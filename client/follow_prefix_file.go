@@ -19,6 +19,7 @@ var compressedName = regexp.MustCompile(`(?i)\.(t?gz|gzip|t?zst|zstd)([._-]\d+)*
 var (
 	errCompressed = errors.New("it is compressed, and is not followed")
 	errUndecided  = errors.New("it has an encoding and no bytes")
+	errOutOfSight = fmt.Errorf("%w: the file has no name left that the key may read", ErrNotFound)
 	errUTF16      = errors.New("it is in UTF-16, and is not followed")
 	errRewritten  = fmt.Errorf("%w other than by an append, and is followed from its start", ErrChanged)
 )
@@ -26,122 +27,179 @@ var (
 // followedFile is one file of a prefixFollower.
 type followedFile struct {
 	prefix *prefixFollower
-	// listed is how the file was last listed, and missed counts the listings since.
+	// listed is the last word of the feed or of a listing on the file.
 	listed atomic.Pointer[listedFile]
-	missed int
-	// stop ends a stream, to make room for another.
-	stop context.CancelFunc
+
+	// These belong to the task that watches the prefix. seenIn is the count of listings at the last word on the file.
+	seenIn int
+	// stop is set while the file has a stream. mayStream says that it has changed since it last had one.
+	stop      context.CancelFunc
+	mayStream bool
 
 	// While busy is set, the fields below belong to the file's reader.
 	busy atomic.Bool
 	// read is the version that has been read. Its last bytes are still in partial, unless they end a line.
 	read    listedFile
 	partial []byte
+	// file is the name under which it is being read.
+	file File
 	// start is set until it has moved read back.
 	start func(File, Info) (int64, error)
 	// wanted is the offset that start gave, if that lay beyond the end. No line that ends before it is sent.
 	wanted int64
+	// concluded is the word of the file's end that has been dealt with.
+	concluded *listedFile
 	// cutOff says that a stream has lost the file, and leftOut that the version cannot be followed under its name.
 	cutOff, leftOut bool
 	// startChecked says that the version is known to have no byte order mark of UTF-16.
 	startChecked bool
 }
 
-func (f *followedFile) isBehind() bool {
-	l := f.listed.Load()
-	return f.start != nil || l.Size > f.read.Size || l.RewriteVersion != f.read.RewriteVersion
+func (f *followedFile) isBehind(l *listedFile) bool {
+	return f.start != nil && f.prefix.start != nil || l.RewriteVersion > f.read.RewriteVersion || l.RewriteVersion == f.read.RewriteVersion && l.Size > f.read.Size
 }
 
-func (f *followedFile) isLeftOut() bool {
-	l := f.listed.Load()
-	return f.leftOut && l.RewriteVersion == f.read.RewriteVersion && l.Key == f.read.Key
+func (f *followedFile) isLeftOut(l *listedFile) bool {
+	return f.leftOut && l.RewriteVersion <= f.read.RewriteVersion && l.Key == f.read.Key
 }
 
-// begin reads in the background. Stopping that only ends its requests, so that the lines which it has are still sent.
-func (f *followedFile) begin(ctx context.Context, read func(context.Context, lineSender) error) {
-	requests, stop := context.WithCancel(ctx)
-	f.stop = stop
-	f.busy.Store(true)
-	f.prefix.running.Go(func() {
-		defer f.busy.Store(false)
-		defer stop()
-		out := lineSender{ctx, f}
-		switch err := read(requests, out); {
-		case errors.Is(err, ErrNotFound), errors.Is(err, errUndecided):
-		case errors.Is(err, errCompressed) || errors.Is(err, errUTF16) || !resumable(err):
-			f.leftOut, f.start = true, nil
-			out.report(err)
-		case errors.Is(err, ErrUnavailable) && !f.cutOff:
-			f.cutOff = true
-			out.report(fmt.Errorf("%w; still trying", err))
-		case errors.Is(err, errGoneUnread), errors.Is(err, ErrChanged):
-			f.cutOff = true // The next listing shows what has become of the file.
-		}
-	})
+// needsReading must not be called beside the file's reader.
+func (f *followedFile) needsReading() bool {
+	l := f.listed.Load()
+	if l.Gone {
+		return l != f.concluded
+	}
+	return !f.isLeftOut(l) && f.isBehind(l)
+}
+
+// run is for whoever has set busy. Ending only its requests lets it send the lines that it has.
+func (f *followedFile) run(ctx, requests context.Context, read func(context.Context, lineSender) error) {
+	defer f.busy.Store(false)
+	out := lineSender{ctx, f}
+	switch err := read(requests, out); {
+	case errors.Is(err, ErrNotFound), errors.Is(err, errUndecided): // The feed says what has become of the file.
+	case leavesOut(err):
+		f.leftOut, f.start = true, nil
+		out.report(err)
+	case errors.Is(err, ErrUnavailable) && !f.cutOff:
+		f.cutOff = true
+		out.report(fmt.Errorf("%w; still trying", err))
+	case errors.Is(err, errGoneUnread), errors.Is(err, ErrChanged):
+		f.cutOff = true
+	}
+}
+
+func leavesOut(err error) bool {
+	return errors.Is(err, errCompressed) || errors.Is(err, errUTF16) || !resumable(err)
 }
 
 // stream reads for as long as the file is only appended to.
 func (f *followedFile) stream(ctx context.Context, out lineSender) error {
-	follower, err := f.open(ctx, out)
+	version, err := f.prepare(ctx, out)
+	if err != nil {
+		return err
+	}
+	follower, err := f.file.Follow(ctx, f.read.Size)
 	if err != nil {
 		return err
 	}
 	defer follower.Close()
-	_, err = io.Copy(out, follower)
-	return err
+	return f.copy(out, follower, follower.Info(), version)
 }
 
-// catchUp reads what is there now.
+// catchUp reads what is there now. Of a file that is gone from the prefix, that is the last.
 func (f *followedFile) catchUp(ctx context.Context, out lineSender) error {
-	f.prefix.catchingUp <- struct{}{}
-	defer func() { <-f.prefix.catchingUp }()
-	follower, err := f.open(ctx, out)
+	l := f.listed.Load()
+	if !l.Gone {
+		return f.readRest(ctx, out)
+	}
+	if !f.isLeftOut(l) && !compressedName.MatchString(l.Key) && (l.missing || f.isBehind(l)) {
+		switch err := f.readRest(ctx, out); {
+		case errors.Is(err, errOutOfSight):
+			if out.flush(); f.isBehind(l) || l.missing && f.cutOff {
+				out.report(errGoneUnread)
+			}
+		case err != nil && !errors.Is(err, errUndecided):
+			return err
+		}
+	}
+	out.flush()
+	f.concluded, f.cutOff = l, false
+	return nil
+}
+
+func (f *followedFile) readRest(ctx context.Context, out lineSender) error {
+	version, err := f.prepare(ctx, out)
+	if err != nil || version.Size <= f.read.Size {
+		return err
+	}
+	reader, err := f.file.OpenAt(ctx, f.read.Size)
 	if err != nil {
 		return err
 	}
-	defer follower.Close()
-	_, err = io.Copy(out, io.LimitReader(follower, follower.Info().Size-f.read.Size))
+	defer reader.Close()
+	return f.copy(out, reader, reader.Info(), version)
+}
+
+// copy fails with ErrChanged if the name has gone to another file, or another version, than was expected.
+func (f *followedFile) copy(out lineSender, from io.Reader, opened, expected Info) error {
+	if !opened.Extends(expected) {
+		return ErrChanged
+	}
+	f.cutOff = false
+	_, err := io.Copy(out, struct{ io.Reader }{from})
 	return err
 }
 
-// open goes on behind what has been read. It fails with ErrNotFound if the name has since gone to another file.
-func (f *followedFile) open(ctx context.Context, out lineSender) (*Follower, error) {
+// find describes the file under the name that it has now, which need not have the prefix.
+func (f *followedFile) find(ctx context.Context) (Info, error) {
+	p := f.prefix
 	f.read.Key = f.listed.Load().Key
-	file := f.prefix.client.File(f.prefix.bucket, f.read.Key)
-	version, err := file.Stat(ctx)
+	f.file = p.client.File(p.bucket, f.read.Key)
+	version, err := f.file.Stat(ctx)
+	if err == nil && version.FileID == f.read.ID || err != nil && !errors.Is(err, ErrNotFound) {
+		return version, err
+	}
+	key, err := p.keyOf(ctx, f.read.ID)
 	if err != nil {
-		return nil, err
-	} else if version.FileID != f.read.ID {
-		return nil, ErrNotFound
+		return version, err
+	}
+	f.file = p.client.File(p.bucket, key)
+	if version, err = f.file.Stat(ctx); err == nil && version.FileID != f.read.ID {
+		err = ErrChanged
+	}
+	return version, err
+}
+
+// prepare finds the file's present version, and the place in it to go on from.
+func (f *followedFile) prepare(ctx context.Context, out lineSender) (Info, error) {
+	version, err := f.find(ctx)
+	if err != nil {
+		return version, err
 	}
 	if version.RewriteVersion != f.read.RewriteVersion {
 		if out.flush(); f.read.Size > 0 && !f.leftOut {
 			out.report(errRewritten)
 		}
-		f.read.RewriteVersion, f.read.Size, f.start, f.leftOut = version.RewriteVersion, 0, nil, false
+		f.read.RewriteVersion, f.read.Size, f.start = version.RewriteVersion, 0, nil
 		f.startChecked, f.wanted = false, 0
 	}
 	if version.ContentEncoding != "" && version.Size == 0 { // Its first bytes may drop the encoding.
-		return nil, errUndecided
+		return version, errUndecided
 	}
-	if version.ContentEncoding != "" || compressedName.MatchString(file.key) {
-		return nil, errCompressed
+	if version.ContentEncoding != "" || compressedName.MatchString(f.file.key) {
+		return version, errCompressed
 	}
-	if version.Size = f.read.Size; f.start != nil {
-		offset, err := f.firstOffset(ctx, out, file, version)
+	if f.leftOut = false; f.start != nil {
+		first := version
+		first.Size = f.read.Size
+		offset, err := f.firstOffset(ctx, out, f.file, first)
 		if err != nil {
-			return nil, err
+			return version, err
 		}
 		f.read.Size, f.start = offset, nil
 	}
-	follower, err := file.Follow(ctx, f.read.Size)
-	if err != nil {
-		return nil, err
-	} else if !follower.Info().Extends(version) {
-		return nil, errors.Join(ErrNotFound, follower.Close())
-	}
-	f.cutOff, f.leftOut = false, false
-	return follower, nil
+	return version, nil
 }
 
 // firstOffset finds the start of the first line to yield. If lost bytes are in the way, it says so, and leaves out the old lines.
@@ -171,24 +229,13 @@ func (f *followedFile) turnsOutUTF16(ctx context.Context, data []byte) bool {
 	}
 	start := make([]byte, utf16MarkBytes)
 	version := Info{FileID: f.read.ID, RewriteVersion: f.read.RewriteVersion, Size: utf16MarkBytes}
-	_, err := (&Reader{ctx: ctx, file: f.prefix.client.File(f.prefix.bucket, f.listed.Load().Key), info: version}).ReadAt(start, 0)
+	_, err := (&Reader{ctx: ctx, file: f.file, info: version}).ReadAt(start, 0)
 	f.startChecked = err != nil || !isUTF16(start)
 	return !f.startChecked
 }
 
 func isUTF16(text []byte) bool {
 	return bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff"))
-}
-
-// conclude is for a file that is gone. A second call says nothing more.
-func (f *followedFile) conclude(ctx context.Context) {
-	out := lineSender{ctx, f}
-	if out.flush(); !f.leftOut && (f.cutOff || f.isBehind()) {
-		out.report(errGoneUnread)
-	}
-	read := f.read
-	f.listed.Store(&read)
-	f.cutOff, f.start = false, nil
 }
 
 // lineSender cuts a file's bytes into lines.
@@ -234,11 +281,5 @@ func (s lineSender) flush() {
 func (s lineSender) report(err error) { s.send(followEvent{err: &FileError{s.listed.Load().Key, err}}) }
 
 func (s lineSender) send(event followEvent) {
-	if s.ctx.Err() != nil { // No line may follow one that was dropped.
-		return
-	}
-	select {
-	case s.prefix.events <- event:
-	case <-s.ctx.Done():
-	}
+	s.prefix.send(s.ctx, event)
 }

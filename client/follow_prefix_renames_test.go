@@ -34,19 +34,31 @@ func wantLine(t *testing.T, next func() (client.Line, error, bool), want string)
 	}
 }
 
+// withoutFeeds makes a gateway's answer that of one before version 11.
+func withoutFeeds(response *http.Response) (err error) {
+	if query := response.Request.URL.Query(); query.Has("changes") || query.Has("file") {
+		err, response.StatusCode, response.Body = response.Body.Close(), http.StatusBadRequest, http.NoBody
+	}
+	return err
+}
+
 func TestAFileThatTheFirstListingMissesIsNotFollowedFromItsStart(t *testing.T) {
-	var listings atomic.Int64
 	cluster := sharedCluster(t)
 	direct := connect(t, cluster, client.Options{})
-	bucket := freshBucket(t, direct)
-	must(direct.File(bucket, "log").Append(t.Context(), []byte("old\n")))
-	c := connect(t, cluster, client.Options{Transport: faultyNetwork{func(response *http.Response) (err error) {
-		if response.Request.URL.Query().Has("list") && response.StatusCode == http.StatusOK && listings.Add(1) == 1 {
-			err, response.Body = response.Body.Close(), io.NopCloser(strings.NewReader("{}"))
-		}
-		return err
-	}}})
-	wantLine(t, followBucket(t, c, bucket), "new")
+	for _, gateway := range []func(*http.Response) error{withoutFeeds, func(*http.Response) error { return nil }} {
+		var listings atomic.Int64
+		bucket := freshBucket(t, direct)
+		log := direct.File(bucket, "log")
+		must(log.Append(t.Context(), []byte("old\n")))
+		c := connect(t, cluster, client.Options{Transport: faultyNetwork{func(response *http.Response) (err error) {
+			if response.Request.URL.Query().Has("list") && response.StatusCode == http.StatusOK && listings.Add(1) == 1 {
+				must(log.Rename(t.Context(), direct.File(bucket, "log.1")))
+				err, response.Body = response.Body.Close(), io.NopCloser(strings.NewReader("{}"))
+			}
+			return errors.Join(err, gateway(response))
+		}}})
+		wantLine(t, followBucket(t, c, bucket), "new")
+	}
 }
 
 func TestAFileThatWasLeftOutUnderAnotherNameIsFollowedLikeAnyOther(t *testing.T) {

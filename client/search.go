@@ -48,6 +48,8 @@ func (e *FileError) Unwrap() error { return e.Err }
 // Search yields the matching lines of a bucket's files, by key and then by offset. Each file is searched in one
 // version, and decoded if it is in gzip or zstd. If a gateway fails, another goes on, and no line is lost or repeated.
 //
+// It misses no file that is under the prefix all along, or else ends with [ErrSearchIncomplete]. One that is renamed meanwhile may come out of order, or under both names.
+//
 // A [*FileError] says that the rest of one file is left out. Any other error ends the search.
 func (c *Client) Search(ctx context.Context, bucket string, query SearchQuery) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
@@ -172,7 +174,7 @@ func (s *searcher) skip(key, cursor string, failure *Error) error {
 	}
 	skipped := &FileError{key, failure}
 	if failure.Code == "file_changed" {
-		skipped.Err = fmt.Errorf("%w or lost its name after a part of it had been searched", ErrChanged)
+		skipped.Err = fmt.Errorf("%w or went after a part of it had been searched", ErrChanged)
 	}
 	s.pass(nil, cursor)
 	s.ended = !s.yield(Line{}, skipped)

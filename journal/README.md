@@ -136,6 +136,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [the trash](trash.md)
 - [usage and quotas](quotas.md)
 - [the change feed](change-feed.md)
+- [the feed of a prefix](prefix-feed.md)
 - [the console](console.md)
 - [metrics](metrics.md)
 - [stopping nodes](finding-nodes-to-stop.md)

@@ -1641,3 +1641,11 @@ These lines of the scripts in `internal/cli/testdata` pinned behaviour that was 
 | the upgrades from 2bcc5d75 in `test/backup` | They stop all nodes, and no longer need the finish to mend |
 | the marked tests of `old-filled-gap-keeps-its-time` and `upgrade-keeps-some-renamed-files-too-long` | Those are limits, and nothing was fixed. The tests pin that no byte is lost, and that the file is kept |
 | the simulation's model of version 9's rules, and its planted trash before the finish | Removed. `TestUpgrading` mixes 10 and 11, and holds both to the present model |
+
+## Following by the feed of a prefix
+
+Followers [no longer poll listings](prefix-feed.md), and four tests relied on that.
+
+- `TestAFileThatTheFirstListingMissesIsNotFollowedFromItsStart` blanked the first listing, though nothing was renamed. No real listing misses such a file. It now also renames the file at that moment,
+  and demands the same line as before, once with the feed and once through a gateway that has none.
+- `TestLiveLosesNoLineToARotation`, `TestLiveTakesALogsLastLinesFromItsCompressedCopy` and `TestLiveTellsOfAPauseAndDoesNotProlongIt` paused the page by holding its listings. They hold its `?changes` instead, and demand the same.

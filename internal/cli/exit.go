@@ -46,7 +46,7 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 	}
 	switch {
-	case is(errIncomplete, errLeftOut):
+	case is(errIncomplete, errLeftOut, client.ErrSearchIncomplete):
 		return exitIncomplete, ""
 	case errors.As(err, new(usageError)):
 		return exitUsage, fmt.Sprintf("See %q.", cmd.CommandPath()+" --help")

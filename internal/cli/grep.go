@@ -87,6 +87,9 @@ func (g *grep) run(cmd *cobra.Command, args []string) (err error) {
 	return g.withPrefix(cmd, args[len(args)-1], func(c *client.Client, out *linePrinter, prefix string) error {
 		g.out, g.query.Prefix = out, prefix
 		if err := out.each(c.Search(cmd.Context(), out.bucket, g.query), g.show); err != nil {
+			if errors.Is(err, client.ErrSearchIncomplete) {
+				return cmp.Or(g.endFile(), out.flush(), err)
+			}
 			return err
 		}
 		switch err := cmp.Or(g.endFile(), out.flush()); {

@@ -53,7 +53,9 @@ A file that is renamed is not printed again. Compressed files are left out.`,
 					return startOfLastLines(cmd.Context(), file, version, lines)
 				}
 			}
-			if all.wanted {
+			if all.wanted && lines == 0 { // No file has to be asked for anything until it grows.
+				return all.run(cmd, args[0], nil)
+			} else if all.wanted {
 				return all.run(cmd, args[0], start)
 			}
 			open := openEnd

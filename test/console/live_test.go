@@ -36,13 +36,13 @@ func gzipped(t *testing.T, text string) []byte {
 
 func TestLiveLosesNoLineToARotation(t *testing.T) {
 	t.Parallel()
-	for bucket, c := range map[string]struct{ place, held string }{"rotated-file": {"key=a.log&live=yes", "list"}, "rotated-folder": {"live=yes", "grep"}} {
+	for bucket, c := range map[string]struct{ place, held string }{"rotated-file": {"key=a.log&live=yes", "changes"}, "rotated-folder": {"live=yes", "grep"}} {
 		v := newLogPage(t, bucket)
 		v.post("a.log?append", "one\n")
 		v.open(c.place)
 		v.awaitLines("one")
 		release := v.hold(c.held)
-		if c.held == "list" {
+		if c.held == "changes" {
 			v.await("holds", "true")
 		}
 		v.post("a.log?append", "two\n")
@@ -73,7 +73,7 @@ func TestLiveTakesALogsLastLinesFromItsCompressedCopy(t *testing.T) {
 	v.open("live=yes")
 	v.awaitLines("one")
 
-	release := v.hold("list")
+	release := v.hold("changes")
 	v.awaitText("#log-note", "Waiting for the gateway")
 	v.post("a.log?append", "two\n")
 	v.post("a.log.2.gz?append", string(gzipped(t, "one\ntwo\n")))
@@ -89,7 +89,7 @@ func TestLiveTellsOfAPauseAndDoesNotProlongIt(t *testing.T) {
 	v := newLogPage(t, "paused")
 	v.open("live=yes")
 	v.awaitText("#log-note", "Following")
-	release := v.hold("list")
+	release := v.hold("changes")
 	v.awaitText("#log-note", "Waiting for the gateway")
 	v.await(fmt.Sprintf("((now) => (performance.now = () => now() + %d, 'later'))(performance.now.bind(performance))", 10*testcluster.Timeout.Milliseconds()), "later")
 	release()

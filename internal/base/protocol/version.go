@@ -52,6 +52,9 @@ const (
 	// SlidingRules has a rule without an anchor count from a file's last append.
 	SlidingRules = LiveArchive
 
+	// PrefixFeeds has shards note the names that files lose, and tell what has changed under a prefix.
+	PrefixFeeds = LiveArchive
+
 	// PublicAccessBlocks lets a bucket store S3's public access block.
 	PublicAccessBlocks = LiveArchive
 

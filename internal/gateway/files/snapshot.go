@@ -29,8 +29,12 @@ func (s *Service) Snapshot(ctx context.Context, name string, period Period) (*Sn
 	if err := s.checkName(ctx, name); err != nil {
 		return nil, err
 	}
+	return s.snapshot(ctx, &catalog.Target{Name: name}, period, s.finder.ask)
+}
+
+func (s *Service) snapshot(ctx context.Context, target *catalog.Target, period Period, ask asker) (*Snapshot, error) {
 	return restarting(func() (*Snapshot, error) {
-		v, span, err := s.fetcher.locate(ctx, &catalog.Target{Name: name}, periodInWhole{period}, s.finder.ask)
+		v, span, err := s.fetcher.locate(ctx, target, periodInWhole{period}, ask)
 		if err != nil {
 			return nil, err
 		}

@@ -35,6 +35,7 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrEncodedFile, http.StatusConflict, "encoding_conflict"),
 	problem.Is(repack.ErrInputsChanged, http.StatusConflict, "inputs_changed"),
 	problem.Is(search.ErrChanged, http.StatusConflict, "file_changed"),
+	problem.Is(search.ErrIncomplete, http.StatusConflict, "search_incomplete"),
 	problem.Is(search.ErrUndecodable, http.StatusUnsupportedMediaType, "unsupported_encoding"),
 	problem.Is(members.ErrNoSuchNode, http.StatusNotFound, "not_found"),
 	problem.Is(members.ErrRefused, http.StatusConflict, "refused"),

@@ -56,15 +56,19 @@ func (x *exchange) list() error {
 			page.Prefixes = append(page.Prefixes, item.Key)
 			continue
 		}
-		file := listedJSON{Key: item.Key, Size: item.Size, Modified: formatTime(item.Info.ChangedAt()), Mtime: formatMtime(item.Info.Attributes)}
-		file.FileID, file.RewriteVersion, file.OtherNames = item.Info.File, item.Info.RewriteVersion, item.Info.OtherNames
-		if item.Info.ExpiresAt != 0 {
-			file.Expires = formatTime(item.Info.ExpiresAt)
-		}
-		page.Files = append(page.Files, file)
+		page.Files = append(page.Files, describeListed(item))
 	}
 	if more {
 		page.Next = listed[len(listed)-1].Key
 	}
 	return x.answerJSON(http.StatusOK, page)
+}
+
+func describeListed(item files.Listed) listedJSON {
+	file := listedJSON{Key: item.Key, Size: item.Size, Modified: formatTime(item.Info.ChangedAt()), Mtime: formatMtime(item.Info.Attributes)}
+	file.FileID, file.RewriteVersion, file.OtherNames = item.Info.File, item.Info.RewriteVersion, item.Info.OtherNames
+	if item.Info.ExpiresAt != 0 {
+		file.Expires = formatTime(item.Info.ExpiresAt)
+	}
+	return file
 }

@@ -31,6 +31,8 @@ var attempts = []attempt{
 	{"share_file", "POST /v1/shares/{A}/fi?file", "", "", "read", "{A}"},
 	{"search", "GET /v1/files/{A}/?grep=x", "", "", "read", "{A}"},
 	{"list", "GET /v1/files/{A}/?list", "", "", "read", "{A}"},
+	{"list", "GET /v1/files/{A}/?list&file=1", "", "", "read", "{A}"},
+	{"prefix_changes", "GET /v1/files/{A}/?changes", "", "", "read", "{A}"},
 	{"append", "POST /v1/files/{A}/file?append", "more", "", "append", "{A}"},
 	{"append", "POST /v1/files/{A}/new?append", "more", "", "append", "{A}"},
 	{"append", "POST /v1/files/{A}/new?append", "more", "Quarry-TTL: 1000", "write", "{A}"},
@@ -231,7 +233,7 @@ var aboutNoFile = []string{"access", "cells", "head_bucket", "ingest_probe"}
 
 func TestAKeyWithAPrefixHasItsRightThereAndNowhereElse(t *testing.T) {
 	s := newSite(t)
-	moves := []string{"?list", "?list&prefix=in/", "?grep=x", "?grep=x&prefix=in/", "?key=", "?key=in/"}
+	moves := []string{"?list", "?list&prefix=in/", "?changes", "?changes&prefix=in/", "?grep=x", "?grep=x&prefix=in/", "?key=", "?key=in/"}
 	for _, mark := range []string{"{A}", "{B}"} {
 		bucket := s.names.Replace(mark)
 		moves = append(moves, mark+"/fi", bucket+"/in/fi", mark+"/new", bucket+"/in/new", mark+"%2F", bucket+"%2Fin%2F", mark+"/..", bucket+"/in/..",

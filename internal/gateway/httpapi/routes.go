@@ -50,7 +50,9 @@ var routes = map[string][]route{
 		{"follow", "GET", "follow", []string{"from"}, readsTheFile, whileAwaited((*exchange).follow)},
 		{"layout", "GET", "layout", nil, needs(keyring.Read), (*exchange).layout},
 		{"list", "GET", "list", []string{"prefix", "delimiter", "after", "limit"}, needsWithin(keyring.Read), (*exchange).list},
-		{"search", "GET", "grep", []string{"prefix", "since", "until", "limit", "limit-per-file", "after", "checkpoints", "unbroken"}, needsWithin(keyring.Read), whileAwaited((*exchange).search)},
+		{"list", "GET", "list", []string{"prefix", "file"}, needsWithin(keyring.Read), (*exchange).listByID},
+		{"prefix_changes", "GET", "changes", []string{"prefix", "after"}, needsWithin(keyring.Read), (*exchange).prefixChanges},
+		{"search", "GET", "grep", []string{"prefix", "file", "since", "until", "limit", "limit-per-file", "after", "checkpoints", "unbroken"}, needsWithin(keyring.Read), whileAwaited((*exchange).search)},
 	},
 	"/v1/trash/": {
 		{"list_trash", "GET", "", []string{"prefix", "after", "limit"}, needsWithin(keyring.Read), (*exchange).listTrash},

@@ -67,6 +67,9 @@ func (x *exchange) searchQuery() (q search.Query, err error) {
 	if q.Period, err = x.period(); err != nil {
 		return q, err
 	}
+	if q.File, err = x.fileID(); err != nil {
+		return q, err
+	}
 	q.After, err = search.ParseCursor(x.query.Get("after"))
 	return q, err
 }

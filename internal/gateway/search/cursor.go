@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"strings"
 
 	"fernhill.example/quarry/internal/gateway/files"
 )
@@ -14,6 +15,8 @@ type Cursor struct {
 	key string
 	// within is zero if all of the key's file has been passed.
 	within place
+	// trail is encoded, as many cursors share one. It is empty while the cluster has no feeds.
+	trail string
 }
 
 // place is the start of a line in one version. While a file keeps its id and its
@@ -31,6 +34,10 @@ var errCursor = fmt.Errorf("%w: after takes a cursor that a search of the same p
 func (c Cursor) String() string {
 	data, _ := binary.Append(nil, binary.BigEndian, c.within) // Its size is fixed.
 	data = append(data, c.key...)
+	return c.trail + sealed(data)
+}
+
+func sealed(data []byte) string {
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
@@ -39,11 +46,49 @@ func ParseCursor(text string) (c Cursor, _ error) {
 	if text == "" {
 		return c, nil
 	}
-	data, _ := base64.RawURLEncoding.DecodeString(text) // The comparison below finds any fault.
+	c.trail = text[:strings.LastIndexByte(text, '.')+1]
+	data, _ := base64.RawURLEncoding.DecodeString(text[len(c.trail):]) // The comparison below finds any fault.
 	data = data[:max(len(data)-crc32.Size, 0)]
 	length, _ := binary.Decode(data, binary.BigEndian, &c.within)
 	if c.key = string(data[length:]); c.String() != text || min(c.within.Size, c.within.Offset, c.within.Reported) < 0 {
 		return Cursor{}, errCursor
 	}
 	return c, nil
+}
+
+// mostStrays fit into a cursor. One that would need more says that it has lost track.
+const mostStrays = 256
+
+// trail is what a search knows of renames. Each file that has been there all along has been searched, is one
+// of the strays, or had a later key than the cursor's at the place in the feed.
+type trail struct {
+	feed   files.FeedPlace
+	strays []uint64
+	// lost says that this may no longer hold.
+	lost bool
+}
+
+// lostTrail stands in place of the strays. It is no digit of base 64.
+const lostTrail = "~"
+
+// encode ends each of two parts with a dot.
+func (t trail) encode() string {
+	switch {
+	case t.feed.IsZero():
+		return ""
+	case t.lost || len(t.strays) > mostStrays:
+		return t.feed.String() + "." + lostTrail + "."
+	}
+	return t.feed.String() + "." + sealed(files.AppendNumbers(nil, t.strays)) + "."
+}
+
+func decodeTrail(text string) (t trail, err error) {
+	feed, strays, _ := strings.Cut(strings.TrimSuffix(text, "."), ".")
+	data, _ := base64.RawURLEncoding.DecodeString(strays) // The comparison below finds any fault.
+	t.strays, _ = files.CutNumbers(data)
+	t.lost = strays == lostTrail
+	if t.feed, err = files.ParseFeedPlace(feed); err != nil || t.encode() != text {
+		return trail{}, errCursor
+	}
+	return t, nil
 }

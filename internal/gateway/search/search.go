@@ -1,6 +1,8 @@
 // Package search finds the lines that match a pattern in the files under a prefix. It has no index.
 //
-//	source.go   lists the files, and opens a few ahead, each in one version
+//	walk.go     lists the files, and keeps track of those that are renamed meanwhile
+//	sources.go  opens a few ahead
+//	source.go   is one of them, in one version
 //	search.go   cuts them into segments, has many scanned at once, and reports their matches in order
 //	scanner.go  scans one segment, window by window
 //	text.go     reads and decodes its bytes
@@ -34,19 +36,23 @@ const (
 )
 
 // ErrChanged means that a cursor stands in a version that is gone.
-var ErrChanged = errors.New("the file was renamed, removed or rewritten after a part of it had been searched")
+var ErrChanged = errors.New("the file was removed or rewritten after a part of it had been searched")
+
+// ErrIncomplete takes the place of a search's end, if it cannot tell that it has met every file that was there all along.
+var ErrIncomplete = errors.New("the search may be incomplete, as it has lost track of the files that were renamed meanwhile; search again")
 
 // FileError is a failure to search one file to its end.
 type FileError struct {
-	Key   string
-	Cause error
+	Key    string
+	Cause  error
+	behind Cursor
 }
 
 func (e *FileError) Error() string { return e.Cause.Error() }
 func (e *FileError) Unwrap() error { return e.Cause }
 
 // Skip is the place behind the file.
-func (e *FileError) Skip() Cursor { return Cursor{key: e.Key} }
+func (e *FileError) Skip() Cursor { return e.behind }
 
 // Service runs a gateway's searches.
 type Service struct {
@@ -80,6 +86,8 @@ type Query struct {
 	Bucket, Prefix, Pattern string
 	Period                  files.Period
 	After                   Cursor
+	// File, unless zero, is the id of the only file to search. It need not have the prefix.
+	File uint64
 	// These are the most matches to report. Those of a file are counted across cursors.
 	Limit, LimitPerFile int64
 	Encode              Encoder
@@ -97,7 +105,7 @@ type Match struct {
 	Length int64
 }
 
-// Sink takes what a search finds, by key and then by offset.
+// Sink takes what a search finds, file by file and then by offset.
 type Sink interface {
 	// Begin is called first, once the query has proved valid.
 	Begin() error
@@ -130,7 +138,7 @@ func (s *Service) Search(ctx context.Context, q Query, sink Sink) (done bool, er
 		return false, fmt.Errorf("%w: a limit is at least 1", files.ErrInvalid)
 	case q.Period.Check() != nil:
 		return false, q.Period.Check()
-	case q.After != Cursor{} && !strings.HasPrefix(q.After.key, q.Prefix):
+	case q.After.key != "" && q.File == 0 && !strings.HasPrefix(q.After.key, q.Prefix):
 		return false, errCursor
 	}
 	key := keyring.From(ctx).FlowKey()
@@ -156,7 +164,10 @@ func (s *Service) Search(ctx context.Context, q Query, sink Sink) (done bool, er
 	if err := sink.Begin(); err != nil {
 		return false, err
 	}
-	return r.report(sink)
+	if done, err = r.report(sink); done && r.sources.lostTrack {
+		return false, ErrIncomplete
+	}
+	return done, err
 }
 
 func (r *search) report(sink Sink) (done bool, err error) {
@@ -183,7 +194,7 @@ func (r *search) report(sink Sink) (done bool, err error) {
 			}
 		}
 		if ended && s.last || enough {
-			err = sink.Passed(Cursor{key: s.source.key})
+			err = sink.Passed(s.source.behind)
 		} else if passed > 0 {
 			err = sink.Passed(s.source.cursor(passed))
 		}
@@ -193,7 +204,7 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		case enough:
 			r.dropSource(s.source)
 		case failure != nil:
-			return false, &FileError{s.source.key, failure}
+			return false, &FileError{s.source.key, failure, s.source.behind}
 		case ended:
 			r.dropSegment()
 		case left > 0:

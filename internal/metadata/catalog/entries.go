@@ -139,6 +139,8 @@ func (s *Shard) freeName(e *entry.Entry, link *entry.Link) {
 	s.noteEnding(link.Origin, s.endingOf(e))
 	if entry.IsUpload(link.Name) {
 		s.parts.endUpload(e)
+	} else {
+		s.noteDeparture(e, link)
 	}
 	home := entry.ShardOfName(link.Name, s.Shards)
 	if home != s.Shard {

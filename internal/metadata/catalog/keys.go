@@ -25,6 +25,8 @@ const (
 	// changeFeed.
 	changedFileSpace space = 'f' // place                  → file
 	takeoverSpace    space = 'o' // place                  → name
+	// The names that files have lost (prefixfeed.go).
+	departureSpace space = 'i' // number                 → Departure
 	// pageTable and layoutEditor.
 	pageSpace    space = 'x' // file, layout, end      → ExtentPage
 	editQueue    space = 'G' // file                   → Edit

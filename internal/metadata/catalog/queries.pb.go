@@ -50,6 +50,7 @@ type Query struct {
 	//	*Query_RemoteLinks
 	//	*Query_Census
 	//	*Query_Changes
+	//	*Query_PrefixFeed
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -299,6 +300,15 @@ func (x *Query) GetChanges() *Changes {
 	return nil
 }
 
+func (x *Query) GetPrefixFeed() *PrefixFeed {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_PrefixFeed); ok {
+			return x.PrefixFeed
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -410,6 +420,11 @@ type Query_Changes struct {
 	Changes *Changes `protobuf:"bytes,220,opt,name=changes,proto3,oneof"`
 }
 
+type Query_PrefixFeed struct {
+	// It needs protocol.PrefixFeeds.
+	PrefixFeed *PrefixFeed `protobuf:"bytes,1160,opt,name=prefix_feed,json=prefixFeed,proto3,oneof"`
+}
+
 func (*Query_FileQuery) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -456,6 +471,176 @@ func (*Query_Census) isQuery_Kind() {}
 
 func (*Query_Changes) isQuery_Kind() {}
 
+func (*Query_PrefixFeed) isQuery_Kind() {}
+
+// PrefixFeed asks what has become of the files under a prefix (prefixfeed.go).
+type PrefixFeed struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1160,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The first departure that is wanted. Without it, the answer only says where the feed stands.
+	FromDeparture *uint64 `protobuf:"varint,1161,opt,name=from_departure,json=fromDeparture,proto3,oneof" json:"from_departure,omitempty"`
+	// If set, the files that have changed in any way behind this log index are wanted too.
+	AfterIndex *uint64 `protobuf:"varint,1162,opt,name=after_index,json=afterIndex,proto3,oneof" json:"after_index,omitempty"`
+	// About how many departures and files the answer may have.
+	Limit         int32 `protobuf:"varint,1163,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefixFeed) Reset() {
+	*x = PrefixFeed{}
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixFeed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixFeed) ProtoMessage() {}
+
+func (x *PrefixFeed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixFeed.ProtoReflect.Descriptor instead.
+func (*PrefixFeed) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PrefixFeed) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *PrefixFeed) GetFromDeparture() uint64 {
+	if x != nil && x.FromDeparture != nil {
+		return *x.FromDeparture
+	}
+	return 0
+}
+
+func (x *PrefixFeed) GetAfterIndex() uint64 {
+	if x != nil && x.AfterIndex != nil {
+		return *x.AfterIndex
+	}
+	return 0
+}
+
+func (x *PrefixFeed) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type PrefixFeedPage struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Departures []*Departure           `protobuf:"bytes,1160,rep,name=departures,proto3" json:"departures,omitempty"`
+	// Those of the departed and changed files that have a name under the prefix, each with the first such name.
+	Present []*Listed `protobuf:"bytes,1161,rep,name=present,proto3" json:"present,omitempty"`
+	// Where to go on.
+	NextDeparture uint64 `protobuf:"varint,1162,opt,name=next_departure,json=nextDeparture,proto3" json:"next_departure,omitempty"`
+	Index         uint64 `protobuf:"varint,1163,opt,name=index,proto3" json:"index,omitempty"`
+	// The shard no longer has the departures, or the other changes, from where they were asked for.
+	DeparturesLost bool `protobuf:"varint,1164,opt,name=departures_lost,json=departuresLost,proto3" json:"departures_lost,omitempty"`
+	ChangesLost    bool `protobuf:"varint,1165,opt,name=changes_lost,json=changesLost,proto3" json:"changes_lost,omitempty"`
+	// As in the summary. Places from before a recovery mean nothing after it.
+	RecoveredFloor uint64 `protobuf:"varint,1166,opt,name=recovered_floor,json=recoveredFloor,proto3" json:"recovered_floor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PrefixFeedPage) Reset() {
+	*x = PrefixFeedPage{}
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixFeedPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixFeedPage) ProtoMessage() {}
+
+func (x *PrefixFeedPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixFeedPage.ProtoReflect.Descriptor instead.
+func (*PrefixFeedPage) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PrefixFeedPage) GetDepartures() []*Departure {
+	if x != nil {
+		return x.Departures
+	}
+	return nil
+}
+
+func (x *PrefixFeedPage) GetPresent() []*Listed {
+	if x != nil {
+		return x.Present
+	}
+	return nil
+}
+
+func (x *PrefixFeedPage) GetNextDeparture() uint64 {
+	if x != nil {
+		return x.NextDeparture
+	}
+	return 0
+}
+
+func (x *PrefixFeedPage) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PrefixFeedPage) GetDeparturesLost() bool {
+	if x != nil {
+		return x.DeparturesLost
+	}
+	return false
+}
+
+func (x *PrefixFeedPage) GetChangesLost() bool {
+	if x != nil {
+		return x.ChangesLost
+	}
+	return false
+}
+
+func (x *PrefixFeedPage) GetRecoveredFloor() uint64 {
+	if x != nil {
+		return x.RecoveredFloor
+	}
+	return 0
+}
+
 // Changes asks the feed for a page of the files that were noted in [from, to). They come as counted, or as deleted.
 type Changes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -469,7 +654,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +666,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[1]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +679,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Changes) GetFrom() uint64 {
@@ -548,7 +733,7 @@ type FileQuery struct {
 
 func (x *FileQuery) Reset() {
 	*x = FileQuery{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +745,7 @@ func (x *FileQuery) String() string {
 func (*FileQuery) ProtoMessage() {}
 
 func (x *FileQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[2]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +758,7 @@ func (x *FileQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileQuery.ProtoReflect.Descriptor instead.
 func (*FileQuery) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FileQuery) GetTarget() *Target {
@@ -671,7 +856,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +868,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[3]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +881,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Period) GetFirstSecond() int64 {
@@ -731,7 +916,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +928,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[4]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +941,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *List) GetPrefix() string {
@@ -813,7 +998,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +1010,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[5]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1023,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListParts) GetName() string {
@@ -871,7 +1056,7 @@ type SlabIDs struct {
 
 func (x *SlabIDs) Reset() {
 	*x = SlabIDs{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1068,7 @@ func (x *SlabIDs) String() string {
 func (*SlabIDs) ProtoMessage() {}
 
 func (x *SlabIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1081,7 @@ func (x *SlabIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlabIDs.ProtoReflect.Descriptor instead.
 func (*SlabIDs) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SlabIDs) GetIds() []uint64 {
@@ -921,7 +1106,7 @@ type SlabsOn struct {
 
 func (x *SlabsOn) Reset() {
 	*x = SlabsOn{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1118,7 @@ func (x *SlabsOn) String() string {
 func (*SlabsOn) ProtoMessage() {}
 
 func (x *SlabsOn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1131,7 @@ func (x *SlabsOn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlabsOn.ProtoReflect.Descriptor instead.
 func (*SlabsOn) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SlabsOn) GetStore() string {
@@ -983,7 +1168,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1180,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1193,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Page) GetAfter() uint64 {
@@ -1044,7 +1229,7 @@ type Residents struct {
 
 func (x *Residents) Reset() {
 	*x = Residents{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1241,7 @@ func (x *Residents) String() string {
 func (*Residents) ProtoMessage() {}
 
 func (x *Residents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1254,7 @@ func (x *Residents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Residents.ProtoReflect.Descriptor instead.
 func (*Residents) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Residents) GetSlab() uint64 {
@@ -1101,7 +1286,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1298,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1311,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Audit) GetFile() uint64 {
@@ -1171,7 +1356,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1368,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1381,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Owner) GetFile() uint64 {
@@ -1277,14 +1462,16 @@ type Answer struct {
 	Counted  []*Counted `protobuf:"bytes,201,rep,name=counted,proto3" json:"counted,omitempty"`
 	Founding uint64     `protobuf:"fixed64,202,opt,name=founding,proto3" json:"founding,omitempty"`
 	// To Changes: the feed does not have those places.
-	StaleCursor   bool `protobuf:"varint,220,opt,name=stale_cursor,json=staleCursor,proto3" json:"stale_cursor,omitempty"`
+	StaleCursor bool `protobuf:"varint,220,opt,name=stale_cursor,json=staleCursor,proto3" json:"stale_cursor,omitempty"`
+	// To a PrefixFeed, unless the shard has yet to adopt protocol.PrefixFeeds.
+	PrefixFeed    *PrefixFeedPage `protobuf:"bytes,1160,opt,name=prefix_feed,json=prefixFeed,proto3" json:"prefix_feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1483,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1496,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetResult() *Result {
@@ -1557,6 +1744,13 @@ func (x *Answer) GetStaleCursor() bool {
 	return false
 }
 
+func (x *Answer) GetPrefixFeed() *PrefixFeedPage {
+	if x != nil {
+		return x.PrefixFeed
+	}
+	return nil
+}
+
 // Counted is enough of a file to tell whether a backup has it as it is.
 type Counted struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1572,7 +1766,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1778,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1791,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Counted) GetFile() uint64 {
@@ -1646,7 +1840,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1852,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1865,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Listed) GetName() string {
@@ -1712,7 +1906,7 @@ type PendingGC struct {
 
 func (x *PendingGC) Reset() {
 	*x = PendingGC{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1918,7 @@ func (x *PendingGC) String() string {
 func (*PendingGC) ProtoMessage() {}
 
 func (x *PendingGC) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1931,7 @@ func (x *PendingGC) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingGC.ProtoReflect.Descriptor instead.
 func (*PendingGC) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PendingGC) GetSweep() bool {
@@ -1824,7 +2018,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2030,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2043,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Use) GetSlab() uint64 {
@@ -1884,7 +2078,8 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xca\t\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\x8a\n" +
+	"\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
 	"file_query\x18\x01 \x01(\v2\x19.quarry.catalog.FileQueryH\x00R\tfileQuery\x12*\n" +
@@ -1914,8 +2109,29 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\toccupants\x18o \x01(\v2\x15.quarry.catalog.AuditH\x00R\toccupants\x129\n" +
 	"\fremote_links\x18\x18 \x01(\v2\x14.quarry.catalog.PageH\x00R\vremoteLinks\x12/\n" +
 	"\x06census\x18\xc8\x01 \x01(\v2\x14.quarry.catalog.PageH\x00R\x06census\x124\n" +
-	"\achanges\x18\xdc\x01 \x01(\v2\x17.quarry.catalog.ChangesH\x00R\achangesB\x06\n" +
-	"\x04kind\"K\n" +
+	"\achanges\x18\xdc\x01 \x01(\v2\x17.quarry.catalog.ChangesH\x00R\achanges\x12>\n" +
+	"\vprefix_feed\x18\x88\t \x01(\v2\x1a.quarry.catalog.PrefixFeedH\x00R\n" +
+	"prefixFeedB\x06\n" +
+	"\x04kind\"\xb3\x01\n" +
+	"\n" +
+	"PrefixFeed\x12\x17\n" +
+	"\x06prefix\x18\x88\t \x01(\tR\x06prefix\x12+\n" +
+	"\x0efrom_departure\x18\x89\t \x01(\x04H\x00R\rfromDeparture\x88\x01\x01\x12%\n" +
+	"\vafter_index\x18\x8a\t \x01(\x04H\x01R\n" +
+	"afterIndex\x88\x01\x01\x12\x15\n" +
+	"\x05limit\x18\x8b\t \x01(\x05R\x05limitB\x11\n" +
+	"\x0f_from_departureB\x0e\n" +
+	"\f_after_index\"\xb6\x02\n" +
+	"\x0ePrefixFeedPage\x12:\n" +
+	"\n" +
+	"departures\x18\x88\t \x03(\v2\x19.quarry.catalog.DepartureR\n" +
+	"departures\x121\n" +
+	"\apresent\x18\x89\t \x03(\v2\x16.quarry.catalog.ListedR\apresent\x12&\n" +
+	"\x0enext_departure\x18\x8a\t \x01(\x04R\rnextDeparture\x12\x15\n" +
+	"\x05index\x18\x8b\t \x01(\x04R\x05index\x12(\n" +
+	"\x0fdepartures_lost\x18\x8c\t \x01(\bR\x0edeparturesLost\x12\"\n" +
+	"\fchanges_lost\x18\x8d\t \x01(\bR\vchangesLost\x12(\n" +
+	"\x0frecovered_floor\x18\x8e\t \x01(\x04R\x0erecoveredFloor\"K\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1c\n" +
@@ -1973,8 +2189,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
 	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12\x19\n" +
-	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xd4\n" +
-	"\n" +
+	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\x96\v\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -2014,7 +2229,9 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\vdescription\x18\xc8\x01 \x01(\v2\x19.quarry.entry.DescriptionR\vdescription\x122\n" +
 	"\acounted\x18\xc9\x01 \x03(\v2\x17.quarry.catalog.CountedR\acounted\x12\x1b\n" +
 	"\bfounding\x18\xca\x01 \x01(\x06R\bfounding\x12\"\n" +
-	"\fstale_cursor\x18\xdc\x01 \x01(\bR\vstaleCursor\"\x91\x01\n" +
+	"\fstale_cursor\x18\xdc\x01 \x01(\bR\vstaleCursor\x12@\n" +
+	"\vprefix_feed\x18\x88\t \x01(\v2\x1e.quarry.catalog.PrefixFeedPageR\n" +
+	"prefixFeed\"\x91\x01\n" +
 	"\aCounted\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x12\n" +
@@ -2056,96 +2273,103 @@ func file_internal_metadata_catalog_queries_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_catalog_queries_proto_rawDescData
 }
 
-var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_metadata_catalog_queries_proto_goTypes = []any{
 	(*Query)(nil),             // 0: quarry.catalog.Query
-	(*Changes)(nil),           // 1: quarry.catalog.Changes
-	(*FileQuery)(nil),         // 2: quarry.catalog.FileQuery
-	(*Period)(nil),            // 3: quarry.catalog.Period
-	(*List)(nil),              // 4: quarry.catalog.List
-	(*ListParts)(nil),         // 5: quarry.catalog.ListParts
-	(*SlabIDs)(nil),           // 6: quarry.catalog.SlabIDs
-	(*SlabsOn)(nil),           // 7: quarry.catalog.SlabsOn
-	(*Page)(nil),              // 8: quarry.catalog.Page
-	(*Residents)(nil),         // 9: quarry.catalog.Residents
-	(*Audit)(nil),             // 10: quarry.catalog.Audit
-	(*Owner)(nil),             // 11: quarry.catalog.Owner
-	(*Answer)(nil),            // 12: quarry.catalog.Answer
-	(*Counted)(nil),           // 13: quarry.catalog.Counted
-	(*Listed)(nil),            // 14: quarry.catalog.Listed
-	(*PendingGC)(nil),         // 15: quarry.catalog.PendingGC
-	(*Use)(nil),               // 16: quarry.catalog.Use
-	(*Swap)(nil),              // 17: quarry.catalog.Swap
-	(*Target)(nil),            // 18: quarry.catalog.Target
-	(*entry.Extent)(nil),      // 19: quarry.entry.Extent
-	(*Result)(nil),            // 20: quarry.catalog.Result
-	(*entry.Entry)(nil),       // 21: quarry.entry.Entry
-	(*Ending)(nil),            // 22: quarry.catalog.Ending
-	(*Hold)(nil),              // 23: quarry.catalog.Hold
-	(*Slab)(nil),              // 24: quarry.catalog.Slab
-	(*BackRef)(nil),           // 25: quarry.catalog.BackRef
-	(*Summary)(nil),           // 26: quarry.catalog.Summary
-	(*Part)(nil),              // 27: quarry.catalog.Part
-	(*InventoryDigest)(nil),   // 28: quarry.catalog.InventoryDigest
-	(*entry.Description)(nil), // 29: quarry.entry.Description
-	(*Info)(nil),              // 30: quarry.catalog.Info
-	(*Lease)(nil),             // 31: quarry.catalog.Lease
-	(*OutboxMessage)(nil),     // 32: quarry.catalog.OutboxMessage
-	(entry.Code)(0),           // 33: quarry.entry.Code
+	(*PrefixFeed)(nil),        // 1: quarry.catalog.PrefixFeed
+	(*PrefixFeedPage)(nil),    // 2: quarry.catalog.PrefixFeedPage
+	(*Changes)(nil),           // 3: quarry.catalog.Changes
+	(*FileQuery)(nil),         // 4: quarry.catalog.FileQuery
+	(*Period)(nil),            // 5: quarry.catalog.Period
+	(*List)(nil),              // 6: quarry.catalog.List
+	(*ListParts)(nil),         // 7: quarry.catalog.ListParts
+	(*SlabIDs)(nil),           // 8: quarry.catalog.SlabIDs
+	(*SlabsOn)(nil),           // 9: quarry.catalog.SlabsOn
+	(*Page)(nil),              // 10: quarry.catalog.Page
+	(*Residents)(nil),         // 11: quarry.catalog.Residents
+	(*Audit)(nil),             // 12: quarry.catalog.Audit
+	(*Owner)(nil),             // 13: quarry.catalog.Owner
+	(*Answer)(nil),            // 14: quarry.catalog.Answer
+	(*Counted)(nil),           // 15: quarry.catalog.Counted
+	(*Listed)(nil),            // 16: quarry.catalog.Listed
+	(*PendingGC)(nil),         // 17: quarry.catalog.PendingGC
+	(*Use)(nil),               // 18: quarry.catalog.Use
+	(*Swap)(nil),              // 19: quarry.catalog.Swap
+	(*Departure)(nil),         // 20: quarry.catalog.Departure
+	(*Target)(nil),            // 21: quarry.catalog.Target
+	(*entry.Extent)(nil),      // 22: quarry.entry.Extent
+	(*Result)(nil),            // 23: quarry.catalog.Result
+	(*entry.Entry)(nil),       // 24: quarry.entry.Entry
+	(*Ending)(nil),            // 25: quarry.catalog.Ending
+	(*Hold)(nil),              // 26: quarry.catalog.Hold
+	(*Slab)(nil),              // 27: quarry.catalog.Slab
+	(*BackRef)(nil),           // 28: quarry.catalog.BackRef
+	(*Summary)(nil),           // 29: quarry.catalog.Summary
+	(*Part)(nil),              // 30: quarry.catalog.Part
+	(*InventoryDigest)(nil),   // 31: quarry.catalog.InventoryDigest
+	(*entry.Description)(nil), // 32: quarry.entry.Description
+	(*Info)(nil),              // 33: quarry.catalog.Info
+	(*Lease)(nil),             // 34: quarry.catalog.Lease
+	(*OutboxMessage)(nil),     // 35: quarry.catalog.OutboxMessage
+	(entry.Code)(0),           // 36: quarry.entry.Code
 }
 var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
-	2,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
-	4,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
-	17, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
-	6,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
-	6,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
-	8,  // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
-	8,  // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
-	8,  // 7: quarry.catalog.Query.keeping:type_name -> quarry.catalog.Page
-	8,  // 8: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
-	10, // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
-	8,  // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
-	8,  // 11: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
-	5,  // 12: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
-	7,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
-	8,  // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
-	8,  // 15: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
-	9,  // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
-	8,  // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
-	10, // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
-	8,  // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
-	8,  // 20: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
-	1,  // 21: quarry.catalog.Query.changes:type_name -> quarry.catalog.Changes
-	18, // 22: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	3,  // 23: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
-	19, // 24: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
-	20, // 25: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	19, // 26: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	21, // 27: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	22, // 28: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	23, // 29: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	24, // 30: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	25, // 31: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	10, // 32: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	14, // 33: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	15, // 34: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	16, // 35: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	11, // 36: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
-	26, // 37: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	27, // 38: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	18, // 39: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
-	28, // 40: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	29, // 41: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
-	13, // 42: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
-	30, // 43: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	31, // 44: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	32, // 45: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	33, // 46: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	4,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
+	6,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
+	19, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
+	8,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
+	8,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
+	10, // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
+	10, // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
+	10, // 7: quarry.catalog.Query.keeping:type_name -> quarry.catalog.Page
+	10, // 8: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
+	12, // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
+	10, // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
+	10, // 11: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
+	7,  // 12: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
+	9,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
+	10, // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
+	10, // 15: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
+	11, // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
+	10, // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
+	12, // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
+	10, // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
+	10, // 20: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
+	3,  // 21: quarry.catalog.Query.changes:type_name -> quarry.catalog.Changes
+	1,  // 22: quarry.catalog.Query.prefix_feed:type_name -> quarry.catalog.PrefixFeed
+	20, // 23: quarry.catalog.PrefixFeedPage.departures:type_name -> quarry.catalog.Departure
+	16, // 24: quarry.catalog.PrefixFeedPage.present:type_name -> quarry.catalog.Listed
+	21, // 25: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	5,  // 26: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
+	22, // 27: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
+	23, // 28: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	22, // 29: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	24, // 30: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	25, // 31: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	26, // 32: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	27, // 33: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	28, // 34: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	12, // 35: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	16, // 36: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	17, // 37: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	18, // 38: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	13, // 39: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
+	29, // 40: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	30, // 41: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	21, // 42: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
+	31, // 43: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	32, // 44: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
+	15, // 45: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
+	2,  // 46: quarry.catalog.Answer.prefix_feed:type_name -> quarry.catalog.PrefixFeedPage
+	33, // 47: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	34, // 48: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	35, // 49: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	36, // 50: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -2179,14 +2403,16 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_RemoteLinks)(nil),
 		(*Query_Census)(nil),
 		(*Query_Changes)(nil),
+		(*Query_PrefixFeed)(nil),
 	}
+	file_internal_metadata_catalog_queries_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_queries_proto_rawDesc), len(file_internal_metadata_catalog_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

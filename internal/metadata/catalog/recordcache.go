@@ -26,6 +26,9 @@ type RecordCache struct {
 	young, old generation
 	// completeTo is the log index up to which every change has been written through.
 	completeTo uint64
+
+	// recent has a lock of its own. It is here because the shard and its views share nothing else.
+	recent recentChanges
 }
 
 func newRecordCache(replicas int) *RecordCache {

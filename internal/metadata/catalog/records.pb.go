@@ -198,6 +198,9 @@ type Summary struct {
 	// The written_at of an earlier extent may be later than its bytes' first writing. While this is zero, that holds for all.
 	TimesKeptFrom int64 `protobuf:"varint,230,opt,name=times_kept_from,json=timesKeptFrom,proto3" json:"times_kept_from,omitempty"`
 	Feed          *Feed `protobuf:"bytes,220,opt,name=feed,proto3" json:"feed,omitempty"`
+	// The departures that are kept have the numbers in [first, next). They need protocol.PrefixFeeds.
+	FirstDeparture uint64 `protobuf:"varint,1160,opt,name=first_departure,json=firstDeparture,proto3" json:"first_departure,omitempty"`
+	NextDeparture  uint64 `protobuf:"varint,1161,opt,name=next_departure,json=nextDeparture,proto3" json:"next_departure,omitempty"`
 	// The buckets' usage includes the files with ids up to this one (usage.go). It needs protocol.Quotas.
 	UsageCountedTo uint64 `protobuf:"varint,940,opt,name=usage_counted_to,json=usageCountedTo,proto3" json:"usage_counted_to,omitempty"`
 	// The shard has every change of rules that was stored before this time (confirm.go). It needs protocol.Safeguards.
@@ -500,6 +503,20 @@ func (x *Summary) GetFeed() *Feed {
 		return x.Feed
 	}
 	return nil
+}
+
+func (x *Summary) GetFirstDeparture() uint64 {
+	if x != nil {
+		return x.FirstDeparture
+	}
+	return 0
+}
+
+func (x *Summary) GetNextDeparture() uint64 {
+	if x != nil {
+		return x.NextDeparture
+	}
+	return 0
 }
 
 func (x *Summary) GetUsageCountedTo() uint64 {
@@ -809,6 +826,67 @@ func (x *Feed) GetCursor() uint64 {
 	return 0
 }
 
+// Departure says that a file has lost a name, and how it stood then (prefixfeed.go).
+type Departure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1160,opt,name=name,proto3" json:"name,omitempty"`
+	Info          *Info                  `protobuf:"bytes,1161,opt,name=info,proto3" json:"info,omitempty"`
+	At            int64                  `protobuf:"varint,1162,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departure) Reset() {
+	*x = Departure{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departure) ProtoMessage() {}
+
+func (x *Departure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departure.ProtoReflect.Descriptor instead.
+func (*Departure) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Departure) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Departure) GetInfo() *Info {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *Departure) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Backup is a backup's last report.
 type Backup struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -823,7 +901,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +913,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +926,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Backup) GetId() string {
@@ -899,7 +977,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +989,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1002,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Barrier) GetName() string {
@@ -993,7 +1071,7 @@ type RuleWalk struct {
 
 func (x *RuleWalk) Reset() {
 	*x = RuleWalk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1083,7 @@ func (x *RuleWalk) String() string {
 func (*RuleWalk) ProtoMessage() {}
 
 func (x *RuleWalk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1096,7 @@ func (x *RuleWalk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleWalk.ProtoReflect.Descriptor instead.
 func (*RuleWalk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RuleWalk) GetPass() uint64 {
@@ -1067,7 +1145,7 @@ type Mending struct {
 
 func (x *Mending) Reset() {
 	*x = Mending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1157,7 @@ func (x *Mending) String() string {
 func (*Mending) ProtoMessage() {}
 
 func (x *Mending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1170,7 @@ func (x *Mending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mending.ProtoReflect.Descriptor instead.
 func (*Mending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mending) GetNumber() uint64 {
@@ -1120,7 +1198,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1210,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1223,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pointer) GetFile() uint64 {
@@ -1174,7 +1252,7 @@ type PreviousShard struct {
 
 func (x *PreviousShard) Reset() {
 	*x = PreviousShard{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1264,7 @@ func (x *PreviousShard) String() string {
 func (*PreviousShard) ProtoMessage() {}
 
 func (x *PreviousShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1277,7 @@ func (x *PreviousShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviousShard.ProtoReflect.Descriptor instead.
 func (*PreviousShard) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PreviousShard) GetShard() uint32 {
@@ -1230,7 +1308,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1320,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1333,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Binding) GetPointer() *Pointer {
@@ -1328,7 +1406,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1418,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1431,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Info) GetFile() uint64 {
@@ -1517,7 +1595,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1607,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1620,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ending) GetSize() int64 {
@@ -1589,7 +1667,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1679,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1692,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -1669,7 +1747,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1759,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1772,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -1718,7 +1796,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1808,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1821,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -1786,7 +1864,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1876,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1889,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -1852,7 +1930,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1942,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1955,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -1935,7 +2013,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2025,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2038,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -2041,7 +2119,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2131,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2144,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -2189,7 +2267,7 @@ type Relabel struct {
 
 func (x *Relabel) Reset() {
 	*x = Relabel{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2279,7 @@ func (x *Relabel) String() string {
 func (*Relabel) ProtoMessage() {}
 
 func (x *Relabel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2292,7 @@ func (x *Relabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
 func (*Relabel) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Relabel) GetVersion() uint64 {
@@ -2271,7 +2349,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2361,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2374,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -2402,7 +2480,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2492,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2505,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -2546,7 +2624,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2636,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2649,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -2602,7 +2680,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2692,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2705,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -2668,7 +2746,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2758,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2771,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Copy) GetStore() string {
@@ -2721,7 +2799,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2811,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2824,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -2801,7 +2879,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2891,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2904,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -2974,7 +3052,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3064,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3077,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -3032,7 +3110,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3122,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3135,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -3101,7 +3179,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3191,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3204,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -3157,7 +3235,7 @@ type SetBack struct {
 
 func (x *SetBack) Reset() {
 	*x = SetBack{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3247,7 @@ func (x *SetBack) String() string {
 func (*SetBack) ProtoMessage() {}
 
 func (x *SetBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3260,7 @@ func (x *SetBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
 func (*SetBack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetBack) GetFrom() int64 {
@@ -3210,7 +3288,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xf2\v\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xc4\f\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -3254,7 +3332,9 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\abackups\x18\xd2\x01 \x03(\v2\x16.quarry.catalog.BackupR\abackups\x12(\n" +
 	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0ftimes_kept_from\x18\xe6\x01 \x01(\x03R\rtimesKeptFrom\x12)\n" +
-	"\x04feed\x18\xdc\x01 \x01(\v2\x14.quarry.catalog.FeedR\x04feed\x12)\n" +
+	"\x04feed\x18\xdc\x01 \x01(\v2\x14.quarry.catalog.FeedR\x04feed\x12(\n" +
+	"\x0ffirst_departure\x18\x88\t \x01(\x04R\x0efirstDeparture\x12&\n" +
+	"\x0enext_departure\x18\x89\t \x01(\x04R\rnextDeparture\x12)\n" +
 	"\x10usage_counted_to\x18\xac\a \x01(\x04R\x0eusageCountedTo\x12-\n" +
 	"\x12rules_confirmed_at\x18\xf2\a \x01(\x03R\x10rulesConfirmedAt\"\xce\x01\n" +
 	"\x05Usage\x12\x16\n" +
@@ -3277,7 +3357,11 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04Feed\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"o\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"\\\n" +
+	"\tDeparture\x12\x13\n" +
+	"\x04name\x18\x88\t \x01(\tR\x04name\x12)\n" +
+	"\x04info\x18\x89\t \x01(\v2\x14.quarry.catalog.InfoR\x04info\x12\x0f\n" +
+	"\x02at\x18\x8a\t \x01(\x03R\x02at\"o\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x18\n" +
@@ -3531,7 +3615,7 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
@@ -3541,86 +3625,88 @@ var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(*FullBuckets)(nil),      // 5: quarry.catalog.FullBuckets
 	(*FullBucket)(nil),       // 6: quarry.catalog.FullBucket
 	(*Feed)(nil),             // 7: quarry.catalog.Feed
-	(*Backup)(nil),           // 8: quarry.catalog.Backup
-	(*Barrier)(nil),          // 9: quarry.catalog.Barrier
-	(*RuleWalk)(nil),         // 10: quarry.catalog.RuleWalk
-	(*Mending)(nil),          // 11: quarry.catalog.Mending
-	(*Pointer)(nil),          // 12: quarry.catalog.Pointer
-	(*PreviousShard)(nil),    // 13: quarry.catalog.PreviousShard
-	(*Binding)(nil),          // 14: quarry.catalog.Binding
-	(*Info)(nil),             // 15: quarry.catalog.Info
-	(*Ending)(nil),           // 16: quarry.catalog.Ending
-	(*Part)(nil),             // 17: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 18: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 19: quarry.catalog.Edit
-	(*Move)(nil),             // 20: quarry.catalog.Move
-	(*Receipt)(nil),          // 21: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 22: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 23: quarry.catalog.Transaction
-	(*Relabel)(nil),          // 24: quarry.catalog.Relabel
-	(*Lease)(nil),            // 25: quarry.catalog.Lease
-	(*Hold)(nil),             // 26: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 27: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 28: quarry.catalog.BackRef
-	(*Copy)(nil),             // 29: quarry.catalog.Copy
-	(*Gap)(nil),              // 30: quarry.catalog.Gap
-	(*Slab)(nil),             // 31: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 32: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 33: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 34: quarry.catalog.CordonedStores
-	(*SetBack)(nil),          // 35: quarry.catalog.SetBack
-	(*entry.Arrivals)(nil),   // 36: quarry.entry.Arrivals
-	(entry.Tier)(0),          // 37: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 38: quarry.entry.Attributes
-	(*entry.Content)(nil),    // 39: quarry.entry.Content
-	(*entry.Extent)(nil),     // 40: quarry.entry.Extent
-	(entry.Code)(0),          // 41: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 42: quarry.entry.Chunk
+	(*Departure)(nil),        // 8: quarry.catalog.Departure
+	(*Backup)(nil),           // 9: quarry.catalog.Backup
+	(*Barrier)(nil),          // 10: quarry.catalog.Barrier
+	(*RuleWalk)(nil),         // 11: quarry.catalog.RuleWalk
+	(*Mending)(nil),          // 12: quarry.catalog.Mending
+	(*Pointer)(nil),          // 13: quarry.catalog.Pointer
+	(*PreviousShard)(nil),    // 14: quarry.catalog.PreviousShard
+	(*Binding)(nil),          // 15: quarry.catalog.Binding
+	(*Info)(nil),             // 16: quarry.catalog.Info
+	(*Ending)(nil),           // 17: quarry.catalog.Ending
+	(*Part)(nil),             // 18: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 19: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 20: quarry.catalog.Edit
+	(*Move)(nil),             // 21: quarry.catalog.Move
+	(*Receipt)(nil),          // 22: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 23: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 24: quarry.catalog.Transaction
+	(*Relabel)(nil),          // 25: quarry.catalog.Relabel
+	(*Lease)(nil),            // 26: quarry.catalog.Lease
+	(*Hold)(nil),             // 27: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 28: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 29: quarry.catalog.BackRef
+	(*Copy)(nil),             // 30: quarry.catalog.Copy
+	(*Gap)(nil),              // 31: quarry.catalog.Gap
+	(*Slab)(nil),             // 32: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 33: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 34: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 35: quarry.catalog.CordonedStores
+	(*SetBack)(nil),          // 36: quarry.catalog.SetBack
+	(*entry.Arrivals)(nil),   // 37: quarry.entry.Arrivals
+	(entry.Tier)(0),          // 38: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 39: quarry.entry.Attributes
+	(*entry.Content)(nil),    // 40: quarry.entry.Content
+	(*entry.Extent)(nil),     // 41: quarry.entry.Extent
+	(entry.Code)(0),          // 42: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 43: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
-	10, // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
-	36, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
-	35, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
-	9,  // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
-	8,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
+	11, // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
+	37, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
+	36, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	10, // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
+	9,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
 	7,  // 5: quarry.catalog.Summary.feed:type_name -> quarry.catalog.Feed
 	4,  // 6: quarry.catalog.Usage.bytes:type_name -> quarry.catalog.Sum
 	4,  // 7: quarry.catalog.Usage.trash_bytes:type_name -> quarry.catalog.Sum
 	4,  // 8: quarry.catalog.Usage.upload_bytes:type_name -> quarry.catalog.Sum
 	6,  // 9: quarry.catalog.FullBuckets.buckets:type_name -> quarry.catalog.FullBucket
-	11, // 10: quarry.catalog.RuleWalk.mending:type_name -> quarry.catalog.Mending
-	12, // 11: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
-	13, // 12: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	37, // 13: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	38, // 14: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	39, // 15: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
-	38, // 16: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	36, // 17: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
-	40, // 18: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	20, // 19: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	15, // 20: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	12, // 21: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	22, // 22: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	12, // 23: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	24, // 24: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	38, // 25: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	37, // 26: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	36, // 27: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	41, // 28: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	27, // 29: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 30: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 31: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	29, // 32: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	29, // 33: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	30, // 34: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	41, // 35: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	29, // 36: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	42, // 37: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	16, // 10: quarry.catalog.Departure.info:type_name -> quarry.catalog.Info
+	12, // 11: quarry.catalog.RuleWalk.mending:type_name -> quarry.catalog.Mending
+	13, // 12: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
+	14, // 13: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
+	38, // 14: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	39, // 15: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	40, // 16: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
+	39, // 17: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	37, // 18: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	41, // 19: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	21, // 20: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	16, // 21: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	13, // 22: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	23, // 23: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	13, // 24: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	25, // 25: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	39, // 26: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	38, // 27: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	37, // 28: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	42, // 29: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	28, // 30: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 31: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 32: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	30, // 33: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	30, // 34: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	31, // 35: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	42, // 36: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	30, // 37: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	43, // 38: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -3628,15 +3714,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[20].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,6 +80,8 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.census(q.Census)
 	case *Query_Changes:
 		return v.changes(q.Changes)
+	case *Query_PrefixFeed:
+		return v.prefixFeed(q.PrefixFeed)
 	case *Query_PendingGc:
 		return v.pendingGC(q.PendingGc)
 	case *Query_Audit:

@@ -54,7 +54,7 @@ func (l queryLimits) forWatches() queryClass {
 func (l queryLimits) forLong(query *catalog.Query) queryClass {
 	key := flow.Key("maintenance")
 	switch query.GetKind().(type) {
-	case *catalog.Query_List, *catalog.Query_Parts:
+	case *catalog.Query_List, *catalog.Query_Parts, *catalog.Query_PrefixFeed:
 		key = "listings"
 	case *catalog.Query_FileQuery:
 		key = "layouts"

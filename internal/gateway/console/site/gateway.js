@@ -38,6 +38,12 @@ export const list = async (bucket, options, signal) =>
 // find returns a file as a listing shows it, if it exists.
 export const find = async (bucket, key, signal) => (await list(bucket, { prefix: key, limit: 1 }, signal)).files.find((file) => file.key === key);
 
+// findById also finds a file that has left the prefix, under any name that the key may read.
+export const findById = async (bucket, prefix, file, signal) => (await list(bucket, { prefix, file }, signal)).files[0];
+
+export const changes = async (bucket, prefix, after, signal) =>
+  (await request('GET', `${path(bucket, '')}?changes&${query({ prefix, after })}`, signal)).json();
+
 async function* recordsOf(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   try {
@@ -51,14 +57,12 @@ async function* recordsOf(response) {
   }
 }
 
-// search returns the matching lines of a key, or else of a prefix, and the record that ended the answer.
-// Longer keys sort after a key, so its lines end where another's begin.
-export async function search({ bucket, prefix, key, pattern, since, until }, page, signal) {
-  const options = Object.entries({ prefix: key ?? prefix, since, until, ...page }).filter(([, value]) => value);
+// search returns the matching lines of a file with an id, or else of a prefix, and the record that ended the answer.
+export async function search({ bucket, prefix, file, pattern, since, until }, page, signal) {
+  const options = Object.entries({ prefix, file, since, until, ...page }).filter(([, value]) => value);
   const lines = [];
   for await (const record of recordsOf(await request('GET', `${path(bucket, '')}?unbroken&${query([['grep', pattern], ...options])}`, signal))) {
     signal.throwIfAborted();
-    if (key && (record.key ?? record.error?.key ?? key) !== key) return { lines };
     if (record.line === undefined) return { lines, ...record };
     lines.push(record);
   }

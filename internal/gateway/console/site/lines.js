@@ -20,14 +20,29 @@ export function clearLines() {
   lastKey = undefined;
 }
 
+// owners has what each line was added for.
+const owners = new WeakMap();
+
 // addLines returns the element of the last.
-export function addLines(records) {
+export function addLines(records, owner) {
   for (const record of records) {
     if (record.key !== lastKey) pane.append(html('section', {}, html('h3', {}, legible(record.key))));
     lastKey = record.key;
-    pane.lastChild.append(lineOf(record));
+    owners.set(pane.lastChild.appendChild(lineOf(record)), owner);
   }
   return pane.lastChild?.lastChild;
+}
+
+function removeLine(line) {
+  const section = line.parentNode;
+  line.remove();
+  if (section.childElementCount > 1) return;
+  if (section === pane.lastChild) lastKey = undefined;
+  section.remove();
+}
+
+export function removeLines(owner) {
+  for (const line of pane.querySelectorAll('p')) if (owners.get(line) === owner) removeLine(line);
 }
 
 export const amendLine = (element, record) => element.replaceChildren(...lineOf(record).childNodes);
@@ -36,6 +51,6 @@ export const amendLine = (element, record) => element.replaceChildren(...lineOf(
 export function whileFollowing(change) {
   const atEnd = pane.scrollHeight - pane.scrollTop - pane.clientHeight < 40;
   change();
-  for (const line of [...pane.querySelectorAll('p')].slice(0, -keptLines)) (line.nextSibling ? line : line.parentNode).remove();
+  for (const line of [...pane.querySelectorAll('p')].slice(0, -keptLines)) removeLine(line);
   if (atEnd) pane.scrollTop = pane.scrollHeight;
 }

@@ -9,6 +9,7 @@ import { Tail } from './tail.js';
 import { Watcher } from './watcher.js';
 
 const pageLines = 1000;
+const keptWarnings = 4;
 const tailPause = 500;
 const tailPatience = 5000;
 
@@ -17,20 +18,39 @@ const watcher = new Watcher();
 let searches = 0;
 
 const note = (text) => (byId('log-note').textContent = legible(text));
-const warn = (text) => (byId('log-warning').textContent = legible(text));
+
+// The last few warnings stay, so that a slight one does not hide a loss.
+let warnings = [];
+function warn(text, topic = text) {
+  warnings = [...warnings.filter((warning) => warning.topic !== topic), { text, topic }].slice(-keptWarnings);
+  byId('log-warning').textContent = legible(warnings.map((warning) => warning.text).join(' '));
+}
+
+// aim has a search keep to the file that the chosen key leads to now, whatever name that gets.
+async function aim(subject, signal) {
+  if (!subject.key || subject.file) return;
+  const found = await gateway.find(subject.bucket, subject.key, signal);
+  if (!found) throw new Error('there is no such file');
+  if (!found.file_id) throw new Error("it is a link to another bucket's file");
+  Object.assign(subject, { prefix: subject.key, file: found.file_id });
+}
 
 // findPage goes on behind a file that cannot be searched, and names it.
 async function findPage(subject, progress, signal) {
+  await aim(subject, signal);
   const wanted = progress.lines + pageLines;
   while (progress.after !== undefined && progress.lines < wanted) {
     const { lines, next, error } = await gateway.search(subject, { limit: wanted - progress.lines, after: progress.after }, signal);
     addLines(lines);
     progress.lines += lines.length;
+    if (error?.code === 'search_incomplete') {
+      Object.assign(progress, { after: undefined, incomplete: true });
+      return warn('Files were renamed during the search, and some may have been missed. Search again.');
+    }
     progress.after = error ? error.skip || error.retry || '' : next;
     if (error && !error.skip) throw new Error(error.message);
-    if (error) warn(`${plural(++progress.skipped, 'file')} could not be searched, such as ${error.key}: ${error.message}`);
+    if (error) warn(`${plural(++progress.skipped, 'file')} could not be searched, such as ${error.key}: ${error.message}`, 'skipped');
   }
-  if (subject.key && progress.lines === 0 && !(await gateway.find(subject.bucket, subject.key, signal))) throw new Error('there is no such file');
 }
 
 async function showPage(subject, progress, signal) {
@@ -39,7 +59,7 @@ async function showPage(subject, progress, signal) {
   const failure = await findPage(subject, progress, signal).catch((error) => error);
   if (signal.aborted) return;
   const done = progress.after === undefined;
-  note(failure ? `The search failed: ${failure.message}` : `${plural(progress.lines, 'line')}${done ? '' : ' so far'}`);
+  note(failure ? `The search failed: ${failure.message}` : `${plural(progress.lines, 'line')}${done ? '' : ' so far'}${progress.incomplete ? ', which may not be all' : ''}`);
   Object.assign(byId('more-lines'), { hidden: done, textContent: failure ? 'Try again' : 'More', onclick: () => showPage(subject, progress, signal) });
 }
 
@@ -72,7 +92,7 @@ export function watchLogs(place) {
   if (!watcher.begin(bucket, key ?? prefix, Boolean(key), grep, exact, since, until, live, searches) || !bucket) return;
   fillForm(place);
   clearLines();
-  warn('');
+  [warnings, byId('log-warning').textContent] = [[], ''];
   byId('more-lines').hidden = true;
   byId('log-name').textContent = legible(key ? `${bucket}/${key}` : `${bucket}/${prefix}…`);
   Object.assign(byId('whole-folder'), { href: link({ key: '' }), hidden: !key });

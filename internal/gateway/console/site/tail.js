@@ -1,75 +1,85 @@
 // A live tail. A browser has six connections to a gateway, too few to follow each file of a folder.
-// So a listing tells which files have grown, and a search from their last write brings the new lines.
+// So the feed tells which files have grown, and a search of each from its last write brings the new lines.
 
+import { Feed } from './feed.js';
 import * as gateway from './gateway.js';
-import { addLines, amendLine, keptLines, whileFollowing } from './lines.js';
+import { addLines, amendLine, keptLines, removeLines, whileFollowing } from './lines.js';
 
 const leadIn = 10_000;
-const pageFiles = 10_000;
 const mostLinesAtOnce = 100_000;
+// A writer may not yet have noticed a rotation. So the last few files that have left the prefix are still looked at.
+const mostLingering = 4;
 
 // The name of a log that a rotation has compressed, with any number or date that it has got.
 const compressed = /^(.*?)([._-][\d._-]*)?\.(gz|gzip|zst|zstd)$/i;
 
-async function listAll({ bucket, prefix }, signal) {
-  const files = [];
-  let after = '';
-  do {
-    const page = await gateway.list(bucket, { prefix, after, limit: pageFiles }, signal);
-    files.push(...page.files);
-    after = page.next;
-  } while (after);
-  return files;
-}
+const isOlder = (time, other) => Date.parse(time) < Date.parse(other);
 
 export class Tail {
   #subject;
   #warn;
   #since;
+  #feed;
   // How far each file has been shown, by its id, so that a rotated log is not shown again.
   #marks = new Map();
-  // Every name that a listing has had. And the files that the chosen key has led to, by their ids.
+  // The marks whose files have changed since they were shown, those that have lately left, and the compressed copies that are not shown.
+  #due = new Set();
+  #lingering = [];
+  #copies = new Set();
+  // Every name that a log has had.
   #names = new Set();
-  #chosen = new Map();
-  // The marks of the last listing, oldest first.
-  #listed = new Set();
+  #started = false;
 
   constructor(subject, warn) {
-    [this.#subject, this.#since, this.#warn] = [subject, subject.since, warn];
+    [this.#subject, this.#since, this.#warn] = [{ ...subject, prefix: subject.key ?? subject.prefix }, subject.since, warn];
+    this.#feed = new Feed(subject.bucket, this.#subject.prefix);
   }
 
   // look shows what is new, and returns the number of files.
   async look(signal) {
-    const files = (await (this.#subject.key ? this.#listChosen(signal) : listAll(this.#subject, signal)))
-      .sort((a, b) => Date.parse(a.modified) - Date.parse(b.modified));
-    this.#since ||= new Date(files.length > 0 ? Date.parse(files.at(-1).modified) - leadIn : 0).toISOString();
-    for (const file of files) this.#markOf(file).key = file.key;
-    this.#goOnInCopies(files);
-    for (const file of files) {
-      const mark = this.#markOf(file);
-      if (Date.parse(file.modified) < Date.parse(mark.since)) mark.size = file.size;
-      if (!mark.isCopy && mark.size !== file.size) {
-        if (!(await this.#catchUp(file, mark, signal))) break; // Its lines come before those of its successor.
-      }
+    await this.#readFeed(signal);
+    // Shards answer at different moments. The second time, a copy is known that was made before its original went.
+    if ([...this.#due].some(({ file }) => file.gone)) await this.#readFeed(signal);
+    await this.#findDeparted(signal);
+    this.#started = true;
+    this.#since ||= new Date([...this.#due].reduce((last, { file }) => Math.max(last, Date.parse(file.modified) - leadIn), 0)).toISOString();
+    for (const mark of this.#oldestFirst(this.#due)) {
+      await this.#catchUp(mark, signal);
+      if (!mark.file.gone || mark.size === mark.file.size) this.#due.delete(mark); // The feed says no more about one that has left.
     }
-    for (const { key } of files) this.#names.add(key);
-    return files.length;
+    return this.#subject.key ? [...this.#marks.values()].filter(({ shown, file }) => shown && !file.gone).length : this.#feed.present.size;
   }
 
-  // listChosen returns the file of the chosen key, and the one before it, to which a writer may still append after a rotation.
-  async #listChosen(signal) {
-    const { bucket, key } = this.#subject;
-    const present = await gateway.find(bucket, key, signal);
-    let all;
-    for (const [id, { key: last }] of this.#chosen) {
-      let file = last === key ? present : await gateway.find(bucket, last, signal);
-      if (file?.file_id !== id) file = (all ??= await listAll(this.#subject, signal)).find((other) => other.file_id === id);
-      if (file) this.#chosen.set(id, file);
-      else if (this.#chosen.delete(id) && last === key) this.#warn(`${key} was deleted or has left this folder, so its last lines may be missing.`);
+  #oldestFirst(marks) {
+    return [...marks].sort((a, b) => Date.parse(a.file.modified) - Date.parse(b.file.modified) || Number(!a.hasMoved) - Number(!b.hasMoved));
+  }
+
+  async #readFeed(signal) {
+    const files = [];
+    const gap = () => this.#warn('This page has been away for too long. Logs that have come and gone meanwhile may be missing.');
+    try {
+      await this.#feed.look((file) => files.push(file), gap, signal);
+    } finally {
+      if (this.#started) for (const { key, former_keys: former = [] } of files) for (const name of [key, ...former]) this.#names.add(name);
+      for (const file of files) this.#note(file);
+      for (const { key } of files) this.#names.add(key);
     }
-    if (present) this.#chosen.set(present.file_id, present);
-    for (const [id, { size }] of [...this.#chosen].slice(0, -2)) if (this.#marks.get(id)?.size === size) this.#chosen.delete(id);
-    return [...this.#chosen.values()];
+  }
+
+  #note(file) {
+    const { key } = this.#subject;
+    const names = [file.key, ...(file.former_keys ?? [])];
+    let mark = this.#marks.get(file.file_id);
+    if (!mark) {
+      mark = { rewrite: file.rewrite_version, size: 0, shownBytes: 0, offset: -1, names: new Set() };
+      this.#marks.set(file.file_id, mark);
+      if (this.#started && this.#isCopy(file.key)) this.#copies.add(mark);
+    }
+    for (const name of names) mark.names.add(name);
+    Object.assign(mark, { file, hasMoved: names.length > 1 });
+    if (file.gone) this.#copies.delete(mark);
+    mark.shown ||= key ? names.includes(key) : !this.#copies.has(mark) && !(file.gone && compressed.test(file.key));
+    if (mark.shown) this.#due.add(mark);
   }
 
   #isCopy(key) {
@@ -77,40 +87,81 @@ export class Tail {
     return stem !== undefined && (this.#names.has(stem) || this.#names.has(stem + number));
   }
 
-  // A log that has vanished may have had more lines, so its oldest compressed copy takes over where it was left.
-  // Newer copies may be of logs that no listing has had, and are shown whole.
-  #goOnInCopies(files) {
-    const listed = new Set(files.map((file) => this.#markOf(file)));
-    const copies = new Set([...listed].filter(({ isCopy }) => isCopy));
-    for (const original of [...this.#listed].filter((mark) => !listed.has(mark) && !compressed.test(mark.key))) {
-      const heirs = [...copies].filter(({ key }) => original.key.startsWith(compressed.exec(key)[1]));
-      for (const heir of heirs) heir.isCopy = false;
-      if (copies.delete(heirs[0])) Object.assign(heirs[0], { offset: original.offset, element: original.element, shownBytes: original.size });
+  // findDeparted looks for the files that have left the prefix. One that is nowhere to be found may have had more lines.
+  async #findDeparted(signal) {
+    const { bucket, prefix, key } = this.#subject;
+    for (const mark of this.#oldestFirst(new Set([...this.#lingering, ...this.#due].filter(({ file }) => file.gone)))) {
+      const { file } = mark;
+      const isIdle = !this.#since || isOlder(file.modified, mark.since ?? this.#since);
+      const lacksLines = !isIdle && (mark.size !== file.size || mark.rewrite !== file.rewrite_version);
+      const found = isIdle && !file.missing ? undefined : await gateway.findById(bucket, prefix, file.file_id, signal);
+      if (found) {
+        if (!this.#lingering.includes(mark)) this.#lingering = [...this.#lingering, mark].slice(-mostLingering);
+        mark.file = { ...found, modified: found.size === file.size ? file.modified : found.modified, gone: true };
+        this.#due.add(mark);
+        continue;
+      }
+      this.#lingering = this.#lingering.filter((other) => other !== mark);
+      this.#due.delete(mark);
+      this.#marks.delete(file.file_id);
+      const heir = this.#goOnInCopy(mark);
+      if (heir && lacksLines) this.#warn(`${file.key} went before its last lines were shown. They are taken from ${heir.file.key}.`);
+      else if (!heir && (lacksLines || (file.missing && key))) this.#warn(`${file.key} was deleted or is out of reach, so its last lines may be missing.`);
     }
-    this.#listed = listed;
+    for (const mark of this.#copies) if (mark.shown) this.#copies.delete(mark);
   }
 
-  #markOf({ file_id: id, rewrite_version: rewrite, key }) {
-    const known = this.#marks.get(id);
-    if (known && known.rewrite === rewrite) return known;
-    if (known) this.#warn(`${key} was rewritten, so lines may repeat.`);
-    return this.#marks.set(id, { rewrite, size: 0, shownBytes: 0, since: known?.since ?? this.#since, offset: -1, isCopy: this.#isCopy(key) }).get(id);
+  // The oldest new compressed copy of a log that has vanished takes over where that was left.
+  // Newer copies may be of logs that were never seen, and are shown whole.
+  #goOnInCopy(original) {
+    if (compressed.test(original.file.key)) return undefined;
+    const isOfIt = ({ file }) => [...original.names].some((name) => name.startsWith(compressed.exec(file.key)?.[1] ?? file.key));
+    const copies = this.#oldestFirst(this.#copies).filter(isOfIt);
+    for (const copy of copies) this.#due.add(Object.assign(copy, { shown: true }));
+    const [heir] = copies;
+    if (this.#copies.delete(heir)) Object.assign(heir, { offset: original.offset, element: original.element, shownBytes: original.size });
+    return heir;
   }
 
-  // catchUp returns false if the file was renamed meanwhile, since a search goes by name.
-  async #catchUp({ key, size, modified, file_id: id }, mark, signal) {
-    let after = '';
-    do {
-      const { lines, next, error } = await gateway.search({ ...this.#subject, key, since: mark.since }, { limit: mostLinesAtOnce, after }, signal);
-      if ((await gateway.find(this.#subject.bucket, key, signal))?.file_id !== id) return false;
-      if (error && (!error.skip || error.status >= 500)) throw new Error(error.message);
-      if (error) this.#warn(`${key} is left out: ${error.message}`);
-      this.#show(lines, mark);
-      after = next;
-    } while (after);
+  async #catchUp(mark, signal) {
+    const { key, size, modified, file_id: file, rewrite_version: rewrite } = mark.file;
+    const subject = { ...this.#subject, file };
+    try {
+      if (mark.rewrite !== rewrite) await this.#startOver(mark, subject, signal);
+      mark.since ??= this.#since;
+      if (isOlder(modified, mark.since)) mark.size = size;
+      if (mark.size === size) return;
+      mark.firstLine ??= await firstLineOf(subject, signal);
+      let after = '';
+      do {
+        const { lines, next, error } = await gateway.search({ ...subject, since: mark.since }, { limit: mostLinesAtOnce, after }, signal);
+        if (error && (!error.skip || error.status >= 500)) throw new Error(error.message);
+        this.#show(lines, mark);
+        if (error?.code === 'file_changed') return; // The next look shows what has become of it.
+        if (error) this.#warn(`${key} is left out: ${error.message}`);
+        after = next;
+      } while (after);
+    } catch (error) {
+      if (error.status !== 404) throw error;
+      return; // Likewise.
+    }
     mark.size = size;
-    if (Date.parse(modified) > Date.parse(mark.since)) mark.since = modified;
-    return true;
+    if (isOlder(mark.since, modified)) mark.since = modified;
+  }
+
+  // A log that has been emptied and begun anew is like a rotated one, whose lines stay in sight.
+  // One that begins as it did has been cut or edited, and its lines are shown again as they are now.
+  async #startOver(mark, subject, signal) {
+    const { key, rewrite_version: rewrite } = mark.file;
+    const firstLine = await firstLineOf(subject, signal);
+    if (firstLine !== undefined && mark.firstLine !== undefined && (mark.firstLine.startsWith(firstLine) || firstLine.startsWith(mark.firstLine))) {
+      whileFollowing(() => removeLines(mark));
+      mark.since = this.#since;
+      this.#warn(`${key} was cut or edited, and is shown as it is now.`);
+    } else {
+      this.#warn(`${key} was rewritten, so lines may repeat or be missing.`);
+    }
+    Object.assign(mark, { rewrite, firstLine, size: 0, shownBytes: 0, offset: -1 });
   }
 
   #show(lines, mark) {
@@ -118,7 +169,10 @@ export class Tail {
     const finished = lines.find(({ offset }) => offset === mark.offset); // It may have lacked its end.
     whileFollowing(() => {
       if (finished) amendLine(mark.element, finished);
-      if (fresh.length > 0) Object.assign(mark, { element: addLines(fresh), offset: fresh.at(-1).offset });
+      if (fresh.length > 0) Object.assign(mark, { element: addLines(fresh, mark), offset: fresh.at(-1).offset });
     });
   }
 }
+
+const firstLineOf = async ({ bucket, prefix, file }, signal) =>
+  (await gateway.search({ bucket, prefix, file, pattern: '' }, { limit: 1 }, signal)).lines[0]?.line.slice(0, 200);

@@ -1,0 +1,88 @@
+package search
+
+import (
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// openAheadBytes stops the opening of further files. Large ones have long layouts, and are work enough.
+const openAheadBytes = 256 << 20
+
+// sources is the files of a search, in order.
+type sources struct {
+	search *search
+	// stops have yet to be opened, and nextPage follows them unless it is nil.
+	stops    []stop
+	nextPage *task.Future[page]
+	opening  []opening
+	// openingBytes is the sum of their sizes.
+	openingBytes int64
+	// lostTrack says that the pages so far may lack a file.
+	lostTrack bool
+	// err is why there is no next file, unless that is the end.
+	err error
+}
+
+type opening struct {
+	*task.Future[*source]
+	size int64
+}
+
+func (s *sources) begin(r *search) error {
+	s.search = r
+	first, err := r.firstStops()
+	if err != nil {
+		return err
+	}
+	if s.add(first); s.nextPage == nil {
+		return nil
+	}
+	return s.turnPage()
+}
+
+func (s *sources) add(p page) {
+	if s.stops, s.nextPage, s.lostTrack = append(s.stops, p.stops...), nil, p.trail.lost; p.more {
+		s.nextPage = task.Start(s.search.rt, func() (page, error) { return s.search.pageAfter(p) })
+	}
+}
+
+func (s *sources) turnPage() error {
+	p, err := s.nextPage.Result()
+	if err == nil {
+		s.add(p)
+	}
+	return err
+}
+
+func (s *sources) open(at stop) {
+	s.opening = append(s.opening, opening{task.Start(s.search.rt, func() (*source, error) { return s.search.open(at) }), at.size})
+	s.openingBytes += at.size
+}
+
+// next returns nil at the end, and from a failure on. It has up to so many files opened at once.
+func (s *sources) next(width int) (next *source) {
+	for next == nil && s.err == nil && !s.exhausted() {
+		switch room := len(s.opening) < 2 || len(s.opening) < width && s.openingBytes < openAheadBytes; {
+		case room && len(s.stops) > 0:
+			s.open(s.stops[0])
+			s.stops = s.stops[1:]
+		case len(s.opening) > 0:
+			next, s.err = s.opening[0].Result()
+			s.opening, s.openingBytes = s.opening[1:], s.openingBytes-s.opening[0].size
+		default:
+			s.err = s.turnPage()
+		}
+	}
+	return next
+}
+
+func (s *sources) exhausted() bool {
+	return s.err == nil && len(s.stops) == 0 && len(s.opening) == 0 && s.nextPage == nil
+}
+
+func (s *sources) close() {
+	for _, o := range s.opening {
+		if opened, _ := o.Result(); opened != nil { // Nobody asks for it any more.
+			opened.Close()
+		}
+	}
+}

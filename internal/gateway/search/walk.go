@@ -1,0 +1,188 @@
+package search
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"fernhill.example/quarry/internal/gateway/files"
+)
+
+// A walk over names meets every file that keeps a name. It can miss only one that loses a name before the walk has listed that.
+// So after each page it asks the prefix's feed which files have, and where they are now. One that is still ahead is left to
+// a later page. One that is within this page gets its place there. One that has moved behind is a stray, and comes first.
+// From then on a file is known by its id.
+
+const (
+	pageNames = 1000
+	// mostMoved bounds the renamed files that a search keeps in mind for one page.
+	mostMoved = 100_000
+)
+
+// stop is a file to search.
+type stop struct {
+	// name is its last known key. file is its id, or zero for a link whose file the key may not know.
+	name string
+	file uint64
+	size int64
+	// within is set to go on in it, and behind is the place at which the search has passed it.
+	within place
+	behind Cursor
+	// neighbours has the files of its page.
+	neighbours map[uint64]bool
+}
+
+// page is some stops, and the place behind them.
+type page struct {
+	stops []stop
+	last  string
+	more  bool
+	trail trail
+}
+
+// moved is a file that has lost a name ahead of the walk.
+type moved struct {
+	files.Listed
+	formerKeys []string
+}
+
+// firstStops returns what the search's cursor has left to do before the next page.
+func (r *search) firstStops() (page, error) {
+	t, err := decodeTrail(r.After.trail)
+	if err != nil {
+		return page{}, err
+	}
+	p := page{last: r.After.key, more: r.File == 0, trail: t}
+	if at := r.After.within; at != (place{}) {
+		p.stops = []stop{{name: p.last, file: at.File, within: at, behind: Cursor{key: p.last, trail: r.After.trail}}}
+	}
+	switch {
+	case r.File != 0 && r.After == Cursor{}:
+		listed, err := r.files.FindByID(r.ctx, r.Bucket, r.Prefix, r.File)
+		p.stops = []stop{{name: listed.Key, file: r.File, behind: Cursor{key: listed.Key}}}
+		return p, err
+	case r.File == 0 && t.feed.IsZero():
+		now, err := r.files.Departures(r.ctx, r.Bucket, r.Prefix, t.feed)
+		p.trail = trail{feed: now.Next, lost: r.After != Cursor{} && !now.Next.IsZero()} // Such a search began before the cluster had feeds.
+		return p, err
+	}
+	p.addStrays(t.strays, nil)
+	return p, nil
+}
+
+// addStrays keeps the rest of them in each one's cursor.
+func (p *page) addStrays(strays []uint64, known map[uint64]*moved) {
+	for i, file := range strays {
+		p.trail.strays = strays[i+1:]
+		s := stop{name: p.last, file: file, behind: Cursor{key: p.last, trail: p.trail.encode()}}
+		if m := known[file]; m != nil {
+			s.name, s.size = m.Key, m.Size
+		}
+		p.stops = append(p.stops, s)
+	}
+	p.trail.strays = nil
+}
+
+// pageAfter lists the page that follows another.
+func (r *search) pageAfter(before page) (page, error) {
+	p := page{last: before.last, trail: before.trail}
+	listed, more, err := r.files.Browse(r.ctx, files.Listing{Bucket: r.Bucket, Prefix: r.Prefix, After: p.last, Limit: pageNames})
+	if err != nil {
+		return p, err
+	}
+	last := p.last
+	if p.more = more; more {
+		last = listed[len(listed)-1].Key
+	}
+	renamed, err := r.readMoves(&p.trail, p.last)
+	if err != nil {
+		return p, err
+	}
+	byKey := map[string]files.Listed{}
+	for _, l := range listed {
+		if m := renamed[l.Info.File]; m == nil || !slices.Contains(m.formerKeys, l.Key) && l.Info.File != r.After.within.File {
+			byKey[l.Key] = l
+		}
+	}
+	var strays []uint64
+	for _, file := range slices.Sorted(maps.Keys(renamed)) {
+		// Shards are asked at different moments, so two files may seem to have one key.
+		switch m := renamed[file]; {
+		case file == r.After.within.File: // The search has gone on in it, under its earlier name.
+		case m.Key <= p.last || !slices.Contains([]uint64{0, file}, byKey[m.Key].Info.GetFile()):
+			strays = append(strays, file)
+		case m.Key <= last || !more:
+			byKey[m.Key] = m.Listed
+		}
+	}
+	p.addStrays(strays, renamed)
+	p.addListed(byKey, r.Period)
+	p.last = last
+	return p, nil
+}
+
+func (p *page) addListed(byKey map[string]files.Listed, period files.Period) {
+	encoded, neighbours := p.trail.encode(), map[uint64]bool{}
+	for _, key := range slices.Sorted(maps.Keys(byKey)) {
+		if l := byKey[key]; l.Info.ModifiedAt >= period.Since || l.Info.Guest {
+			p.stops = append(p.stops, stop{name: key, file: l.Info.File, size: l.Size, behind: Cursor{key: key, trail: encoded}})
+		}
+	}
+	for i := range p.stops {
+		p.stops[i].neighbours, neighbours[p.stops[i].file] = neighbours, true
+	}
+}
+
+// readMoves brings a trail up to date. It returns the files that have lost a later key than passed, and still have one
+// with the prefix. The file in which the search has gone on counts whichever key it has lost.
+func (r *search) readMoves(t *trail, passed string) (map[uint64]*moved, error) {
+	renamed := map[uint64]*moved{}
+	for more := !t.feed.IsZero(); more; {
+		feed, err := r.files.Departures(r.ctx, r.Bucket, r.Prefix, t.feed)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range feed.Files {
+			m := renamed[f.Info.File]
+			switch {
+			case f.Gone:
+				delete(renamed, f.Info.File)
+			case m != nil:
+				m.Listed, m.formerKeys = f.Listed, append(m.formerKeys, f.FormerKeys...)
+			case !slices.ContainsFunc(f.FormerKeys, func(key string) bool { return key > passed }) && f.Info.File != r.After.within.File:
+			case len(renamed) == mostMoved:
+				t.lost = true
+			default:
+				renamed[f.Info.File] = &moved{f.Listed, f.FormerKeys}
+			}
+		}
+		if t.lost, more = t.lost || feed.Gap || feed.Next.IsZero(), feed.More; !feed.Next.IsZero() {
+			t.feed = feed.Next
+		}
+	}
+	return renamed, nil
+}
+
+// find opens a stop's file under whatever name it has now. If it has left the prefix, the file that has taken its name stands in for it.
+func (r *search) find(at stop) (_ *files.Snapshot, key string, _ error) {
+	named, namedErr := r.files.Snapshot(r.ctx, r.Bucket+"/"+at.name, r.Period)
+	if at.file == 0 || namedErr == nil && named.Info.File == at.file || namedErr != nil && at.hasOwnName() && !errors.Is(namedErr, files.ErrNotFound) {
+		return named, at.name, namedErr
+	}
+	found, key, err := r.files.SnapshotByID(r.ctx, r.Bucket, r.Prefix, at.file, r.Period)
+	if err == nil && r.File == 0 && !strings.HasPrefix(key, r.Prefix) {
+		found.Close()
+		found, err = nil, files.ErrNotFound
+	}
+	if errors.Is(err, files.ErrNotFound) && at.hasOwnName() && (namedErr != nil || !at.neighbours[named.Info.File]) {
+		return named, at.name, namedErr
+	}
+	if namedErr == nil {
+		named.Close()
+	}
+	return found, key, err
+}
+
+// hasOwnName is true of a stop that a listing has given.
+func (s stop) hasOwnName() bool { return s.neighbours != nil && s.name == s.behind.key }

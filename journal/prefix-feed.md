@@ -1,0 +1,44 @@
+# The feed of a prefix
+
+**The problem.** Searches, `tail -F` and the console's Live each found their files by listings, and a listing shows only the present, a page at a time.
+
+- A search listed `web.log`, and opened that name after a rotation. It ended with `done`, and had not read the log.
+- Live on a file skipped a whole log if two rotations fell between two looks. Live on a folder dropped the end of a log that was moved to another.
+- `tail -F` on 216,000 files listed them all again and again, and queued a new file behind a request for each old one.
+
+## What the shards keep
+
+Only the last way was built. The others were judged from the code.
+
+| way | why not |
+|---|---|
+| the [backups' feed](change-feed.md), filtered by prefix | Each cursor is a command in each shard, and makes the next append to each file write a note. At five cursors a second that is most appends. It also has ids, and no names that are gone |
+| all in memory | A leader's failure would make every running search incomplete |
+| all stored | A write for each append |
+| places by time, for short cursors | An idle shard's time is old, and a new leader's clock may be behind. Either needs a margin, which is a guess |
+| **lost names stored, and other changes in memory** | |
+
+The split follows from one observation: a listing can find everything again, except a name that has ended. A walk can miss a file only if that loses a name, so a search needs nothing else.
+It costs a write of about 80 bytes for each deletion, expiry and rename, beside the one for its ending. The backups' feed had avoided that.
+
+The memory is filled at the write-back, and only while someone asks. Otherwise it costs a shard one uncontended lock for each write-back.
+Its places are log indexes, so a cursor means the same at each replica, and a new leader knows whether it has all since.
+
+## Who keeps the positions
+
+A gateway that streamed a prefix's lines would make the clients thinnest. But after its failure the next one needs each file's offset, and only the client has those.
+So the gateway is stateless, and says what has changed. A client keeps an offset for each id, and finds a file that has moved by that id, within its key's rights.
+The client also does the listing when told to. A cluster before version 11 is then no special case: it always says so.
+
+`tail -F` keeps its 256 streams, since they deliver in milliseconds, and so mostly before a deletion.
+
+## The search
+
+After each page it reads the departures, and moves those files to their present names. One that is now behind the walk is a stray, is searched next, and is in the cursor until then.
+Doing this only at the end would have searched each rotated log twice, or needed the ids of all searched files in the cursor.
+A file that moves from behind the walk to ahead of it is still met twice. To skip it one would have to tell a rename from a link and a deletion, and keep it in every later cursor.
+
+## What is still a guess
+
+The console takes a new `a.log.1.gz` for the copy of a vanished `a.log` by its name, and says so whenever it shows lines from it that it had lacked.
+It tells a truncation to above zero from a log that was begun anew by the first line. Both only decide what stays on the screen.
