@@ -57,6 +57,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 
 - [S3](s3.md)
 - [S3's tags, and URLs of Signature Version 2](s3-tags-and-old-urls.md)
+- [S3's settings, and its everyday tools](s3-settings.md)
 - [reading by time](reading-by-time.md)
 - [searching](search.md)
 - [syncing folders](sync.md)

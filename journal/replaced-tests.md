@@ -1649,3 +1649,10 @@ Followers [no longer poll listings](prefix-feed.md), and four tests relied on th
 - `TestAFileThatTheFirstListingMissesIsNotFollowedFromItsStart` blanked the first listing, though nothing was renamed. No real listing misses such a file. It now also renames the file at that moment,
   and demands the same line as before, once with the feed and once through a gateway that has none.
 - `TestLiveLosesNoLineToARotation`, `TestLiveTakesALogsLastLinesFromItsCompressedCopy` and `TestLiveTellsOfAPauseAndDoesNotProlongIt` paused the page by holding its listings. They hold its `?changes` instead, and demand the same.
+## S3's settings
+
+[These settings are now stored](s3-settings.md), and a long S3 request can fail after its 200.
+
+- `TestCORSRulesAreTheBucketsOrigins` demanded that two rules read back as one, and that an origin with `GET` and `PUT` may also `POST` and `DELETE`. It now demands the two rules, and its rule names those methods. `TestCORSRulesReadBackAndAreObeyed` has the refusals.
+- The tests of rights in `s3api` sent a public access block and ownership controls without a body. That now gets 400, so they send one.
+- The fault tests' `retryInS3` took any 200 for a success. It now repeats a request whose 200 has an `<Error>`, as it does after a 503.

@@ -26,7 +26,7 @@ or shorter one counts only for new files, unless --existing is given. No rule
 changes an expiry that was set for the file itself: "quarry expire" does.`
 
 func (a *app) bucketRuleCommand() *cobra.Command {
-	var edit ruleEdit
+	edit := ruleEdit{coldAfter: ruleTime{mayBeAtOnce: true}}
 	cmd := &cobra.Command{
 		Use:   "rule BUCKET[/FOLDER/]",
 		Short: "Set how long files live, and when they go cold",
@@ -57,7 +57,7 @@ func (a *app) bucketRuleCommand() *cobra.Command {
 	// (journal/bucket-rules.md).
 	cmd.Flags().Var(&edit.ttl, "ttl", "`lifetime` of files that ask for none, such as 90s, 12h or 30d")
 	cmd.Flags().StringVar(&edit.anchor, "anchor", "", "`time` that the lifetime counts from: \"created\" (the default for a new one) or \"modified\"")
-	cmd.Flags().Var(&edit.coldAfter, "cold-after", "`time` without a write after which a file goes cold")
+	cmd.Flags().Var(&edit.coldAfter, "cold-after", "`time` without a write after which a file goes cold, or 0 for at once")
 	// --existing frees the space of old files. It is off because a mistyped rule would delete an archive at once. Give it
 	// once "quarry bucket rules" shows what you meant (journal/files-follow-rules.md).
 	cmd.Flags().BoolVar(&edit.existing, "existing", false, "apply the lifetime to the files that exist too, which deletes the older ones at once")
@@ -76,6 +76,8 @@ type ruleTime struct {
 	text    string
 	seconds int64
 	never   bool
+	// mayBeAtOnce lets zero stand for a second, which is the shortest time of a rule.
+	mayBeAtOnce bool
 }
 
 func (t *ruleTime) String() string { return t.text }
@@ -84,7 +86,11 @@ func (*ruleTime) Type() string { return "time" }
 
 // Set rounds up.
 func (t *ruleTime) Set(text string) error {
-	if *t = (ruleTime{text: text, never: text == "none" || text == "never"}); t.never || text == "inherit" {
+	if *t = (ruleTime{text: text, never: text == "none" || text == "never", mayBeAtOnce: t.mayBeAtOnce}); t.never || text == "inherit" {
+		return nil
+	}
+	if span, err := input.Duration(text); t.mayBeAtOnce && err == nil && span == 0 {
+		t.seconds = 1
 		return nil
 	}
 	span, err := input.Lifetime(text)

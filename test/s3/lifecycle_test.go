@@ -1,12 +1,16 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"fernhill.example/quarry/test/testcluster"
 )
 
 func (b bucket) lifecycle() *s3.GetBucketLifecycleConfigurationOutput {
@@ -79,4 +83,64 @@ func TestALifecycleMayAskForWhatChangesNothing(t *testing.T) {
 	}))(t)
 	equal(t, "the smallest size", b.lifecycle().TransitionDefaultMinimumObjectSize, smallest)
 	equal(t, "whether only the prefix expires", b.put("tmp/a", nil).Expiration != nil && b.put("kept", nil).Expiration == nil, true)
+}
+
+func TestALifecycleReadsBackAsItWasPut(t *testing.T) {
+	b := newBucket(t)
+	both, onlyVersions, whole := expireAfter("", 1), expireAfter("old/", 1), expireAfter("", 9)
+	both.Filter = &types.LifecycleRuleFilter{And: &types.LifecycleRuleAndOperator{Prefix: new("tmp/")}}
+	both.ID, both.Expiration.ExpiredObjectDeleteMarker = new("both"), new(false)
+	both.NoncurrentVersionExpiration = &types.NoncurrentVersionExpiration{NoncurrentDays: new(int32(7)), NewerNoncurrentVersions: new(int32(2))}
+	onlyVersions.Expiration = &types.LifecycleExpiration{ExpiredObjectDeleteMarker: new(true)}
+	whole.Filter = &types.LifecycleRuleFilter{}
+	rules := []types.LifecycleRule{onlyVersions, both, whole}
+	const smallest = types.TransitionDefaultMinimumObjectSizeVariesByStorageClass
+	must(b.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: b.name, TransitionDefaultMinimumObjectSize: smallest, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: rules},
+	}))(t)
+	same(t, "the rules", b.via(1).lifecycle().Rules, rules)
+	equal(t, "the smallest size", b.lifecycle().TransitionDefaultMinimumObjectSize, smallest)
+	b.deleteLifecycle()
+	b.cluster.Admin(0).Do(t, "GET", "/v1/buckets/"+*b.name, nil).WithoutUsage().WantBody(t, []byte(`{"rules":[]}`+"\n"))
+}
+
+func TestATransitionMayTakeNoDays(t *testing.T) {
+	b, rule := newBucket(t), expireAfter("masters/", 9)
+	rule.Transitions = []types.Transition{{Days: new(int32(0)), StorageClass: types.TransitionStorageClassStandardIa}}
+	must(b.setRules(rule))(t)
+	same(t, "the rules", b.lifecycle().Rules, []types.LifecycleRule{rule})
+	b.put("masters/a", []byte("one"))
+	testcluster.Eventually(t, time.Minute, func() error {
+		if must(b.head("masters/a"))(t).StorageClass != types.StorageClassStandardIa {
+			return errors.New("the object is still hot")
+		}
+		return nil
+	})
+}
+
+func TestEachAnswerSaysWhichRuleWillEndAnObjectOrUpload(t *testing.T) {
+	b, rule := newBucket(t), expireAfter("", 3)
+	rule.ID, rule.AbortIncompleteMultipartUpload = new(`"three" days`), &types.AbortIncompleteMultipartUpload{DaysAfterInitiation: new(int32(1))}
+	const id = "%22three%22%20days"
+	must(b.setRules(rule))(t)
+	begun := must(b.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: b.name, Key: new("parts")}))(t)
+	listed := must(b.ListParts(t.Context(), &s3.ListPartsInput{Bucket: b.name, Key: new("parts"), UploadId: begun.UploadId}))(t)
+	equal(t, "the rules that end the upload", aws.ToString(begun.AbortRuleId)+aws.ToString(listed.AbortRuleId), id+id)
+	equal(t, "the upload's life", time.Until(*begun.AbortDate).Round(time.Hour), 24*time.Hour)
+	equal(t, "the listed end", *listed.AbortDate, *begun.AbortDate)
+	copyTo := func(key string) *string {
+		return must(b.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: b.name, Key: &key, CopySource: new(*b.name + "/put"), MetadataDirective: "REPLACE"}))(t).Expiration
+	}
+	for _, answer := range []struct {
+		key        string
+		expiration *string
+	}{
+		{"put", b.put("put", nil).Expiration}, {"copy", copyTo("copy")}, {"put", copyTo("put")}, {"copy", b.want("copy", nil).Expiration},
+		{"parts", must(b.CompleteMultipartUpload(t.Context(), b.completion("parts", begun.UploadId, b.part("parts", begun.UploadId, 1, nil, ""))))(t).Expiration},
+	} {
+		date := b.native("HEAD", answer.key, nil).Expiry(t).UTC().Format(http.TimeFormat)
+		equal(t, "the expiration of "+answer.key, aws.ToString(answer.expiration), `expiry-date="`+date+`", rule-id="`+id+`"`)
+	}
+	b.native("PUT", "own", nil, "Quarry-TTL: 60").Want(t, http.StatusOK)
+	wantIn(t, *must(b.head("own"))(t).Expiration, `rule-id=""`)
 }

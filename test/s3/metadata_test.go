@@ -2,9 +2,11 @@ package s3
 
 import (
 	"fmt"
+	"mime"
 	"net/http"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -44,4 +46,19 @@ func TestAChangeDropsTheMetadataThatDescribesTheOldContent(t *testing.T) {
 		must(b.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: new("log"), Body: strings.NewReader("x"), Metadata: given, WriteOffsetBytes: new(int64(offset))}))(t)
 		wantMetadata("log", want)
 	}
+}
+
+func TestMetadataComesBackInASCII(t *testing.T) {
+	b := newBucket(t)
+	title, quoted := strings.Repeat("Grüße", 280), "=?utf-8?q?K=C3=B6ln?="
+	replace := func(metadata map[string]string) map[string]string {
+		replaceMetadata(t, b, "a", metadata)
+		return must(b.head("a"))(t).Metadata
+	}
+	b.put("a", nil)
+	shown := replace(map[string]string{"title": title, "quoted": quoted})
+	equal(t, "whether the title is ASCII", utf8.RuneCountInString(shown["title"]), len(shown["title"]))
+	equal(t, "the title", must(new(mime.WordDecoder).DecodeHeader(shown["title"]))(t), title)
+	equal(t, "what was sent in ASCII", shown["quoted"], quoted)
+	same(t, "what was sent back, which is longer than metadata may be", replace(shown), shown)
 }

@@ -1,13 +1,19 @@
 package s3
 
 import (
+	"bytes"
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
@@ -110,4 +116,24 @@ func TestTheShownMD5IsNoUsersMetadata(t *testing.T) {
 	replaceMetadata(t, b, "a", map[string]string{"k": long})
 	replaceMetadata(t, b, "a", must(b.head("a"))(t).Metadata)
 	equal(t, "the metadata", must(b.head("a"))(t).Metadata["k"], long)
+}
+
+func TestAHeadReadsALongFileOnlyForS3cmd(t *testing.T) {
+	b := newBucket(t)
+	content := random(1 << 20)
+	b.native("POST", "a?append", content).Want(t, http.StatusOK)
+	wantIn(t, shownToS3cmd(t, b, "a")["s3cmd-attrs"], "md5:unknown")
+
+	r := must(http.NewRequest("HEAD", "http://"+b.address(0)+"/"+*b.name+"/a", nil))(t)
+	r.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+	keys := aws.Credentials{AccessKeyID: b.cluster.S3.AccessKey, SecretAccessKey: b.cluster.S3.SecretKey}
+	same(t, "the signer's error", v4.NewSigner().SignHTTP(t.Context(), keys, r, "UNSIGNED-PAYLOAD", "s3", "any", time.Now()), nil)
+	r.Header.Set("Authorization", strings.ReplaceAll(r.Header.Get("Authorization"), ", ", ","))
+	r.Header.Set("Content-Length", "0")
+	head := bytes.NewBufferString("HEAD " + r.URL.Path + " HTTP/1.1\r\nConnection: close\r\nHost: " + r.Host + "\r\n")
+	same(t, "the error", r.Header.Write(head), nil)
+	conn := must(net.Dial("tcp", r.Host))(t)
+	defer conn.Close()
+	must(io.WriteString(conn, head.String()+"\r\n"))(t)
+	wantIn(t, string(must(io.ReadAll(conn))(t)), fmt.Sprintf("md5:%x", md5.Sum(content)))
 }

@@ -98,3 +98,17 @@ func TestAFeatureThatQuarryLacksIsOffAndCannotBeTurnedOn(t *testing.T) {
 		b.want("a", []byte("one"))
 	}
 }
+
+func TestOnlyAReadIgnoresAnUnknownParameter(t *testing.T) {
+	b := newBucket(t)
+	b.put("a", []byte("one"))
+	for target, want := range map[string]string{
+		"?list-type=2&metadata=true": "<Key>a<", "?versions&metadata=true": "<Key>a<", "?lifecycle&withUpdatedAt=true": "NoSuchLifecycleConfiguration",
+		"a?v=1&v=2": "200 OKone", "a?torrent": "NotImplemented", "a?versionId=3": "NotImplemented", "?inventory": "NotImplemented", "?events=s3": "NotImplemented",
+	} {
+		wantIn(t, b.sendByHand("GET", target, ""), want)
+	}
+	wantIn(t, b.sendByHand("GET", "a", "", "X-Amz-Tagging-Directive: ACCESS"), "200 OKone")
+	wantIn(t, b.sendByHand("PUT", "a?append", "two"), "NotImplemented")
+	b.want("a", []byte("one"))
+}

@@ -45,10 +45,16 @@ func (s *RuleSet) With(bucket string, rules []*Rule) *RuleSet {
 func (s *RuleSet) DefaultExpiry(name string) *Expiry {
 	if IsUpload(name) {
 		name, _ = CutUploadID(name)
-		return uploadExpiry(s.deciding(strings.TrimPrefix(name, UploadMark), (*Rule).GetAbortAfter))
+		return uploadExpiry(s.AbortRule(strings.TrimPrefix(name, UploadMark)))
 	}
-	return s.deciding(name, (*Rule).TTL).GetExpiry().forFile()
+	return s.ExpiryRule(name).GetExpiry().forFile()
 }
+
+// ExpiryRule returns the rule that decides the lifetime of a file with this name, or nil.
+func (s *RuleSet) ExpiryRule(name string) *Rule { return s.deciding(name, (*Rule).TTL) }
+
+// AbortRule returns the rule that decides how long an upload to this name may take, or nil.
+func (s *RuleSet) AbortRule(name string) *Rule { return s.deciding(name, (*Rule).GetAbortAfter) }
 
 // TTL is how long the rule lets files live: Never if they are permanent, and zero if it leaves that to others.
 func (r *Rule) TTL() int64 { return max(r.Expiry.GetTtl(), r.Expiry.GetAt()) }

@@ -33,6 +33,9 @@ func (s *Service) Describe(ctx context.Context, bucket string) ([]*entry.Rule, *
 	return current.GetRuleSet().In(bucket), current.GetRuleSet().SettingsOf(bucket), err
 }
 
+// CachedRules returns the gateway's copy of all rules, which may be a second old.
+func (s *Service) CachedRules() *entry.RuleSet { return s.meta.Roster().GetRuleSet() }
+
 // RulesBytes is about the memory of some rules and of a document that is made of them, in
 // which a byte of a name or a prefix may be escaped as six.
 func RulesBytes(rules []*entry.Rule) (bytes int64) {

@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -21,12 +22,19 @@ const (
 	VersioningDocument   = "versioning"
 )
 
+// maxDocumentBytes has room for a lifecycle of the most rules, and leaves some for other buckets.
+const maxDocumentBytes = entry.MaxSettingsBytes / 2
+
 // S3Documents lists them all.
 var S3Documents = []string{AccelerateDocument, LifecycleDocument, OwnershipDocument, SmallestColdDocument, VersioningDocument}
 
 // checkS3Settings is the gate of the settings that come from S3. It returns the change that may be sent.
 func (s *Service) checkS3Settings(ctx context.Context, change *entry.BucketSettings) (*entry.BucketSettings, error) {
 	const version = max(protocol.PublicAccessBlocks, protocol.CORSRules, protocol.S3Documents)
+	if (&entry.BucketSettings{S3Documents: change.GetS3Documents()}).SizeVT() > maxDocumentBytes {
+		return nil, fmt.Errorf("%w: a bucket keeps at most %d bytes of S3's documents. A lifecycle needs none if each rule has a Filter with a Prefix, and no action on versions",
+			files.ErrInvalid, maxDocumentBytes)
+	}
 	if change == nil || change.PublicAccessBlock == nil && len(change.CorsRules)+len(change.S3Documents) == 0 || s.meta.Roster().Allows(version) {
 		return change, nil
 	}

@@ -2,7 +2,7 @@ package s3api
 
 import (
 	"cmp"
-	"fmt"
+	"mime"
 	"net/http"
 	"slices"
 	"strconv"
@@ -51,6 +51,9 @@ func (x *exchange) requestedAttributes() (*entry.Attributes, entry.Tier, error) 
 		if !strings.HasPrefix(name, userPrefix) && (!slices.Contains(keptHeaders, name) || value == "" || name == "content-type" && value == defaultContentType) {
 			continue
 		}
+		if strings.HasPrefix(name, userPrefix) {
+			value = decodeMetadata(value)
+		}
 		if !utf8.ValidString(name + value) {
 			return nil, 0, invalidArgument("%q is not UTF-8", name)
 		}
@@ -67,6 +70,19 @@ func (x *exchange) requestedAttributes() (*entry.Attributes, entry.Tier, error) 
 	tags, tagsErr := x.requestedTags()
 	tier, err := tierOf(cmp.Or(x.header("X-Amz-Storage-Class"), storageClasses[entry.Tier_TIER_HOT]))
 	return &entry.Attributes{Fields: fields, ObjectTags: tags}, tier, cmp.Or(err, tagsErr)
+}
+
+// encodeMetadata spells a value that is not ASCII by RFC 2047, as S3 does. Most clients would read raw bytes as Latin-1.
+func encodeMetadata(value string) string { return mime.BEncoding.Encode("UTF-8", value) }
+
+// decodeMetadata undoes encodeMetadata, for a client that sends back what it was shown. Any other
+// value stays as it is, so that each comes back byte for byte if it was sent in ASCII.
+func decodeMetadata(sent string) string {
+	value, err := new(mime.WordDecoder).DecodeHeader(sent)
+	if err != nil || encodeMetadata(value) != sent || !utf8.ValidString(value) || !httpguts.ValidHeaderFieldValue(value) || value != strings.Trim(value, " \t") {
+		return sent
+	}
+	return value
 }
 
 func checkFieldBytes(fields []*entry.Field) error {
@@ -93,9 +109,7 @@ func isUsers(field *entry.Field) bool {
 // showVersion sets the headers that every answer about an object has.
 func (x *exchange) showVersion(info *catalog.Info) {
 	x.w.Header()["ETag"] = []string{info.ETag()}
-	if info.ExpiresAt != 0 {
-		x.w.Header().Set("X-Amz-Expiration", fmt.Sprintf(`expiry-date="%s", rule-id=""`, modified(info.ExpiresAt).Format(http.TimeFormat)))
-	}
+	x.showExpiration(info)
 }
 
 // showAttributes is the reverse of requestedAttributes, but for what the query overrides.
@@ -110,7 +124,7 @@ func (x *exchange) showAttributes(info *catalog.Info) {
 	}
 	for _, field := range info.Attributes.GetFields() {
 		if isUsers(field) {
-			header[field.Name] = []string{field.Value} // Some clients keep the case that they are sent.
+			header[field.Name] = []string{encodeMetadata(field.Value)} // Some clients keep the case that they are sent.
 		}
 	}
 	x.showKept(info, keptHeaders)

@@ -142,12 +142,14 @@ func (x *exchange) copy() error {
 	// If a link or a rename gives the source's file this name meanwhile, its old bytes must not replace it.
 	conditions := x.conditions("")
 	conditions.OtherThan = []uint64{from.info.File}
-	info, err := x.store(b, said, tier, conditions)
+	var info *catalog.Info
+	x.keepAlive(func() { info, err = x.store(b, said, tier, conditions) })
 	if unmet, ok := errors.AsType[*files.UnmetError](err); ok && unmet.Found.GetFile() == from.info.File {
 		return errChangedDuringCopy
 	} else if err != nil {
 		return err
 	}
+	x.showExpiration(info)
 	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ChangedAt()), checksumElements(b.attributes(nil)), fullObject})
 }
 
@@ -180,7 +182,8 @@ func (x *exchange) copyPart() error {
 		return err
 	}
 	b := newBody(from, from.length, a)
-	info, err := x.storePart(b, number, fields)
+	var info *catalog.Info
+	x.keepAlive(func() { info, err = x.storePart(b, number, fields) })
 	if err != nil {
 		return err
 	}

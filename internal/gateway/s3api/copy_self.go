@@ -64,13 +64,16 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ta
 			return &entry.Attributes{Fields: fields, KeepsFields: keepsFields, Sums: b.attributes(nil).Sums, ObjectTags: attributes.GetObjectTags()}, nil
 		}
 	}
-	info, err := x.Files.Change(x.ctx, request)
+	var info *catalog.Info
+	var err error
+	x.keepAlive(func() { info, err = x.Files.Change(x.ctx, request) })
 	if unmet, ok := errors.AsType[*files.UnmetError](err); ok && x.conditions("").Met(unmet.Found) && x.conditions("x-amz-copy-source-").Met(unmet.Found) {
 		return errChangedDuringCopy
 	} else if err != nil {
 		return err
 	}
 	_, sum := checksumOf(info.Attributes)
+	x.showExpiration(info)
 	return x.answerDocument("CopyObjectResult", copyResult{info.ETag(), timestamp(info.ChangedAt()), checksumElements(info.Attributes), checksumType(sum)})
 }
 

@@ -87,14 +87,16 @@ type element struct {
 func (x *exchange) answerDocument(root string, value any) error {
 	x.w.Header().Set("Content-Type", "application/xml")
 	x.answer(http.StatusOK)
-	return encode(x.w, xml.Name{Space: namespace, Local: root}, value)
+	return x.encode(xml.Name{Space: namespace, Local: root}, value)
 }
 
-func encode(w io.Writer, root xml.Name, value any) error {
-	if _, err := io.WriteString(w, xml.Header); err != nil {
-		return err
+func (x *exchange) encode(root xml.Name, value any) error {
+	if !x.headIsOut() {
+		if _, err := io.WriteString(x.w, xml.Header); err != nil {
+			return err
+		}
 	}
-	return xml.NewEncoder(w).EncodeElement(value, xml.StartElement{Name: root})
+	return xml.NewEncoder(x.w).EncodeElement(value, xml.StartElement{Name: root})
 }
 
 // modified is in whole seconds, so that headers and documents agree.

@@ -81,6 +81,9 @@ func (x *exchange) fail(err error) {
 	}
 	id := header.Get(requestIDHeader)
 	fields = addFields(fields, "BucketName", x.bucket, "Key", x.key, "Resource", x.r.URL.Path, "RequestId", id, "HostId", id)
+	if x.headIsOut() { // Older minio-go, and so "mc mv", takes any body of a 200 for a copy's result, unless it cannot read this as a time.
+		fields = addFields(fields, "LastModified", "never")
+	}
 	if p.Status == http.StatusServiceUnavailable {
 		header.Set("Retry-After", "1")
 	}
@@ -90,7 +93,7 @@ func (x *exchange) fail(err error) {
 	header.Set("X-Amz-Error-Code", p.Code) // The answer to HEAD has no body.
 	header.Set("Content-Type", "application/xml")
 	x.answer(p.Status)
-	_ = encode(x.w, xml.Name{Local: "Error"}, struct { // The client has gone.
+	_ = x.encode(xml.Name{Local: "Error"}, struct { // The client has gone.
 		*problem.Problem
 		Fields []element
 	}{p, fields})

@@ -84,6 +84,8 @@ type exchange struct {
 	document flow.Claim
 	// status is set once the status line is out, and an error can only break the connection.
 	status int
+	// pauses is how many have passed in keepAlive.
+	pauses int
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -166,8 +168,9 @@ func (x *exchange) runsTheBucket(method string) bool {
 func (x *exchange) name() string { return x.bucket + "/" + x.key }
 
 func (x *exchange) answer(status int) {
-	x.status = status
-	x.w.WriteHeader(status)
+	if x.status = status; !x.headIsOut() {
+		x.w.WriteHeader(status)
+	}
 }
 
 // header returns all values of a header, joined. has reports whether there is any.

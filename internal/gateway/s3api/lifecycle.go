@@ -12,14 +12,15 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/buckets"
-	"fernhill.example/quarry/internal/gateway/httpserver"
-	"fernhill.example/quarry/internal/gateway/problem"
 )
 
 const day = int64(24 * time.Hour)
 
+// atOnce is the shortest time that a rule can have. It stands for a transition after zero days.
+const atOnce = int64(time.Second)
+
 // In S3 this header spares small objects a transition, which would cost more than it saves. Here it costs nothing, so
-// either value will do. Terraform always sends the default, and waits until it reads that back.
+// either value will do. Terraform always sends one, and waits until it reads that back.
 const smallestColdHeader, smallestColdDefault = "x-amz-transition-default-minimum-object-size", "all_storage_classes_128K"
 
 type lifecycle struct {
@@ -42,26 +43,36 @@ type lifecycleRule struct {
 	ID     string `xml:",omitempty"`
 	Status string
 	// Prefix is the older way to write the filter.
-	Prefix string `xml:",omitempty"`
-	Filter struct {
-		Prefix                string
-		Tag                   []unread
-		ObjectSizeGreaterThan *int64
-		And                   *lifecycleFilter
-		Unknown               unknown `xml:",any"`
-	}
+	Prefix *string
+	Filter *outerFilter
+
 	Expiration, Transition, AbortIncompleteMultipartUpload []action
 	// A bucket has no versions, so these have nothing to act on.
-	NoncurrentVersionExpiration, NoncurrentVersionTransition []unread
+	NoncurrentVersionExpiration, NoncurrentVersionTransition []noncurrentAction
 	Unknown                                                  unknown `xml:",any"`
 }
 
+type outerFilter struct {
+	Prefix                *string
+	Tag                   []unread
+	ObjectSizeGreaterThan *int64
+	And                   *lifecycleFilter
+	Unknown               unknown `xml:",any"`
+}
+
 type lifecycleFilter struct {
-	Prefix                string
+	Prefix                *string
 	Tag                   []unread
 	ObjectSizeGreaterThan *int64
 	Unknown               unknown `xml:",any"`
 }
+
+type noncurrentAction struct {
+	NoncurrentDays, NewerNoncurrentVersions *int64
+	StorageClass                            string `xml:",omitempty"`
+}
+
+func orZero[T any](value *T) T { return *cmp.Or(value, new(T)) }
 
 // unread is an element whose content is not looked at.
 type unread struct {
@@ -70,7 +81,7 @@ type unread struct {
 
 // prefix returns that of a rule's filter, if the filter selects by nothing else.
 func (l lifecycleRule) prefix() (string, error) {
-	prefix, outer := l.Prefix, l.Filter
+	prefix, outer := orZero(l.Prefix), orZero(l.Filter)
 	for _, filter := range []*lifecycleFilter{{outer.Prefix, outer.Tag, outer.ObjectSizeGreaterThan, outer.Unknown}, cmp.Or(outer.And, &lifecycleFilter{})} {
 		switch size := filter.ObjectSizeGreaterThan; {
 		case len(filter.Unknown) > 0:
@@ -79,16 +90,16 @@ func (l lifecycleRule) prefix() (string, error) {
 			return "", notImplemented("a filter by tags")
 		case size != nil && (*size != 0 || len(l.Expiration) > 0): // Even zero would keep empty objects from expiring.
 			return "", notImplemented("a filter by size")
-		case prefix != "" && filter.Prefix != "":
+		case prefix != "" && orZero(filter.Prefix) != "":
 			return "", malformedXML("a rule has at most one Prefix")
 		}
-		prefix += filter.Prefix
+		prefix += orZero(filter.Prefix)
 	}
 	return prefix, nil
 }
 
 type action struct {
-	Days, DaysAfterInitiation int64  `xml:",omitempty"`
+	Days, DaysAfterInitiation *int64
 	StorageClass              string `xml:",omitempty"`
 	ExpiredObjectDeleteMarker *bool
 	Unknown                   unknown `xml:",any"`
@@ -99,24 +110,18 @@ func spanOf(actions []action) (int64, error) {
 	if len(actions) == 0 {
 		return 0, nil
 	}
-	days := cmp.Or(actions[0].Days, actions[0].DaysAfterInitiation)
+	days := cmp.Or(orZero(actions[0].Days), orZero(actions[0].DaysAfterInitiation))
 	switch err := actions[0].Unknown.refuse(); {
 	case err != nil:
 		return 0, err
 	case len(actions) > 1:
 		return 0, notImplemented("two actions of one kind in a rule")
+	case days == 0 && actions[0].StorageClass != "": // Only a transition has a class.
+		return atOnce, nil
 	case days < 1 || days > int64(entry.MaxTTL)/day:
 		return 0, invalidArgument("an action needs a number of days, from one to a hundred years")
 	}
 	return days * day, nil
-}
-
-// actionAfter is the reverse of spanOf. A rule that came through the HTTP API is rounded up.
-func actionAfter(span int64, describe func(days int64) action) []action {
-	if span == 0 || span == entry.Never {
-		return nil
-	}
-	return []action{describe(daysOf(span))}
 }
 
 func daysOf(span int64) int64 { return (span + day - 1) / day }
@@ -124,7 +129,8 @@ func daysOf(span int64) int64 { return (span + day - 1) / day }
 // translate returns nil for a rule that concerns only versions.
 func (l lifecycleRule) translate() (*entry.Rule, error) {
 	concernsVersions := len(l.NoncurrentVersionExpiration)+len(l.NoncurrentVersionTransition) > 0
-	if e := l.Expiration; len(e) == 1 && e[0].ExpiredObjectDeleteMarker != nil && reflect.DeepEqual(e[0], action{ExpiredObjectDeleteMarker: e[0].ExpiredObjectDeleteMarker}) {
+	if e := l.Expiration; len(e) == 1 && e[0].ExpiredObjectDeleteMarker != nil && orZero(e[0].Days) == 0 &&
+		reflect.DeepEqual(e[0], action{Days: e[0].Days, ExpiredObjectDeleteMarker: e[0].ExpiredObjectDeleteMarker}) {
 		l.Expiration, concernsVersions = nil, true
 	}
 	prefix, prefixErr := l.prefix()
@@ -134,9 +140,9 @@ func (l lifecycleRule) translate() (*entry.Rule, error) {
 	switch err := cmp.Or(l.Unknown.refuse(), prefixErr, ttlErr, coldErr, abortErr); {
 	case err != nil:
 		return nil, err
-	case slices.ContainsFunc(l.Expiration, func(a action) bool { return a.DaysAfterInitiation != 0 || a.StorageClass != "" }),
-		slices.ContainsFunc(l.Transition, func(a action) bool { return a.DaysAfterInitiation != 0 }),
-		slices.ContainsFunc(l.AbortIncompleteMultipartUpload, func(a action) bool { return a.Days != 0 || a.StorageClass != "" }):
+	case slices.ContainsFunc(l.Expiration, func(a action) bool { return orZero(a.DaysAfterInitiation) != 0 || a.StorageClass != "" }),
+		slices.ContainsFunc(l.Transition, func(a action) bool { return orZero(a.DaysAfterInitiation) != 0 }),
+		slices.ContainsFunc(l.AbortIncompleteMultipartUpload, func(a action) bool { return orZero(a.Days) != 0 || a.StorageClass != "" }):
 		return nil, malformedXML("Expiration takes Days, Transition also a StorageClass, and AbortIncompleteMultipartUpload takes DaysAfterInitiation")
 	case l.Status != "Enabled" && l.Status != "Disabled":
 		return nil, malformedXML("a rule's Status is Enabled or Disabled")
@@ -207,7 +213,7 @@ func (x *exchange) putLifecycle() error {
 		return malformedXML("a lifecycle is 1 to %d rules", entry.MaxRules)
 	}
 	var rules []*entry.Rule
-	for _, given := range document.Rule {
+	for i, given := range document.Rule {
 		rule, err := given.translate()
 		if err != nil {
 			return err
@@ -215,51 +221,35 @@ func (x *exchange) putLifecycle() error {
 		if rule != nil {
 			rules = append(rules, rule)
 		}
+		if rule != nil && hasExactSettings(given.ID) { // One whose days were changed must not count again when they are changed back.
+			document.Rule[i].ID = idOf(rule)
+		}
 	}
 	if err := x.checkOverlaps(rules); err != nil {
 		return err
 	}
-	return x.setRules(rules)
+	var wording any
+	if !reflect.DeepEqual(document, lifecycleOf(rules, lifecycle{})) {
+		wording = document
+	}
+	return x.setRules(rules, wording, smallestCold)
 }
 
-func (x *exchange) setRules(rules []*entry.Rule) error {
+// setRules also keeps what the rules alone would not bring back: the lifecycle's wording, which may be nil, and its header.
+func (x *exchange) setRules(rules []*entry.Rule, wording any, smallestCold string) error {
+	if smallestCold == smallestColdDefault {
+		smallestCold = ""
+	}
 	call := x.call()
+	call.Settings = &entry.BucketSettings{S3Documents: []*entry.Field{
+		documentChange(buckets.LifecycleDocument, wording), {Name: buckets.SmallestColdDocument, Value: smallestCold},
+	}}
 	call.KeepsNever = true // A lifecycle has no way to say that.
 	return x.Buckets.SetRules(x.ctx, call, rules)
 }
 
-func (x *exchange) getLifecycle() error {
-	rules, err := x.Buckets.Rules(x.ctx, x.bucket)
-	if err != nil {
-		return err
-	}
-	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)); err != nil {
-		return err
-	}
-	var document lifecycle
-	for _, rule := range rules {
-		l := lifecycleRule{ID: idOf(rule), Status: "Enabled"}
-		if l.Filter.Prefix = rule.Prefix; rule.Disabled {
-			l.Status = "Disabled"
-		}
-		l.Expiration = actionAfter(rule.Expiry.GetTtl(), func(days int64) action { return action{Days: days} })
-		l.Transition = actionAfter(rule.ColdAfter, func(days int64) action {
-			return action{Days: days, StorageClass: storageClasses[entry.Tier_TIER_COLD]}
-		})
-		l.AbortIncompleteMultipartUpload = actionAfter(rule.AbortAfter, func(days int64) action { return action{DaysAfterInitiation: days} })
-		if len(l.Expiration)+len(l.Transition)+len(l.AbortIncompleteMultipartUpload) > 0 {
-			document.Rule = append(document.Rule, l)
-		}
-	}
-	if len(document.Rule) == 0 {
-		return problem.New(http.StatusNotFound, "NoSuchLifecycleConfiguration", "the bucket has no rules")
-	}
-	x.w.Header().Set(smallestColdHeader, smallestColdDefault)
-	return x.answerDocument("LifecycleConfiguration", document)
-}
-
 func (x *exchange) deleteLifecycle() error {
-	if err := x.setRules(nil); err != nil {
+	if err := x.setRules(nil, nil, smallestColdDefault); err != nil {
 		return err
 	}
 	x.answer(http.StatusNoContent)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -35,7 +36,7 @@ func idOf(rule *entry.Rule) string {
 	} else if rule.TTL()%day != 0 {
 		note("ttl_seconds", rule.TTL())
 	}
-	if rule.ColdAfter%day != 0 {
+	if rule.ColdAfter%day != 0 && rule.ColdAfter != atOnce {
 		note("cold_after_seconds", rule.ColdAfter)
 	}
 	if rule.AbortAfter%day != 0 {
@@ -50,6 +51,11 @@ func idOf(rule *entry.Rule) string {
 		return "[" + exact[1:] + "]"
 	}
 	return rule.Name + " [" + exact[1:] + "]"
+}
+
+func hasExactSettings(id string) bool {
+	found := exactSettings.FindStringSubmatch(id)
+	return found != nil && strings.Join(found[2:], "") != ""
 }
 
 // restoreExactSettings is the reverse of idOf, for a rule that has its ID as its name.

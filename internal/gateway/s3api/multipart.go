@@ -68,6 +68,10 @@ func (x *exchange) beginUpload() error {
 	if err != nil {
 		return err
 	}
+	if x.Buckets.CachedRules().AbortRule(x.name()) != nil {
+		upload, _ := x.Files.FindUpload(x.ctx, x.name(), id, 0, 0) // The upload has begun all the same.
+		x.showAbortion(upload.Info)
+	}
 	if p.algorithm != "" {
 		x.w.Header().Set(algorithmField, string(p.algorithm))
 		x.w.Header().Set(typeField, p.checksumType)
@@ -161,6 +165,7 @@ func (x *exchange) listParts() error {
 		parts, last = append(parts, part{p.Number, p.Length, quoted(p.Attributes.Tag), timestamp(p.WrittenAt), checksumElements(p.Attributes)}), p.Number
 	}
 	p := planOf(upload.Info)
+	x.showAbortion(upload.Info)
 	return x.answerDocument("ListPartsResult", struct {
 		Bucket, Key, UploadId, StorageClass              string
 		ChecksumAlgorithm, ChecksumType                  string `xml:",omitempty"`

@@ -72,7 +72,8 @@ func (x *exchange) completeUpload() error {
 		return err
 	}
 	whole := &catalog.Assembly{Parts: chosen}
-	upload, err := x.Files.FindUpload(x.ctx, x.name(), x.uploadID(), 0, catalog.MaxParts)
+	var upload files.Upload
+	x.keepAlive(func() { upload, err = x.Files.FindUpload(x.ctx, x.name(), x.uploadID(), 0, catalog.MaxParts) })
 	// Whatever is kept of the upload keeps the shard's whole answer in memory.
 	err = cmp.Or(err, httpserver.Reserve(x.r, int64(len(upload.Parts))*listedPartBytes/4))
 	var parts []*catalog.Part
@@ -87,7 +88,8 @@ func (x *exchange) completeUpload() error {
 	if request.Conditions, err = guardOriginal(parts, asked); err != nil {
 		return err
 	}
-	info, err := x.Files.CompleteUpload(x.ctx, request, x.uploadID(), whole)
+	var info *catalog.Info
+	x.keepAlive(func() { info, err = x.Files.CompleteUpload(x.ctx, request, x.uploadID(), whole) })
 	if unmet, ok := errors.AsType[*files.UnmetError](err); ok && asked.Met(unmet.Found) {
 		return errChangedDuringCopy
 	} else if err != nil {
@@ -100,6 +102,7 @@ func (x *exchange) completeUpload() error {
 	}{Location: x.location(), Bucket: x.bucket, Key: x.key, ETag: info.ETag(), Checksums: checksumElements(info.Attributes)}
 	_, checksum := checksumOf(info.Attributes)
 	result.ChecksumType = checksumType(checksum)
+	x.showExpiration(info)
 	return x.answerDocument("CompleteMultipartUploadResult", result)
 }
 

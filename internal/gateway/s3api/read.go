@@ -38,7 +38,6 @@ func (x *exchange) get() error {
 		if err != nil {
 			return err
 		}
-		x.showMD5ToS3cmd(info)
 		_, err = x.beginRead(info)
 		return err
 	}
@@ -138,6 +137,7 @@ func (x *exchange) beginRead(current *catalog.Info) (bool, error) {
 	if strings.EqualFold(x.header("X-Amz-Checksum-Mode"), "ENABLED") && served.To-served.From == info.Size {
 		x.showObjectChecksum(info.Attributes)
 	}
+	x.showMD5ToS3cmd(info)
 	x.showAttributes(info)
 	httpheader.ForbidScript(header)
 	header.Set("Accept-Ranges", "bytes")

@@ -141,7 +141,11 @@ func (x *exchange) route() (route, error) {
 // an offset would turn an append into an overwrite, and ?acl a setting into a put.
 func (x *exchange) understand(r route) error {
 	for parameter, values := range x.query {
-		if parameter != r.parameter && !slices.Contains(strings.Fields(r.options), parameter) && !isNeutral(parameter, values[0]) {
+		heeded := parameter == r.parameter || slices.Contains(strings.Fields(r.options), parameter)
+		if !heeded && r.isRead() && !selects(parameter, values) {
+			continue
+		}
+		if !heeded && !isNeutral(parameter, values[0]) {
 			return notImplemented("the parameter %q in this request", parameter)
 		}
 		if len(values) > 1 {
@@ -160,6 +164,19 @@ func (x *exchange) understand(r route) error {
 	return nil
 }
 
+func (r route) isRead() bool { return r.method == http.MethodGet || r.method == http.MethodHead }
+
+// selectors are the parameters by which a read asks for another thing than it would without: S3's subresources, and MinIO's events.
+var selectors = strings.Fields(`abac accelerate acl analytics annotation attributes continuation-token cors delete encryption events intelligent-tiering
+	inventory legal-hold lifecycle list-type location logging metadataConfiguration metadataInventoryTable metadataJournalTable metadataTable metrics
+	notification object-lock ownershipControls partNumber policy policyStatus publicAccessBlock renameObject replication requestPayment restore retention
+	select session tagging torrent uploadId uploads versionId versioning versions website`)
+
+// selects reports whether a read must not ignore a parameter. As in S3, it ignores the others: clients add their own, and pages defeat caches with them.
+func selects(parameter string, values []string) bool {
+	return slices.Contains(selectors, parameter) || strings.HasPrefix(strings.ToLower(parameter), "x-") && httpheader.Asks(parameter, values)
+}
+
 func (r route) honours(header string) bool {
 	switch header {
 	case sdkAlgorithmHeader:
@@ -168,8 +185,10 @@ func (r route) honours(header string) bool {
 		return true
 	case "x-amz-expiration", tagCountHeader: // s3cmd sends back all that it was told of a copy's source. These set nothing in S3 either.
 		return r.name == "copy" || r.name == "begin_upload"
+	case "x-amz-tagging-directive": // With ACCESS, mc asks MinIO for the tags too. S3 ignores it.
+		return r.isRead()
 	case "range", "if-range", "if-none-match", "if-modified-since":
-		if r.method == http.MethodGet || r.method == http.MethodHead { // A cache adds these, and a whole answer is always right.
+		if r.isRead() { // A cache adds these, and a whole answer is always right.
 			return true
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -19,8 +20,8 @@ const (
 	s3cmdField = userPrefix + "s3cmd-attrs"
 	// unknownMD5 is followed by random letters. It equals no file's, so s3cmd copies the file.
 	unknownMD5 = "md5:unknown"
-	// maxSummedBytes keeps an answer within seconds.
-	maxSummedBytes = 1 << 30
+	// maxSummedBytes keeps an answer to s3cmd within seconds, and maxSummedInDoubt one to any other client within milliseconds.
+	maxSummedBytes, maxSummedInDoubt = 1 << 30, 256 << 10
 )
 
 const rcloneMD5Field = userPrefix + "md5chksum"
@@ -59,9 +60,18 @@ func lacksMD5(a *entry.Attributes) bool {
 	return len(a.GetMd5()) == 0 && a.GetTag() == "" && a.Field(s3cmdField) == ""
 }
 
-// showMD5ToS3cmd reads a file that has none. s3cmd is the one tool that sends no User-Agent.
+// summedBytes returns how long a file may be that is read for this request. s3cmd does not name itself, but no SDK spells
+// a HEAD as it does. A mistake here costs only time, since a file that is not read is shown as unlike any other.
+func (x *exchange) summedBytes() int64 {
+	if x.has("Content-Length") && strings.Contains(x.header("Authorization"), ",SignedHeaders=") {
+		return maxSummedBytes
+	}
+	return maxSummedInDoubt
+}
+
+// showMD5ToS3cmd is for a file that has none. s3cmd sends no User-Agent, and signs its requests in their headers.
 func (x *exchange) showMD5ToS3cmd(info *catalog.Info) {
-	if x.has("User-Agent") || x.caller.IsPublic() || !lacksMD5(info.Attributes) {
+	if x.r.Method != http.MethodHead || x.has("User-Agent") || !x.has("Authorization") || x.caller.IsPublic() || !lacksMD5(info.Attributes) {
 		return
 	}
 	shown := []*entry.Field{{Name: s3cmdField, Value: unknownMD5 + rand.Text()}}
@@ -75,7 +85,7 @@ func (x *exchange) showMD5ToS3cmd(info *catalog.Info) {
 
 // md5Of returns nil if the version is too long, or cannot be read.
 func (x *exchange) md5Of(info *catalog.Info) []byte {
-	if info.Size > maxSummedBytes {
+	if info.Size > x.summedBytes() {
 		return nil
 	}
 	reader, err := x.Files.Open(x.ctx, x.name(), files.Range{To: info.Size})

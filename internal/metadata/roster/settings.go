@@ -9,6 +9,10 @@ import (
 
 func (r *Roster) changeSettings(command *Command) bool {
 	c := command.GetPutBucket()
+	if len(c.Settings.S3Documents) > 0 && r.RuleSet.SettingsOf(c.Bucket) == nil &&
+		r.RuleSet.Changed(c.Bucket, c.Settings).EqualVT(&entry.BucketSettings{Bucket: c.Bucket}) {
+		return true // It only removes documents that are not there, as most lifecycles do. That needs no room and no revision.
+	}
 	if !r.RuleSet.HasRoomFor(c.Bucket, c.Settings) || r.RuleSet.BreaksBlock(c.Bucket, c.Settings) {
 		return false
 	}

@@ -1,10 +1,12 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"encoding/xml"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -69,13 +71,19 @@ func (c *client) retryInS3(ctx context.Context, method, path string, header http
 			return err
 		}
 		defer response.Body.Close()
-		switch {
-		case response.StatusCode != http.StatusOK:
+		if response.StatusCode != http.StatusOK {
 			return statusError(response.StatusCode)
+		}
+		text, err := io.ReadAll(response.Body)
+		switch {
+		case err != nil:
+			return err
+		case bytes.Contains(text, []byte("<Error>")): // A long request has sent its 200 before it failed.
+			return fmt.Errorf("a failure after the status: %s", text)
 		case answer == nil:
 			return nil
 		default:
-			return xml.NewDecoder(response.Body).Decode(answer)
+			return xml.Unmarshal(text, answer)
 		}
 	})
 }
