@@ -15,7 +15,7 @@ func TestALongCopyAnswersBeforeItEnds(t *testing.T) {
 	b := newBucket(t)
 	b.put("a", []byte("one"))
 	b.native("POST", "a?truncate=1000000000000", nil).Want(t, http.StatusOK) // Its checksum takes many minutes.
-	r := must(http.NewRequestWithContext(t.Context(), "PUT", "http://"+b.address(0)+"/"+*b.name+"/a", nil))(t)
+	r := must(http.NewRequestWithContext(t.Context(), http.MethodPut, "http://"+b.address(0)+"/"+*b.name+"/a", nil))(t)
 	r.Header = http.Header{"X-Amz-Copy-Source": {*b.name + "/a"}, "X-Amz-Checksum-Algorithm": {"SHA256"}, "X-Amz-Content-Sha256": {"UNSIGNED-PAYLOAD"}}
 	keys := aws.Credentials{AccessKeyID: b.cluster.S3.AccessKey, SecretAccessKey: b.cluster.S3.SecretKey}
 	same(t, "the signer's error", v4.NewSigner().SignHTTP(t.Context(), keys, r, "UNSIGNED-PAYLOAD", "s3", "any", time.Now()), nil)

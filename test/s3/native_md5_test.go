@@ -124,7 +124,7 @@ func TestAHeadReadsALongFileOnlyForS3cmd(t *testing.T) {
 	b.native("POST", "a?append", content).Want(t, http.StatusOK)
 	wantIn(t, shownToS3cmd(t, b, "a")["s3cmd-attrs"], "md5:unknown")
 
-	r := must(http.NewRequest("HEAD", "http://"+b.address(0)+"/"+*b.name+"/a", nil))(t)
+	r := must(http.NewRequest(http.MethodHead, "http://"+b.address(0)+"/"+*b.name+"/a", nil))(t)
 	r.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 	keys := aws.Credentials{AccessKeyID: b.cluster.S3.AccessKey, SecretAccessKey: b.cluster.S3.SecretKey}
 	same(t, "the signer's error", v4.NewSigner().SignHTTP(t.Context(), keys, r, "UNSIGNED-PAYLOAD", "s3", "any", time.Now()), nil)

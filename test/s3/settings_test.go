@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -62,7 +63,7 @@ func TestCORSRulesReadBackAndAreObeyed(t *testing.T) {
 	ask := func(origin, method, headers string, want int) {
 		t.Helper()
 		for _, url := range []string{"http://" + b.address(1) + "/", b.cluster.Gateways[1] + "/v1/files/"} {
-			r := must(http.NewRequestWithContext(t.Context(), "OPTIONS", url+*b.name+"/a", nil))(t)
+			r := must(http.NewRequestWithContext(t.Context(), http.MethodOptions, url+*b.name+"/a", nil))(t)
 			r.Header = http.Header{"Origin": {origin}, "Access-Control-Request-Method": {method}, "Access-Control-Request-Headers": {headers}}
 			answer := must(http.DefaultClient.Do(r))(t)
 			answer.Body.Close()
@@ -105,4 +106,18 @@ func TestASettingThatChangesNothingReadsBack(t *testing.T) {
 	}))(t)
 	equal(t, "the location", must(b.GetBucketLocation(t.Context(), &s3.GetBucketLocationInput{Bucket: b.name}))(t).LocationConstraint, "eu-west-1")
 	wantIn(t, b.sendByHand("GET", "?ownershipControls", ""), "BucketOwnerPreferred")
+}
+
+func TestNoRequestPassesForHavingEndedPublicAccess(t *testing.T) {
+	b := newBucket(t)
+	b.put("open/a", nil)
+	b.put("closed", nil)
+	for prefixes, public := range map[string]bool{`["open/"]`: true, `[]`: false} {
+		b.setNatively(`{"public_prefixes": `+prefixes+`}`).Want(t, http.StatusOK)
+		for _, request := range [][2]string{{"DELETE", "?policy"}, {"PUT", "?acl"}, {"PUT", "open/a?acl"}} {
+			answer := b.sendByHand(request[0], request[1], "", "X-Amz-Acl: private")
+			equal(t, fmt.Sprint("whether this is refused: ", request, answer), strings.Contains(answer, "NotImplemented"), public)
+		}
+		wantIn(t, b.sendByHand("PUT", "closed?acl", "", "X-Amz-Acl: private"), "200 OK")
+	}
 }

@@ -54,3 +54,12 @@ func (x *exchange) getPolicyStatus() error {
 	}
 	return x.answerDocument("PolicyStatus", struct{ IsPublic bool }{true})
 }
+
+// checkNotPublic is for a request by which a user means to end public access to the path's bucket or object. It must not pass for having done so.
+func (x *exchange) checkNotPublic() error {
+	_, settings, err := x.Buckets.Describe(x.ctx, x.bucket)
+	if err == nil && (settings.IsPublic(x.key) || x.key == "" && len(settings.GetPublicPrefixes().GetItems()) > 0) {
+		return notImplemented(`ending public access in this way: close the prefix with "quarry bucket settings %s --public-prefix"`, x.bucket)
+	}
+	return err
+}

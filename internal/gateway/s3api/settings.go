@@ -21,6 +21,8 @@ type absentSetting struct {
 	// checkPut, if set, refuses a PUT unless it asks for what Quarry does anyway.
 	checkPut  func(*exchange) error
 	deletable bool
+	// checkDelete, if set, does the same for a DELETE.
+	checkDelete func(*exchange) error
 }
 
 var absentSettings = []absentSetting{
@@ -33,7 +35,7 @@ var absentSettings = []absentSetting{
 	{level: onBucket, parameter: "notification", root: "NotificationConfiguration", checkPut: checkStatus("")},
 	{level: onBucket, parameter: "requestPayment", root: "RequestPaymentConfiguration", document: struct{ Payer string }{"BucketOwner"}, checkPut: checkStatus("")},
 	{level: onBucket, parameter: "tagging", missing: "NoSuchTagSet", checkPut: (*exchange).checkNoTags, deletable: true},
-	{level: onBucket, parameter: "policy", missing: "NoSuchBucketPolicy", deletable: true},
+	{level: onBucket, parameter: "policy", missing: "NoSuchBucketPolicy", deletable: true, checkDelete: (*exchange).checkNotPublic},
 	{level: onBucket, parameter: "website", missing: "NoSuchWebsiteConfiguration", deletable: true},
 	{level: onBucket, parameter: "encryption", missing: "ServerSideEncryptionConfigurationNotFoundError", deletable: true},
 	{level: onBucket, parameter: "replication", missing: "ReplicationConfigurationNotFoundError", deletable: true},
@@ -85,6 +87,9 @@ func (s absentSetting) put(x *exchange) error {
 
 func (s absentSetting) delete(x *exchange) error {
 	err := s.find(x)
+	if err == nil && s.checkDelete != nil {
+		err = s.checkDelete(x)
+	}
 	if err == nil {
 		x.answer(http.StatusNoContent)
 	}
@@ -151,5 +156,5 @@ func (x *exchange) checkPrivate() error {
 			return notImplemented("ACLs other than private")
 		}
 	}
-	return nil
+	return x.checkNotPublic()
 }
