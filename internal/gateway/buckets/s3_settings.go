@@ -54,6 +54,9 @@ func (s *Service) checkS3Settings(ctx context.Context, change *entry.BucketSetti
 	return change, nil
 }
 
+// SettingsBytes is about the memory of a document that is made of a bucket's settings, which may be nil.
+func SettingsBytes(settings *entry.BucketSettings) int64 { return 8 * int64(settings.SizeVT()) }
+
 // ErrPublic is the roster.ErrRefused for a block that would have to close a prefix.
 var ErrPublic = fmt.Errorf("%w: a bucket with public prefixes cannot block public access", roster.ErrRefused)
 

@@ -189,7 +189,7 @@ func (x *exchange) getBucket() error {
 	if err != nil {
 		return err
 	}
-	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)); err != nil {
+	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)+buckets.SettingsBytes(others)); err != nil {
 		return err
 	}
 	settings := bucketJSON{Rules: make([]ruleJSON, len(rules)), settingsJSON: describeSettings(others)}

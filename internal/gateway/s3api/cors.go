@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/cors"
+	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 )
 
@@ -85,6 +87,9 @@ func unlimitedRule(origins []string) *entry.CorsRule {
 func (x *exchange) getCORS() error {
 	_, settings, err := x.Buckets.Describe(x.ctx, x.bucket)
 	if err != nil {
+		return err
+	}
+	if err := httpserver.Reserve(x.r, buckets.SettingsBytes(settings)); err != nil {
 		return err
 	}
 	rules, unlimited := cors.Rules(settings)

@@ -12,15 +12,12 @@ import (
 	"fernhill.example/quarry/internal/gateway/problem"
 )
 
-// decodedByteBytes is about the memory that a byte of a kept lifecycle may take once it is decoded.
-const decodedByteBytes = 16
-
 func (x *exchange) getLifecycle() error {
 	rules, settings, err := x.Buckets.Describe(x.ctx, x.bucket)
 	if err != nil {
 		return err
 	}
-	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)+decodedByteBytes*int64(len(settings.S3Document(buckets.LifecycleDocument)))); err != nil {
+	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)+buckets.SettingsBytes(settings)); err != nil {
 		return err
 	}
 	document := lifecycleOf(rules, kept[lifecycle](settings, buckets.LifecycleDocument))
