@@ -142,6 +142,18 @@ func (c *Client) MayWrite(ctx context.Context) (bool, error) {
 	return access.Write, err
 }
 
+// Room is how much more a bucket takes, by its quota and by the stores' free space.
+type Room struct {
+	FreeBytes int64 `json:"free_bytes"`
+	// UsedBytes is zero for a key that has a prefix.
+	UsedBytes int64 `json:"used_bytes"`
+}
+
+// BucketRoom needs a key that can write in the bucket.
+func (c *Client) BucketRoom(ctx context.Context, bucket string) (Room, error) {
+	return decode[Room](ctx, c, &request{method: http.MethodGet, path: "/v1/buckets/" + bucket, query: "room", token: c.cluster.Token, header: http.Header{}})
+}
+
 // CheckBucket returns nil if a bucket exists, and [ErrNoSuchBucket] if not. Any
 // right in the bucket suffices; without one it is [ErrForbidden] either way.
 func (c *Client) CheckBucket(ctx context.Context, bucket string) error {

@@ -26,6 +26,8 @@ type Info struct {
 	Expires time.Time `json:"expires,omitzero"`
 	// OtherNames counts the file's further links. Only reads report it.
 	OtherNames int `json:"other_names,omitempty"`
+	// NamedAt is when a link or a rename gave the file the name that was asked for, or zero. Only reads report it.
+	NamedAt time.Time `json:"named_at,omitzero"`
 	// Extents is how many separately stored pieces the file has. Only reads report it.
 	Extents int64 `json:"extents,omitempty"`
 	// Only reads report the headers that the file was written with. Its bytes are read as
@@ -50,7 +52,7 @@ func parseInfo(header http.Header) (Info, error) {
 	if mediaType := header.Get("Content-Type"); mediaType != "application/octet-stream" { // That is what a file without one gets.
 		info.ContentType = mediaType
 	}
-	var errs [8]error
+	var errs [9]error
 	info.Version, errs[0] = strconv.ParseInt(header.Get("Quarry-Version"), 10, 64)
 	info.Size, errs[1] = strconv.ParseInt(header.Get("Quarry-Size"), 10, 64)
 	info.Modified, errs[2] = http.ParseTime(header.Get("Last-Modified"))
@@ -65,6 +67,9 @@ func parseInfo(header http.Header) (Info, error) {
 	}
 	if others := header.Get("Quarry-Other-Names"); others != "" {
 		info.OtherNames, errs[7] = strconv.Atoi(others)
+	}
+	if named := header.Get("Quarry-Named-At"); named != "" {
+		info.NamedAt, errs[8] = time.Parse(time.RFC3339Nano, named)
 	}
 	if mtime := header.Get(mtimeHeader); mtime != "" {
 		info.Mtime, errs[6] = time.Parse(time.RFC3339Nano, mtime)

@@ -40,6 +40,9 @@ func IfDestination(id, etag string) WriteOption {
 	}
 }
 
+// IfDestinationID requires a rename's target to lead to this file, whatever its content.
+func IfDestinationID(id string) WriteOption { return withHeader("Quarry-If-Destination-File-Id", id) }
+
 // WithIdempotencyKey replaces the random key of one write, so that it can be
 // repeated within ten minutes by another call or another process. An empty key
 // leaves the random one, without which the client's own repeats would not be safe.

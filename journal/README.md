@@ -64,6 +64,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [a typed name is one file or one folder](one-name.md)
 - [the rules of copying](copying-rules.md)
 - [the mount](mount.md)
+- [the mount, rebuilt](mount-rebuilt.md)
 - [media, sharing and proxies](media.md)
 - [keys](keys.md)
 - [keys with a prefix, an expiry or the right to create](limited-keys.md)

@@ -1656,3 +1656,20 @@ Followers [no longer poll listings](prefix-feed.md), and four tests relied on th
 - `TestCORSRulesAreTheBucketsOrigins` demanded that two rules read back as one, and that an origin with `GET` and `PUT` may also `POST` and `DELETE`. It now demands the two rules, and its rule names those methods. `TestCORSRulesReadBackAndAreObeyed` has the refusals.
 - The tests of rights in `s3api` sent a public access block and ownership controls without a body. That now gets 400, so they send one.
 - The fault tests' `retryInS3` took any 200 for a success. It now repeats a request whose 200 has an `<Error>`, as it does after a 503.
+
+## The rebuilt mount
+
+[Its design](mount-rebuilt.md) withdraws some promises. Nobody else has checked these changes yet.
+
+| test | change and reason |
+|---|---|
+| `TestAChangeOfNamesMovesItsFoldersTime`, `TestAnotherClientsChangeOfNamesMovesItsFoldersTime` | Folders show the present. `TestAFolderIsNoOlderThanAnyChangeOfItsNames` keeps the half that a cleanup relies on. `TestOtherUsersOnlyRead` and `TestProgramsCopyAndSearchTrees` no longer compare a folder's time |
+| `TestAWritevThatStallsTearsNoLine/synced`, `TestASyncedWritevOfAFileThatIsAlsoReadTearsNoLine`, the marked `TestAWritevThatIsHiddenFromTheMountTearsNoLine` | A long durable call may now fail. `TestADurableWritevThatStallsIsWholeOrFails` and `TestAHiddenDurableWritevOf64BuffersIsWholeThoughItStalls` replace them |
+| `TestOnlyASeekFreesSendfileOfItsVersion`, `TestAnFstatShowsSendfileARewriteOfTheSameSizeAndTime`, `TestSendfileGetsNoZerosFromAFileThatWasOnceLonger`, `TestASeekFindsTheEndAfterAnAppend…Emptied` | After a rewrite, the old descriptor's `sendfile` gives `ESTALE`, and one `lseek` may. A new opening must see the new version |
+| `TestASpoolTakesNewFiles…`, `TestAProgramStaysInAFolderThatOutlastsItsMarker`, `TestAFolderThatHasExpiredWithItsMarkerTakesNewFiles`, `TestNothingIsWrittenInAFolderThatWasReplaced` | A folder without a witness is stale. The first now enters its folder, the second uses its file first, and the last two demand `ESTALE` |
+| `TestSearchesReadAMarkerAgainOnlyAfterItsRename` | There are no searches. Its check of the successor stays under another name |
+| `TestRandomCallsOfTwoHostsDoWhatTheyDoInALocalFolder` | Lists through a third mount, as `stat` may lag after a listing. `TestNoOpenOrChangeReliesOnAListing` covers that moment |
+| the marked tests of `sendfile` without an `fstat`, of a hidden `RWF_NOAPPEND`, and of a new name while a shard is down | These are limits. Each now pins what does hold |
+| `TestSendfileFindsAnotherHostsLineDuringAShortSyncedAppend`, `TestNoAppendFailsHoweverOftenItsLogIsRotated` | Stricter: the line must be found, and a rename gets five tries |
+| unit tests of hidden reads (two), of a call's length, of synced appends in the cache (two), and of the rest of a line | Their mechanisms have gone. The successors are `TestRandomPiecesOfThreadsGetTheirCallsVersionOrFail`, `TestRandomCallsThroughSeveralInodes…`, `TestOnlyAReadForThePageCacheHasTheStartOfACallSent`, `TestAnInodeTakesAnotherVersionOnlyBeforeItHasBeenRead` and `TestTheRestOfACallFailsIfAnotherHostHasComeBetween` |
+| `TestAKeyWithAPrefixHasItsRightThereAndNowhereElse` | Counts `?room` among the requests about no file, so that `df` works on a mount of a prefix |

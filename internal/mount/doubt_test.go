@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fs"
 	"golang.org/x/sync/semaphore"
 
 	"fernhill.example/quarry/client"
@@ -52,11 +53,17 @@ func mountOf(t *testing.T, gateway *httptest.Server) *Mount {
 	return &Mount{ctx: t.Context(), client: c, unsent: semaphore.NewWeighted(unsentBytes), options: Options{Bucket: "default", Warn: func(error) {}}}
 }
 
+func rootOf(m *Mount) *folder {
+	root := newFolder(m)
+	fs.NewNodeFS(root, &fs.Options{})
+	return root
+}
+
 func TestACreationJoinsAnotherHostsAfterAnAttemptInDoubt(t *testing.T) {
-	if info, err := mountInDoubt(t).createOrJoin("log", syscall.O_APPEND); err != nil || info.FileID != "7" {
+	if info, err := rootOf(mountInDoubt(t)).createOrJoin("log", syscall.O_APPEND, fileMode); err != nil || info.FileID != "7" {
 		t.Errorf("it opens the file %q: %v", info.FileID, err)
 	}
-	if _, err := mountInDoubt(t).createOrJoin("log", syscall.O_EXCL); err == nil {
+	if _, err := rootOf(mountInDoubt(t)).createOrJoin("log", syscall.O_EXCL, fileMode); err == nil {
 		t.Error("it succeeds with O_EXCL")
 	}
 }
@@ -69,31 +76,32 @@ func TestAnAppendFollowsARenameAfterAnAttemptInDoubt(t *testing.T) {
 	}
 }
 
-func TestTheRestOfALineFailsIfAnotherHostHasComeBetween(t *testing.T) {
+func TestTheRestOfACallFailsIfAnotherHostHasComeBetween(t *testing.T) {
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if describeSeven(w); r.Header.Get("Quarry-If-Size") != "" {
 			w.WriteHeader(http.StatusPreconditionFailed)
 		}
 	}))
-	m := mountOf(t, gateway)
-	first, submitted := call{thread: 1}, call{thread: 1, uncounted: true}
+	m, text := mountOf(t, gateway), strings.Repeat("x", piecePages)
+	first, hidden := call{thread: 1, counted: true, durable: true}, call{durable: true}
 	for name, test := range map[string]struct {
 		start string
 		calls [2]call
 		want  error
 	}{
-		"within a line":  {"li", [2]call{first, first}, errTorn},
-		"between lines":  {"line\n", [2]call{first, first}, nil},
-		"between calls":  {"li", [2]call{first, {thread: 1, earlier: 1}}, nil},
-		"with io_submit": {"li", [2]call{submitted, submitted}, nil},
+		"within a line":         {text, [2]call{first, first}, errTorn},
+		"between lines":         {text + "\n", [2]call{first, first}, errTorn},
+		"between calls":         {text, [2]call{first, {thread: 1, earlier: 1, counted: true, durable: true}}, nil},
+		"hidden, within a line": {text, [2]call{hidden, hidden}, errTorn},
+		"hidden, after a line":  {text + "\n", [2]call{hidden, hidden}, nil},
+		"hidden, without lines": {text + "\x00", [2]call{hidden, hidden}, nil},
+		"hidden and short":      {text[1:], [2]call{hidden, hidden}, nil},
 	} {
-		file := m.open.acquire(m, location{"default", "log"}, "7", 0)
-		var w writer
+		file, w := m.open.acquire(m, location{"default", "log"}, "7", 0), &writer{onlyWrites: true}
 		var err error
-		for i, text := range []string{test.start, "ne\n"} {
-			err = file.writes.add(&w, run{offset: atEnd, data: []byte(text)}, test.calls[i])
-			file.writes.noteNoCall()
-			err = cmp.Or(err, file.writes.failureOf(&w))
+		for i, text := range []string{test.start, "end\n"} {
+			test.calls[i].writer = w
+			err = cmp.Or(file.writes.add(run{offset: atEnd, data: []byte(text)}, test.calls[i]), file.writes.failureOf(w))
 		}
 		if m.open.release(file); !errors.Is(err, test.want) {
 			t.Errorf("%s, the second piece gets %v", name, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -38,37 +39,43 @@ func TestAReaderBeyondTheMountsLimitHoldsNoStream(t *testing.T) {
 	}
 }
 
-func TestAHiddenPieceThatMayContinueAnotherVersionFails(t *testing.T) {
-	for _, shared := range []bool{false, true} {
-		s, came := cursors{shared: shared}, time.Now()
-		s.mayMix(0, pieceBytes, came)
-		s.current.version.RewriteVersion++
-		if s.mayMix(0, pieceBytes, came) || s.mayMix(pieceBytes, 1, came) != shared || s.mayMix(pieceBytes, 1, came.Add(time.Hour)) {
-			t.Error("wrong for a handle that is shared:", shared)
-		}
-	}
-}
-
-func TestAHiddenCallIsNotContinuedWithAnotherThreadsVersion(t *testing.T) {
+// The model remembers the version of each call's first piece. Each byte of the file is its version's number.
+func TestRandomPiecesOfThreadsGetTheirCallsVersionOrFail(t *testing.T) {
+	const pieces, threads = 4, 3
 	var version atomic.Int64
 	m := mountOf(t, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		describeSeven(w)
-		w.Header().Set("Quarry-Size", fmt.Sprint(2*pieceBytes))
-		w.Header().Set("Quarry-Rewrite-Version", fmt.Sprint(version.Load()))
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(make([]byte, 2*pieceBytes)))
+		present := version.Load()
+		w.Header().Set("Quarry-Size", fmt.Sprint(pieces*piecePages))
+		w.Header().Set("Quarry-Rewrite-Version", fmt.Sprint(present))
+		w.Header().Set("Etag", fmt.Sprintf(`"%d"`, present))
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(bytes.Repeat([]byte{byte(present)}, pieces*piecePages)))
 	})))
-	s := cursors{shared: true, current: cursor{file: m.open.acquire(m, location{"default", "log"}, "7", 7)}}
-	defer s.close()
-	for range 2 {
-		if _, err := s.read(reading{into: make([]byte, pieceBytes)}, call{}); err != nil {
-			t.Fatal(err)
+	for seed := range uint64(40) {
+		random, hidden, opened := rand.New(rand.NewPCG(seed, 0)), seed%2 == 0, version.Load()
+		s := cursors{current: cursor{file: m.open.acquire(m, location{"default", "log"}, "7", 7)}}
+		var next [threads]int64
+		var first [threads]byte
+		for step := range 40 {
+			if random.IntN(10) == 0 {
+				version.Add(1)
+			}
+			i := random.IntN(threads)
+			r := reading{into: make([]byte, piecePages), offset: next[i] * piecePages, thread: uint32(i + 1)}
+			if hidden {
+				r.thread = 0
+			}
+			_, err := s.read(new(pages), r)
+			if next[i] == 0 {
+				first[i] = r.into[0]
+			}
+			if err == nil && r.into[0] != first[i] || err != nil && (next[i] == 0 || version.Load() == opened || !errors.Is(err, client.ErrChanged)) {
+				t.Fatalf("seed %d, step %d: piece %d is of version %d, and its call of %d: %v", seed, step, next[i], r.into[0], first[i], err)
+			}
+			if next[i] = (next[i] + 1) % pieces; err != nil {
+				next[i] = 0
+			}
 		}
-		for i := range s.hidden { // So a slow machine lets none lapse.
-			s.hidden[i].at = time.Now().Add(time.Hour)
-		}
-		version.Add(1)
-	}
-	if _, err := s.read(reading{into: make([]byte, 1), offset: pieceBytes}, call{}); !errors.Is(err, client.ErrChanged) {
-		t.Error("the first call's second piece gives", err)
+		s.close()
 	}
 }

@@ -30,7 +30,7 @@ func (q *writeQueue) sendAppend(r run) error {
 		if inDoubt != nil {
 			options = append(options, client.FirstSentTo(*inDoubt))
 		}
-		if r.resumesLine {
+		if r.resumesCall {
 			options = append(options, client.IfSize(lastEnd))
 		}
 		result, err := name.Append(q.file.m.ctx, r.data, options...)
@@ -40,7 +40,7 @@ func (q *writeQueue) sendAppend(r run) error {
 		} else if inDoubt == nil && errors.Is(err, client.ErrUnknownOutcome) {
 			inDoubt = &name
 		}
-		if r.resumesLine && isRefusal(err, client.ErrPreconditionFailed) {
+		if r.resumesCall && isRefusal(err, client.ErrPreconditionFailed) {
 			_, err = q.file.m.statOf(name, q.file.id)
 			return cmp.Or(err, errTorn)
 		}

@@ -16,9 +16,9 @@ func firstRun(t *testing.T, pieces ...string) (sent string) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newWriteQueue(&openFile{m: &Mount{ctx: t.Context(), unsent: semaphore.NewWeighted(unsentBytes)}}, 0)
 		q.sending = true
-		first := make(chan string, 1)
+		first, from := make(chan string, 1), call{writer: new(writer)}
 		for i, piece := range pieces {
-			if err := q.add(new(writer), run{offset: atEnd, data: []byte(piece)}, call{}); err != nil {
+			if err := q.add(run{offset: atEnd, data: []byte(piece)}, from); err != nil {
 				t.Fatal(err)
 			}
 			if i == 0 {
@@ -56,7 +56,7 @@ func TestNothingIsTakenFromAWriterWhoseBytesWereDropped(t *testing.T) {
 			q := newWriteQueue(&openFile{m: m}, 0) // The file has no name, so sending fails.
 			q.sending = true
 			var failing, idle writer
-			add := func(w *writer) error { return q.add(w, run{data: []byte("x")}, call{}) }
+			add := func(w *writer) error { return q.add(run{data: []byte("x")}, call{writer: w}) }
 			for range queuedRuns {
 				if err := add(&failing); err != nil {
 					t.Fatal(err)
@@ -76,23 +76,22 @@ func TestNothingIsTakenFromAWriterWhoseBytesWereDropped(t *testing.T) {
 	}
 }
 
-// The kernel counts a synced append's bytes before its fsync, and would fill a page with zeros for those that are not stored.
-func TestOnlyAReadForThePageCacheWaitsForASyncedAppend(t *testing.T) {
+// The call may not return until the reader of its page has been answered.
+func TestOnlyAReadForThePageCacheHasTheStartOfACallSent(t *testing.T) {
 	for _, paged := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			file := &openFile{m: &Mount{ctx: t.Context(), unsent: semaphore.NewWeighted(unsentBytes), options: Options{Warn: func(error) {}}}}
 			file.writes = newWriteQueue(file, 0)
 			file.writes.sending = true
-			if err := file.writes.add(new(writer), run{offset: atEnd, data: []byte("x")}, call{endsInFsync: true}); err != nil {
+			if err := file.writes.add(run{offset: atEnd, data: make([]byte, piecePages)}, call{writer: new(writer), counted: true}); err != nil {
 				t.Fatal(err)
 			}
 			prepared := make(chan bool, 1)
 			go func() { prepared <- (&cursor{file: file}).prepare(reading{paged: paged}) }()
-			synctest.Wait()
-			if waits := len(prepared) == 0; waits != paged {
-				t.Errorf("a read is for the page cache: %t, and waits: %t", paged, waits)
+			if synctest.Wait(); len(prepared) > 0 || file.writes.inCall() == paged {
+				t.Errorf("a read is for the page cache: %t, waits: %t, and leaves the bytes held: %t", paged, len(prepared) == 0, file.writes.inCall())
 			}
-			file.writes.noteNoCall()
+			file.writes.noteNoCall(nil)
 			file.writes.sendAll()
 			<-prepared
 		})

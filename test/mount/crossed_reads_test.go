@@ -4,6 +4,7 @@ package mount_test
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,12 +12,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // wantNoZeros holds back the bytes for a sendfile, while another host appends and another thread looks the name up.
@@ -61,13 +61,13 @@ func TestSendfileGetsNoZerosFromAFileThatWasOnceLonger(t *testing.T) {
 	t.Parallel()
 	wantNoZeros(t, func(_ host, log *os.File) {
 		shared.Get(t).File(t, t.Name()+"/log").Put([]byte("line\n"))
-		_, err := sendPage(t, log, 0)
-		check(t, err)
+		if got, err := sendPage(t, log, 0); got != "line\n" && (got != "" || !errors.Is(err, syscall.ESTALE)) {
+			t.Errorf("sendfile gives %q: %v", got, err)
+		}
 	})
 }
 
 func TestSendfileGetsNoZerosBesideASyncedAppender(t *testing.T) {
-	knownbug.Open(t, "sendfile-goes-by-the-kernels-cache")
 	wantNoZeros(t, func(h host, _ *os.File) { h.open("log", os.O_WRONLY|os.O_APPEND|os.O_SYNC) })
 }
 
@@ -100,6 +100,5 @@ func TestAReadvThatStallsBesideAnotherThreadKeepsItsVersion(t *testing.T) {
 }
 
 func TestAHiddenReadvThatStallsBesideAnotherThreadKeepsItsVersion(t *testing.T) {
-	knownbug.Open(t, "mount-threads-mix-versions-in-one-read")
 	wantOneVersionAroundAStall(t, mountHidden(t, shared.Get(t)))
 }

@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"fernhill.example/quarry/test/knownbug"
 )
 
 func writeWith(file *os.File, text string, flags int) error {
@@ -88,14 +86,17 @@ func TestAHiddenWriteCanAskNotToAppend(t *testing.T) {
 	h.want("cat log", "db")
 }
 
-func TestAHiddenWriteAtTheKernelsEndCanAskNotToAppend(t *testing.T) {
-	knownbug.Open(t, "mount-ignores-a-hidden-noappend")
+// FUSE does not pass the flag on, and such a write looks like any append.
+func TestAWriteAtTheKernelsEndIsAppendedThoughItAsksNotTo(t *testing.T) {
+	t.Parallel()
+	needNoAppend(t)
 	cluster := shared.Get(t)
-	h := mountHidden(t, cluster)
-	log := h.appender("log")
-	cluster.File(t, t.Name()+"/log").Append([]byte("ab"))
-	check(t, errors.Join(writeWith(log, "c", unix.RWF_NOAPPEND), log.Sync()))
-	h.want("cat log", "cb")
+	for name, h := range map[string]host{"seen": mount(t, cluster), "hidden": mountHidden(t, cluster)} {
+		log := h.appender(name)
+		cluster.File(t, t.Name()+"/"+name).Append([]byte("ab"))
+		check(t, errors.Join(writeWith(log, "c", unix.RWF_NOAPPEND), log.Sync()))
+		h.want("cat "+name, "abc")
+	}
 }
 
 // The kernel's offset for such an append lies before the end of the descriptor's last one.

@@ -21,20 +21,6 @@ func fill(t *testing.T, cluster *testcluster.Cluster, folder string, files int) 
 	host{t: t, dir: t.TempDir()}.shell(fmt.Sprintf("seq %d | xargs touch; %s sync . default/%s/%s", files, quarry(t, cluster), t.Name(), folder))
 }
 
-func TestAChangeOfNamesMovesItsFoldersTime(t *testing.T) {
-	t.Parallel()
-	a, b := mount(t, shared.Get(t)), mount(t, shared.Get(t))
-	a.shell("mkdir d e")
-	for _, step := range [][2]string{
-		{": >d/f", "d"}, {"echo line >>d/f", ""}, {"ln d/f e/g", "e"}, {"mv d/f d/h", "d"}, {"mv d/h e/h", "d e"},
-		{"rm e/g", "e"}, {"mkdir d/i", "d"}, {"mv d/i e/i", "d e"}, {"rmdir e/i", "e"},
-	} {
-		a.shell("touch -d '40 days ago' d e; " + step[0])
-		b.want(": '"+step[0]+"'; find d e -maxdepth 0 -mtime -1 | xargs", step[1]+"\n")
-	}
-	a.want("touch -d '40 days ago' .; : >f; find . -maxdepth 0 -mtime -1", ".\n")
-}
-
 func TestFilesThatAreMadeDuringTheirFoldersRenameMoveWithIt(t *testing.T) {
 	t.Parallel()
 	const files = 300
@@ -147,7 +133,7 @@ func TestNoChangeBringsBackAFolderThatAnotherHostHasTakenAway(t *testing.T) {
 	b.want("rm replaced; find * | xargs", "f moved\n")
 }
 
-func TestASpoolTakesNewFilesAfterItsLastHasLeft(t *testing.T) {
+func TestAnEnteredSpoolTakesNewFilesAfterItsLastHasLeft(t *testing.T) {
 	t.Parallel()
 	cluster := shared.Get(t)
 	h := mount(t, cluster)
@@ -155,6 +141,7 @@ func TestASpoolTakesNewFilesAfterItsLastHasLeft(t *testing.T) {
 		job := cluster.File(t, t.Name()+"/"+way+"/job")
 		job.Put(nil)
 		spool := h.open(way, os.O_RDONLY)
+		h.shell("cd " + way)
 		if job.Post("?" + way + "=" + cluster.File(t, t.Name()+"/done/"+way).Argument()); way == "link" {
 			job.Delete()
 		}

@@ -96,10 +96,10 @@ func TestNothingIsWrittenInAFolderThatWasReplaced(t *testing.T) {
 	old := a.open("d/inner", os.O_RDONLY)
 	b.shell("rm -r d")
 	a.shell("until mkdir d; do sleep 0.1; done")
-	if _, err := unix.Openat(int(old.Fd()), "f", unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644); !errors.Is(err, syscall.ENOENT) {
+	if _, err := unix.Openat(int(old.Fd()), "f", unix.O_WRONLY|unix.O_CREAT|unix.O_CLOEXEC, 0o644); !errors.Is(err, syscall.ESTALE) {
 		t.Errorf("creating a file there gives %v", err)
 	}
-	if err := unix.Futimes(int(old.Fd()), nil); !errors.Is(err, syscall.ENOENT) {
+	if err := unix.Futimes(int(old.Fd()), nil); !errors.Is(err, syscall.ESTALE) {
 		t.Errorf("setting its time gives %v", err)
 	}
 	b.want("ls -A", "d\n")

@@ -4,6 +4,7 @@ package mount_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"testing"
 )
@@ -31,5 +32,25 @@ func TestOtherUsersOnlyRead(t *testing.T) {
 			if (eval "$call"); then echo "$call"; fi
 		done
 END`, "kept\nd\nf\ninherited\n")
-	h.want("ls | xargs; cat f inherited; stat -c %Y d f", "d f inherited\nkept\nline\n1000\n1000\n")
+	h.want("ls | xargs; cat f inherited; stat -c %Y f", "d f inherited\nkept\nline\n1000\n")
+}
+
+func TestNoModeSeemsToShutOutUsersWhoStillGetIn(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("acting as another user needs root")
+	}
+	h, local := mount(t, shared.Get(t), "--allow-other"), host{t: t, dir: t.TempDir()}
+	local.shell("umask 022; mkdir tree; echo copied >tree/f")
+	h.want(fmt.Sprintf(`umask 022; mkdir d; echo plain >f; cp -a %[1]s/tree cp; rsync -a %[1]s/tree/ rsync; mkdir tar; tar -cC %[1]s tree | tar -xC tar
+		for call in '600 f' '640 f' 'a-w f' '700 d' 'o-x d'; do if chmod $call 2>/dev/null; then echo $call; fi; done; chmod 666 f; chmod +x f
+		(umask 077; echo secret >secret; mkdir vault; echo secret >opened); echo secret >vault/f; chmod 600 secret; chmod 644 opened
+		ls -lR >/dev/null; stat -c %%a f d secret vault opened | xargs`, local.dir), "644 755 600 700 644\n")
+	h.want(`setpriv --reuid 65534 --regid 65534 --clear-groups bash 2>/dev/null <<'END'
+		cat f cp/f rsync/f tar/tree/f opened
+		for call in 'cat secret' 'test -r secret' 'cat vault/f' 'ls vault' 'cd vault'; do
+			if (eval "$call"); then echo "$call"; fi
+		done
+END`, "plain\ncopied\ncopied\ncopied\nsecret\n")
+	mount(t, shared.Get(t)).shell("chmod 600 f")
 }

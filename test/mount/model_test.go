@@ -3,6 +3,7 @@
 package mount_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"flag"
@@ -12,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -27,6 +29,8 @@ type tree struct {
 	open   [3]*os.File
 	// shared says that other hosts change the folder too. Only a new opening is then sure to read their changes.
 	shared bool
+	// lister is where folders are listed, if not in dir. For a moment after a listing, a mount's stat misses other hosts' changes.
+	lister string
 }
 
 func (r *tree) path() string {
@@ -69,7 +73,7 @@ func (r *tree) callOnNames() (string, error) {
 	case 6:
 		return describe(os.Stat(path))
 	case 7:
-		entries, err := os.ReadDir(filepath.Dir(path))
+		entries, err := os.ReadDir(strings.Replace(filepath.Dir(path), r.dir, cmp.Or(r.lister, r.dir), 1))
 		return fmt.Sprint(entries), err
 	default:
 		return digest(os.ReadFile(path))
@@ -140,6 +144,9 @@ func compareRandomCalls(t *testing.T, hosts int) {
 			}
 			turns := rand.New(rand.NewPCG(seed, 1))
 			model, mounted := &tree{dir: t.TempDir(), shared: hosts > 1}, &tree{shared: hosts > 1}
+			if hosts > 1 {
+				mounted.lister = mount(t, shared.Get(t)).dir
+			}
 			model.random, mounted.random = rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 0))
 			const steps = 1000
 			for step := range steps {

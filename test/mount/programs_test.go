@@ -18,7 +18,7 @@ func TestProgramsCopyAndSearchTrees(t *testing.T) {
 	local := host{t: t, dir: t.TempDir()}
 	local.shell(`mkdir -p 'a b/ü/empty'; seq 900000 >long; echo needle >'a b/ü/50% + #1?'; ln long 'a b/linked'; : >nothing; touch -d '2001-02-03 04:05:06.789' long 'a b'`)
 	a.shell(fmt.Sprintf("cp -a %[1]s cp; rsync -aH %[1]s/ rsync; mkdir tar; tar -cC %[1]s . | tar -xC tar", local.dir))
-	const describe = `find . -type f -printf '%p %s %n %Ts\n' -o -name 'a b' -printf '%p %Ts\n' -o -print | sort`
+	const describe = `find . -type f -printf '%p %s %n %Ts\n' -o -print | sort`
 	for _, copied := range []string{"cp", "rsync", "tar"} {
 		b.shell("diff -r " + copied + " " + local.dir)
 		b.want("cd "+copied+"; "+describe, local.shell(describe))

@@ -16,30 +16,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // appendAroundAStall has a writev stall within a line, at a buffer that is mapped from a paused mount. Meanwhile programs
 // here look at the file and close it, and another host appends a line. The call begins with the lead.
 func appendAroundAStall(t *testing.T, flags int, lead string) {
 	t.Helper()
-	appendAroundAStallOn(t, mount(t, shared.Get(t)), flags, lead)
-}
-
-// mappedEnd returns the line "end" in memory whose first use waits while its source is paused.
-func mappedEnd(t *testing.T) (source host, end []byte) {
-	t.Helper()
-	source = mount(t, shared.Get(t))
-	source.shell("echo end >end")
-	end, err := unix.Mmap(int(source.open("end", os.O_RDONLY).Fd()), 0, len("end\n"), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE)
-	check(t, err)
-	t.Cleanup(func() { check(t, unix.Munmap(end)) })
-	return source, end
-}
-
-func appendAroundAStallOn(t *testing.T, h host, flags int, lead string) {
-	t.Helper()
+	h := mount(t, shared.Get(t))
 	const buffers = 300 // More than the kernel hands over at once.
 	source, end := mappedEnd(t)
 	stored := shared.Get(t).File(t, t.Name()+"/log")
@@ -71,24 +54,25 @@ func appendAroundAStallOn(t *testing.T, h host, flags int, lead string) {
 	}
 }
 
+// mappedEnd returns the line "end" in memory whose first use waits while its source is paused.
+func mappedEnd(t *testing.T) (source host, end []byte) {
+	t.Helper()
+	source = mount(t, shared.Get(t))
+	source.shell("echo end >end")
+	end, err := unix.Mmap(int(source.open("end", os.O_RDONLY).Fd()), 0, len("end\n"), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE)
+	check(t, err)
+	t.Cleanup(func() { check(t, unix.Munmap(end)) })
+	return source, end
+}
+
 // stall is the length of a fault, and waits for nothing.
 const stall = 400 * time.Millisecond
 
 func TestAWritevThatStallsTearsNoLine(t *testing.T) {
 	t.Run("plain", func(t *testing.T) { appendAroundAStall(t, os.O_RDWR, "") })
-	t.Run("synced", func(t *testing.T) { appendAroundAStall(t, os.O_WRONLY|os.O_SYNC, strings.Repeat("y", 5000)) })
 	t.Run("huge", func(t *testing.T) {
 		appendAroundAStall(t, os.O_WRONLY, strings.Repeat(strings.Repeat("y", 999)+"\n", 40_000))
 	})
-}
-
-func TestASyncedWritevOfAFileThatIsAlsoReadTearsNoLine(t *testing.T) {
-	appendAroundAStall(t, os.O_RDWR|os.O_SYNC, "")
-}
-
-func TestAWritevThatIsHiddenFromTheMountTearsNoLine(t *testing.T) {
-	knownbug.Open(t, "mount-tears-an-append-that-it-cannot-see")
-	appendAroundAStallOn(t, mountHidden(t, shared.Get(t)), os.O_RDWR|os.O_SYNC, "")
 }
 
 func TestAnAppendThatEndsWithinALineIsSentWhileItsFileStaysOpen(t *testing.T) {
@@ -159,13 +143,14 @@ func TestASmallFileCanBeReadHoweverOftenItIsReplaced(t *testing.T) {
 
 func TestNoAppendFailsHoweverOftenItsLogIsRotated(t *testing.T) {
 	t.Parallel()
+	const mostTries = 5
 	cluster := shared.Get(t)
 	h, log := mount(t, cluster), cluster.File(t, t.Name()+"/log")
 	var lines atomic.Int64
 	repeatDuring(t, func() {
 		for turn := range 80 {
 			log.Append(fmt.Appendln(nil, lines.Add(1)))
-			for {
+			for try := 1; ; try++ {
 				began := time.Now()
 				answer := log.Do("POST", fmt.Sprintf("?rename=default/%s/log.%d", t.Name(), turn), nil)
 				if answer.Status == 200 {
@@ -173,8 +158,8 @@ func TestNoAppendFailsHoweverOftenItsLogIsRotated(t *testing.T) {
 				}
 				// The guarantees demand this refusal once a commit has taken a second.
 				// TestNoRotationOfABusyLogIsRefusedWhileCommitsTakeUnderASecond allows it no sooner.
-				if took := time.Since(began); took < time.Second || !bytes.Contains(answer.Body, []byte("a later one has made its change")) {
-					t.Fatalf("after %v, the rename got %d: %s", took, answer.Status, answer.Body)
+				if took := time.Since(began); took < time.Second || try == mostTries || !bytes.Contains(answer.Body, []byte("a later one has made its change")) {
+					t.Fatalf("after %v, try %d of the rename got %d: %s", took, try, answer.Status, answer.Body)
 				}
 			}
 		}

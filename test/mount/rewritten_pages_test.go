@@ -45,30 +45,40 @@ func wantPage(t *testing.T, file *os.File, offset int64, letter string) {
 	}
 }
 
+// wantOnlyOpeningsAnewToSee takes a descriptor that has sent pages of a version before the letter's.
+func wantOnlyOpeningsAnewToSee(t *testing.T, file *os.File, letter string, offsets ...int64) (anew *os.File) {
+	t.Helper()
+	for _, offset := range offsets {
+		if got, err := sendPage(t, file, offset); got != "" || !errors.Is(err, syscall.ESTALE) {
+			t.Fatalf("the page at %d begins with %.8q: %v", offset, got, err)
+		}
+	}
+	anew = host{t: t}.open(file.Name(), os.O_RDONLY)
+	for _, offset := range offsets {
+		wantPage(t, anew, offset, letter)
+	}
+	return anew
+}
+
 func TestAnFstatShowsSendfileARewriteOfTheSameSizeAndTime(t *testing.T) {
 	t.Parallel()
 	file, rewrite := rewritable(t)
 	wantPage(t, file, 0, "a")
 	rewrite("b")
-	wantPage(t, file, 0, "b")
+	wantOnlyOpeningsAnewToSee(t, file, "b", 0)
+	if got := readText(t, file, 1); got != "b" {
+		t.Errorf("a read gives %q", got)
+	}
 }
 
-func TestOnlyASeekFreesSendfileOfItsVersion(t *testing.T) {
+func TestOnlyAnOpeningFreesSendfileOfItsVersion(t *testing.T) {
 	t.Parallel()
 	file, rewrite := rewritable(t)
 	wantPage(t, file, 1<<20, "a")
-	rewrite("b")
-	wantPage(t, file, 12<<20, "b")
-	rewrite("c")
-	wantPage(t, file, 6<<20, "c")
-	rewrite("d")
-	next := int64(6<<20 + os.Getpagesize())
-	for range 3 {
-		if got, err := sendPage(t, file, next); strings.Contains(got, "d") || got == "" && !errors.Is(err, syscall.ESTALE) {
-			t.Fatalf("without a seek, the next page begins with %.8q: %v", got, err)
-		}
+	for _, letter := range []string{"b", "c"} {
+		rewrite(letter)
+		file = wantOnlyOpeningsAnewToSee(t, file, letter, 1<<20+int64(os.Getpagesize()), 12<<20, 1<<20)
 	}
-	wantPage(t, file, next+int64(os.Getpagesize()), "d")
 }
 
 // The mount sees a jump back here, to a page that was read ahead and then dropped.
@@ -91,7 +101,11 @@ func TestASeekFindsTheEndAfterAnAppendToAFileThatAnotherHostHasEmptied(t *testin
 	check(t, err)
 	stored.Put(nil)
 	write(t, log, "a longer new line\n")
-	if end, err := log.Seek(0, io.SeekEnd); end != int64(len("a longer new line\n")) {
+	end, err := log.Seek(0, io.SeekEnd)
+	if errors.Is(err, syscall.ESTALE) { // The call that finds the rewrite drops the pages, and the kernel then discards its size.
+		end, err = log.Seek(0, io.SeekEnd)
+	}
+	if end != int64(len("a longer new line\n")) {
 		t.Errorf("the end is at %d: %v", end, err)
 	}
 }

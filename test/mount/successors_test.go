@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -116,7 +115,6 @@ func TestAFolderThatWasFoundGoneDoesNotComeBackWithItsName(t *testing.T) {
 }
 
 func TestAProgramDoesNotGetIntoTheSuccessorOfAFolderThatHasLeftNoTrace(t *testing.T) {
-	knownbug.Open(t, "mount-puts-a-program-into-its-folders-successor")
 	cluster := shared.Get(t)
 	b, calls := mount(t, cluster), httpCalls(t, cluster)
 	b.shell(calls + "put d/f")
@@ -181,43 +179,29 @@ func TestAProgramStaysBelowAFolderThatItsMountHasPutInAnothersPlace(t *testing.T
 		mv $top/d $top/e; mv $top/next $top/d; del d/i/f; put d/i/g; ls`, "g\n")
 }
 
-func TestSearchesReadAMarkerAgainOnlyAfterItsRename(t *testing.T) {
+func TestAnOpenFolderThatAnotherHostMarksAndRenamesListsNoSuccessor(t *testing.T) {
 	t.Parallel()
-	var reads atomic.Int64
 	cluster := shared.Get(t)
-	gateway, calls := proxyTo(t, cluster), httpCalls(t, cluster)
-	gateway.ModifyResponse = func(answer *http.Response) error {
-		if strings.HasSuffix(answer.Request.URL.Path, t.Name()+"/d/") && answer.StatusCode == http.StatusOK {
-			reads.Add(1)
-		}
-		return nil
-	}
-	a, b := mountBehind(t, cluster, httptest.NewServer(gateway)), mount(t, cluster)
-	b.shell(calls + "put d/f; put spool/0")
+	a, b, calls := mount(t, cluster), mount(t, cluster), httpCalls(t, cluster)
+	b.shell(calls + "put d/f")
 	inside := a.open("d", os.O_RDONLY)
-	b.shell(": >d/g")
-	if a.shell(calls + "cd spool; for i in 1 2 3; do put spool/$i; del spool/$((i-1)); cat $i; done"); reads.Load() > 1 {
-		t.Errorf("the marker was read %d times", reads.Load())
-	}
-	b.shell(calls + "mv d e; put d/log")
+	b.shell(calls + ": >d/g; mv d e; put d/log")
 	if names, err := inside.Readdirnames(0); err == nil {
 		t.Error("the successor is listed:", names)
 	}
 }
 
 func TestAProgramStaysInAnEmptiedFolderThatAnotherHostMakesAgain(t *testing.T) {
-	knownbug.Open(t, "mount-strands-a-program-at-mkdir-p")
 	cluster := shared.Get(t)
 	mount(t, cluster).shell(httpCalls(t, cluster) + "put d/f; cd d; del d/f; mkdir -p " + mount(t, cluster).path("d") + "; ls")
 }
 
 func TestAnIdleProgramStaysInAFolderWhosePredecessorMovesOn(t *testing.T) {
-	knownbug.Open(t, "mount-strands-a-program-at-mkdir-p")
 	cluster := shared.Get(t)
 	mount(t, cluster).shell(httpCalls(t, cluster) + "top=$PWD; put d/old; mv d e; put d/f; cd d; mv $top/e $top/f; del d/f; put d/g; ls")
 }
 
-func TestAProgramStaysInAFolderThatOutlastsItsMarker(t *testing.T) {
+func TestAProgramStaysInAFolderWhoseKnownFileOutlastsItsMarker(t *testing.T) {
 	t.Parallel()
 	h := mount(t, shared.Get(t))
 	for name, headers := range map[string][]string{"expiring": {"Quarry-TTL: 3600"}, "permanent": nil, "ruled": nil} {
@@ -227,21 +211,22 @@ func TestAProgramStaysInAFolderThatOutlastsItsMarker(t *testing.T) {
 		inside := fmt.Sprintf("cd /proc/%d/fd/%d; echo line >>log", os.Getpid(), h.open(name, os.O_RDONLY).Fd())
 		if name == "ruled" {
 			marker.Post("?expiry", "Quarry-TTL: 3600")
-			h.shell("ls " + name + "; " + inside)
 		}
+		h.shell(inside)
 		marker.Delete()
 		h.want(inside+"; : >new; ls", "log\nnew\n")
 	}
 }
 
-func TestAFolderThatHasExpiredWithItsMarkerTakesNewFiles(t *testing.T) {
+func TestAFolderThatHasExpiredWithItsMarkerIsStale(t *testing.T) {
 	t.Parallel()
 	cluster := shared.Get(t)
 	a, b := mount(t, cluster), mount(t, cluster)
 	a.shell("mkdir expired removed")
 	expire := fmt.Sprintf("%s expire default/%s/${PWD##*/}/ >/dev/null --ttl", quarry(t, cluster), t.Name())
 	a.shell(fmt.Sprintf("cd removed; %s 1h; ls; rmdir %s; ! touch log", expire, b.path("removed")))
-	a.want(fmt.Sprintf("cd expired; %s 15s; ls; while test -e %s; do sleep 0.2; done; : >log; ls", expire, b.path("expired")), "log\n")
+	a.want(fmt.Sprintf("cd expired; %s 1s; while test -e %s; do sleep 0.2; done; (! LC_ALL=C touch log 2>&1) | grep -o Stale; ls %s",
+		expire, b.path("expired"), b.dir), "Stale\n")
 }
 
 func TestAProgramStaysInAFolderWhoseMarkerIsMadeAgain(t *testing.T) {

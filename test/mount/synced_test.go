@@ -3,6 +3,7 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strconv"
@@ -16,7 +17,6 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-// These changes take the kernel's lock between a write and its fsync. If each waited for that fsync, the test would time out.
 func TestALogIsRotatedBesideSyncedWriters(t *testing.T) {
 	t.Parallel()
 	h := mount(t, shared.Get(t))
@@ -35,7 +35,6 @@ func TestALogIsRotatedBesideSyncedWriters(t *testing.T) {
 	h.want("cat 30", strings.Repeat("line\n", int(lines.Load())))
 }
 
-// The kernel caches such an append where it takes the file to end, and sendfile reads that cache.
 func TestASyncedAppendLeavesNoBytesInThePlaceOfAnotherHosts(t *testing.T) {
 	t.Parallel()
 	const length = 64 << 10
@@ -49,7 +48,6 @@ func TestASyncedAppendLeavesNoBytesInThePlaceOfAnotherHosts(t *testing.T) {
 	local.want("cat copy", theirs)
 }
 
-// The cache is wrong from when the kernel lengthens the file until the call's fsync. So sendfile waits at the end for that moment.
 func TestSendfileFindsAnotherHostsBytesDuringASyncedAppend(t *testing.T) {
 	const length, rounds = 64 << 10, 50
 	cluster := shared.Get(t)
@@ -101,8 +99,14 @@ func TestSendfileFindsAnotherHostsLineDuringAShortSyncedAppend(t *testing.T) {
 			check(t, err)
 			got += more
 		}
-		if check(t, <-written); !strings.HasPrefix("first\nother\nlocal\n", got) {
-			t.Fatalf("sendfile finds %q", got)
+		check(t, <-written)
+		more, err := sendRest(t, reader) // The kernel's size has grown by one line, and that is the other host's.
+		if got += more; err != nil || !strings.HasPrefix(got, "first\nother\n") {
+			t.Fatalf("after the append, sendfile has found %q: %v", got, err)
+		}
+		_, statErr := reader.Stat()
+		if more, err := sendRest(t, reader); errors.Join(statErr, err) != nil || got+more != "first\nother\nlocal\n" {
+			t.Fatalf("after an fstat, sendfile has found %q: %v", got+more, errors.Join(statErr, err))
 		}
 	}
 }

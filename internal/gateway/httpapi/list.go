@@ -26,6 +26,7 @@ type listedJSON struct {
 	FileID         uint64 `json:"file_id,string,omitempty"`
 	RewriteVersion uint64 `json:"rewrite_version,omitempty"`
 	OtherNames     uint32 `json:"other_names,omitempty"`
+	NamedAt        string `json:"named_at,omitempty"`
 }
 
 func (x *exchange) list() error {
@@ -67,6 +68,9 @@ func (x *exchange) list() error {
 func describeListed(item files.Listed) listedJSON {
 	file := listedJSON{Key: item.Key, Size: item.Size, Modified: formatTime(item.Info.ChangedAt()), Mtime: formatMtime(item.Info.Attributes)}
 	file.FileID, file.RewriteVersion, file.OtherNames = item.Info.File, item.Info.RewriteVersion, item.Info.OtherNames
+	if item.Info.NamedAt != 0 {
+		file.NamedAt = formatTime(item.Info.NamedAt)
+	}
 	if item.Info.ExpiresAt != 0 {
 		file.Expires = formatTime(item.Info.ExpiresAt)
 	}

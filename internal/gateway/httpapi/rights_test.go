@@ -94,6 +94,7 @@ var attempts = []attempt{
 	{"create_bucket", "PUT /v1/buckets/{A}", "", "", "admin", "{A}"},
 	{"create_bucket", "PUT /v1/buckets/{B}", `{"rules": [{"prefix": "other", "ttl_seconds": 1}]}`, "", "admin", "{B}"},
 	{"get_bucket", "GET /v1/buckets/{A}", "", "", "admin", "{A}"},
+	{"bucket_room", "GET /v1/buckets/{A}?room", "", "", "write", "{A}"},
 	{"head_bucket", "HEAD /v1/buckets/{A}", "", "", "any", "{A}"},
 	{"list_buckets", "GET /v1/buckets", "", "", "cluster", ""},
 	{"status", "GET /v1/status", "", "", "cluster", ""},
@@ -229,7 +230,7 @@ func TestEachKeyCanDoWhatItMayAndNothingElse(t *testing.T) {
 }
 
 // aboutNoFile are the only operations that a key may use however far from its prefix the attempt leads.
-var aboutNoFile = []string{"access", "cells", "head_bucket", "ingest_probe"}
+var aboutNoFile = []string{"access", "bucket_room", "cells", "head_bucket", "ingest_probe"}
 
 func TestAKeyWithAPrefixHasItsRightThereAndNowhereElse(t *testing.T) {
 	s := newSite(t)

@@ -85,6 +85,7 @@ var routes = map[string][]route{
 	"/v1/buckets/": {
 		{"create_bucket", "PUT", "", nil, runsTheBucket, (*exchange).putBucket},
 		{"get_bucket", "GET", "", nil, runsTheBucket, (*exchange).getBucket},
+		{"bucket_room", "GET", "room", nil, needsWithin(keyring.Write), (*exchange).describeRoom},
 		{"head_bucket", "HEAD", "", nil, (*keyring.Key).AllowAnything, (*exchange).headBucket},
 	},
 	"/v1/status":        {{"status", "GET", "", nil, runsTheCluster, (*exchange).status}},

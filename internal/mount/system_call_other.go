@@ -1,0 +1,5 @@
+//go:build !linux
+
+package mount
+
+var writeCalls map[string]bool

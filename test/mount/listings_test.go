@@ -1,0 +1,65 @@
+//go:build tools
+
+package mount_test
+
+import (
+	"fmt"
+	"net/url"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"fernhill.example/quarry/test/testcluster"
+)
+
+func TestNoOpenOrChangeReliesOnAListing(t *testing.T) {
+	cluster := shared.Get(t)
+	for _, h := range []host{mount(t, cluster), mountHidden(t, cluster)} {
+		f, g := cluster.File(t, t.Name()+"/f"), cluster.File(t, t.Name()+"/g")
+		f.Put([]byte("old"))
+		h.shell("ls -l")
+		f.Append([]byte("er"))
+		h.want("stat -c %s - <f; cat f", "5\nolder")
+		h.shell("ls -l")
+		f.Post("?rename=default/" + t.Name() + "/g")
+		f.Put([]byte("new"))
+		h.want("cat f g", "newolder")
+		h.shell("ls -l")
+		g.Delete()
+		f.Post("?rename=default/" + t.Name() + "/g")
+		own := h.open("f", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		write(t, own, "own\n")
+		check(t, own.Close())
+		h.want("mv g h; cat f h; rm f h", "own\nnew")
+	}
+}
+
+func TestALongListingAsksForNoFileByItself(t *testing.T) {
+	t.Parallel()
+	const files = 50
+	var lookups atomic.Int64
+	cluster := shared.Get(t)
+	fill(t, cluster, "", files)
+	h := mountBehind(t, cluster, refusing(t, cluster, 0, "", func(query url.Values) bool {
+		if len(query) == 0 {
+			lookups.Add(1)
+		}
+		return false
+	}))
+	testcluster.Eventually(t, testcluster.Timeout, func() error { // On a busy machine a page can be too old when it comes.
+		lookups.Store(0)
+		if h.want("ls -l | wc -l", fmt.Sprintln(files+1)); lookups.Load() > 0 {
+			return fmt.Errorf("it has made %d lookups", lookups.Load())
+		}
+		return nil
+	})
+}
+
+func TestAStatIsCurrentASecondAfterAListingAndAtOnceForThisMountsChanges(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	h := mount(t, cluster)
+	h.want("echo 1 >f; : >g; ls -l >/dev/null; echo 2 >>f; rm g; stat -c %s f; test ! -e g; ls -l >/dev/null", "4\n")
+	cluster.File(t, t.Name()+"/f").Append([]byte("3\n"))
+	h.want("sleep 1; stat -c %s f", "6\n")
+}
