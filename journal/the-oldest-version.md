@@ -24,4 +24,4 @@ No number of listings ends that, so they went. A run now needs the operator's wo
 and names the ruled files with a presumed rename, and the renamed ones that are permanent under a rule with a TTL. The second kind includes files that are merely older than their rule.
 
 **The gate of version 11** is held in two ways. The simulation looks at every call, answer and stored record before the finish. With real programs, 87df9c45 takes a snapshot from the new one, and refuses any field that it does not know.
-Neither sees into the pages of receipts. Real replicas are compared only by their answers, as they flush their records at different entries.
+Only the first sees into the pages of receipts. Real replicas are compared only by their answers, as they flush their records at different entries.

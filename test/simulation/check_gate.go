@@ -70,9 +70,10 @@ func (c *cluster) checkStored() {
 			group, state := binary.BigEndian.Uint32(key[1:]), &raftgroup.State{}
 			c.checkRecord(state, value)
 			m.keysOf(group, state.Slot).Scan(nil, []byte{0xff}, func(key, value []byte) bool {
-				if schema := meta.RecordSchema(group, key); schema != nil {
-					kind, _ := protoregistry.GlobalTypes.FindMessageByName(schema.Name()) // Its package is linked in.
-					c.checkRecord(kind.New().Interface(), value)
+				name, messages := meta.MessagesIn(group, key, value)
+				for _, stored := range messages {
+					kind, _ := protoregistry.GlobalTypes.FindMessageByName(name) // Its package is linked in.
+					c.checkRecord(kind.New().Interface(), stored)
 				}
 				return true
 			})

@@ -3,6 +3,9 @@ package catalog
 import (
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
 )
@@ -34,18 +37,23 @@ var recordSchemas = sync.OnceValue(func() map[space]*protocol.Schema {
 	}
 })
 
-// RecordSchema returns that of the value under a key, or nil if that is no message.
-func RecordSchema(key []byte) *protocol.Schema {
-	if len(key) == 0 {
-		return nil
-	}
-	return recordSchemas()[space(key[0])]
-}
-
 // CheckRecord says what this program does not understand in a record that another replica has stored.
 func CheckRecord(key, value []byte) error {
-	if schema := RecordSchema(key); schema != nil {
-		return schema.Check(value)
+	if len(key) > 0 && recordSchemas()[space(key[0])] != nil {
+		return recordSchemas()[space(key[0])].Check(value)
 	}
 	return nil
+}
+
+// MessagesIn returns the encoded messages in one of this replica's own records, and the name of their type.
+func MessagesIn(key, value []byte) (kind protoreflect.FullName, messages [][]byte) {
+	if schema := recordSchemas()[space(key[0])]; schema != nil {
+		return schema.Name(), [][]byte{value}
+	} else if space(key[0]) != receiptSpace {
+		return "", nil
+	}
+	for _, record := range receiptsIn(value) {
+		messages = append(messages, record)
+	}
+	return proto.MessageName(&Receipt{}), messages
 }

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -39,17 +41,17 @@ func (s *Server) checkRecord(group uint32, key, value []byte) error {
 	return nil
 }
 
-// RecordSchema returns that of the value which a group stores under a key, or nil if that is no message.
-func RecordSchema(group uint32, key []byte) *protocol.Schema {
+// MessagesIn is [catalog.MessagesIn] for any group.
+func MessagesIn(group uint32, key, value []byte) (kind protoreflect.FullName, messages [][]byte) {
 	switch {
 	case group != roster.RootGroup:
-		return catalog.RecordSchema(key)
+		return catalog.MessagesIn(key, value)
 	case bytes.Equal(key, rosterKey):
-		return rosterSchema
+		return rosterSchema.Name(), [][]byte{value}
 	case bytes.HasPrefix(key, []byte{receiptSpace}):
-		return receiptSchema
+		return receiptSchema.Name(), [][]byte{value}
 	}
-	return nil
+	return "", nil
 }
 
 // mustDecode takes the error of decoding a command that has passed checkCommand.
