@@ -1655,6 +1655,7 @@ Followers [no longer poll listings](prefix-feed.md), and four tests relied on th
 
 - `TestCORSRulesAreTheBucketsOrigins` demanded that two rules read back as one, and that an origin with `GET` and `PUT` may also `POST` and `DELETE`. It now demands the two rules, and its rule names those methods. `TestCORSRulesReadBackAndAreObeyed` has the refusals.
 - The tests of rights in `s3api` sent a public access block and ownership controls without a body. That now gets 400, so they send one.
+- `TestWhiteSpaceInMetadataIsSignedAndKept` compared raw bytes. It now decodes them by RFC 2047 first.
 - The fault tests' `retryInS3` took any 200 for a success. It now repeats a request whose 200 has an `<Error>`, as it does after a 503.
 
 ## The rebuilt mount

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"mime"
 	"strings"
 	"testing"
 	"time"
@@ -44,7 +45,7 @@ func TestWhiteSpaceInMetadataIsSignedAndKept(t *testing.T) {
 		must(b.PutObject(t.Context(), &s3.PutObjectInput{Bucket: b.name, Key: new("sdk"), Metadata: metadata}))(t)
 		must(b.minio().PutObject(t.Context(), *b.name, "minio", bytes.NewReader(nil), 0, minio.PutObjectOptions{UserMetadata: metadata}))(t)
 		for _, key := range []string{"sdk", "minio"} {
-			equal(t, "the note from "+key, must(b.head(key))(t).Metadata["note"], value)
+			equal(t, "the note from "+key, must(new(mime.WordDecoder).DecodeHeader(must(b.head(key))(t).Metadata["note"]))(t), value)
 		}
 	}
 }
