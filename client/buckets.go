@@ -16,7 +16,7 @@ type Rule struct {
 	Name   string `json:"name,omitempty"`
 	Prefix string `json:"prefix"`
 	// TTLSeconds is the lifetime of files that ask for none. A longer one, or its removal, also holds for the files that exist.
-	// TTLAnchor is "created", if empty, or "modified".
+	// TTLAnchor is "modified", if empty, which counts from a file's last write, or "created", with which a log's newest lines go with its first.
 	// A TTL frees their space without anyone deleting them; there is no gain to measure. It is off at zero, as it
 	// deletes data: set it for files that are needed only so long. See journal/bucket-rules.md.
 	TTLSeconds int64  `json:"ttl_seconds,omitempty"`

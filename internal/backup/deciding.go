@@ -21,6 +21,7 @@ func (s *Selection) PrepareFor(target client.Identity) error {
 	if s.intoOwn = target.ID == s.Cluster; !s.intoOwn { // In their own, such a bucket is missing only if somebody has deleted it.
 		s.addDecidingBuckets(rules)
 	}
+	s.SlidRules = restore.SlideRules(s.Buckets, s.point.state.Protocol, target.Version)
 	restore.CarryPipelines(s.Buckets, s.point.state.Protocol, target.Version)
 	return nil
 }

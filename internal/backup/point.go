@@ -84,6 +84,8 @@ type Selection struct {
 	// Buckets has the rules and settings of those that are selected, or have a file that is.
 	Buckets map[string]json.RawMessage
 	Bytes   int64
+	// SlidRules is what [restore.SlideRules] has changed in Buckets.
+	SlidRules []string
 
 	point     *Point
 	files     []selected

@@ -21,6 +21,7 @@ all keys that begin so. A name that ends in neither / nor * is refused.
 Only the settings that are given change. A time may also be "none", for never,
 or "inherit", which leaves it to a wider rule.
 
+A lifetime counts from a file's last write, so a log keeps each line that long.
 A longer lifetime, or the removal of one, also keeps the files that exist. A new
 or shorter one counts only for new files, unless --existing is given. No rule
 changes an expiry that was set for the file itself: "quarry expire" does.`
@@ -56,7 +57,7 @@ func (a *app) bucketRuleCommand() *cobra.Command {
 	// Both --ttl and --cold-after are off by default: client.Rule says what each gains, and when to set it
 	// (journal/bucket-rules.md).
 	cmd.Flags().Var(&edit.ttl, "ttl", "`lifetime` of files that ask for none, such as 90s, 12h or 30d")
-	cmd.Flags().StringVar(&edit.anchor, "anchor", "", "`time` that the lifetime counts from: \"created\" (the default for a new one) or \"modified\"")
+	cmd.Flags().StringVar(&edit.anchor, "anchor", "", "`time` that the lifetime counts from: \"modified\" (the default for a new one), or \"created\", which also ends a log that is still written")
 	cmd.Flags().Var(&edit.coldAfter, "cold-after", "`time` without a write after which a file goes cold, or 0 for at once")
 	// --existing frees the space of old files. It is off because a mistyped rule would delete an archive at once. Give it
 	// once "quarry bucket rules" shows what you meant (journal/files-follow-rules.md).

@@ -156,6 +156,7 @@ func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *
 		return nil, err
 	}
 	r.rebuilds = r.prefix == "" && cluster.ID != selection.Cluster
+	warnOfSlidingRules(cmd, "as the backup is of an earlier version", selection.SlidRules)
 	buckets, err := restore.MakeBuckets(ctx, c, selection.Buckets, func(bucket string) restore.Existing {
 		switch whole := r.prefix == "" || r.prefix == bucket+"/"; {
 		case whole && r.overwrite:

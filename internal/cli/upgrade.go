@@ -34,6 +34,11 @@ func (a *app) finishUpgrade(cmd *cobra.Command, c *client.Client, _ []string) er
 	if err != nil {
 		return err
 	}
+	if before.Version < protocol.SlidingRules {
+		if err := listRulesThatWillSlide(cmd, c); err != nil {
+			return err
+		}
+	}
 	if err := c.FinishUpgrade(cmd.Context()); err != nil {
 		return err
 	}

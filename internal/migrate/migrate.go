@@ -60,12 +60,13 @@ type Omission string
 
 // The omissions. The last three come of what the earlier releases do not show.
 const (
-	Identities Omission = "file ids, versions, ETags other than S3's, idempotency keys, unfinished uploads, shared URLs, the status of backups and the keys of cluster.json"
-	AccessKeys Omission = `access keys: make them again with "quarry key create"`
-	Trash      Omission = "the deleted files in the trash of these buckets: restore those in the source that you want, and run this again"
-	Details    Omission = "times of creation, fractions of seconds, whether a request or a rule has set an expiry, and S3's checksums and part boundaries, as the source's release does not show them"
-	Anchors    Omission = `whether a request has set an expiry, and whether that moves with each write: these expire at the moment that they would now, and each write puts that off, until "quarry expire" says otherwise`
-	GuestRules Omission = "whether these links from other buckets were made by a rename: they count as renamed, so their own buckets' rules can keep the files, but not end them"
+	Identities  Omission = "file ids, versions, ETags other than S3's, idempotency keys, unfinished uploads, shared URLs, the status of backups and the keys of cluster.json"
+	AccessKeys  Omission = `access keys: make them again with "quarry key create"`
+	Trash       Omission = "the deleted files in the trash of these buckets: restore those in the source that you want, and run this again"
+	Details     Omission = "times of creation, fractions of seconds, whether a request or a rule has set an expiry, and S3's checksums and part boundaries, as the source's release does not show them"
+	Anchors     Omission = `whether a request has set an expiry, and whether that moves with each write: these expire at the moment that they would now, and each write puts that off, until "quarry expire" says otherwise`
+	RuleAnchors Omission = `that the lifetimes of these rules count from a file's creation: they count from its last write, until "quarry bucket rule --anchor created" says otherwise`
+	GuestRules  Omission = "whether these links from other buckets were made by a rename: they count as renamed, so their own buckets' rules can keep the files, but not end them"
 )
 
 // copier is one run.
@@ -101,6 +102,9 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 	}
 	if from.earlier == nil { // Those releases took no bulk requests.
 		restore.CarryPipelines(from.documents, from.version, own.Version)
+	}
+	for _, prefix := range restore.SlideRules(from.documents, from.version, own.Version) {
+		report.Omission(RuleAnchors, prefix)
 	}
 	c.mends = copying.SkipsMending(from.version)
 	if c.account, err = from.openAccount(ctx); err != nil {

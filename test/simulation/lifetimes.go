@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/buckets"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/node"
 )
 
@@ -25,7 +27,7 @@ func (l *load) workUnderRules() {
 		shards = max(shards, g.Meta.Shards())
 		return err
 	})
-	l.hasRuledFamily = true
+	l.hasRuledFamily, l.sliding.shards = true, shards
 	profile := drawProfile(l.world)
 	profile.mortal /= 3
 	work := func() { l.work(ruledFamily, profile) }
@@ -42,35 +44,45 @@ func (l *load) changeLifetimes(shards int) {
 		}
 		last = &ruling{previous: last, wide: l.drawLife(), narrow: oneOf(l.world, life{}, l.drawLife())}
 		last.existing = last.wide != life{} && last.wide != forEver() && l.world.Chance(0.3)
-		for _, homes := range namesByShard(shards) {
-			o := newOperation(kindRule, ruledFamily, homes[0])
-			o.ruling, o.homes = last, homes
-			l.begin(o)
-			unanswered = append(unanswered, o)
-		}
+		unanswered = append(unanswered, l.beginRuling(last, shards)...)
 		if !l.setLifetimes(last, unanswered) {
 			l.record.exercised["check: rules that a shard may have missed"]++
 			continue
 		}
-		for _, o := range unanswered {
-			o.err, o.during.to, o.answered = nil, l.world.Elapsed(), l.record.nextEvent()
-			l.note("%v", o)
-			l.record.count(o)
-		}
-		unanswered = nil
+		l.answerRulings(slices.Concat(unanswered, l.sliding.unanswered))
+		unanswered, l.sliding.unanswered = nil, nil
+	}
+}
+
+func (l *load) beginRuling(r *ruling, shards int) (begun []*operation) {
+	for _, homes := range namesByShard(shards) {
+		o := newOperation(kindRule, ruledFamily, homes[0])
+		o.ruling, o.homes = r, homes
+		l.begin(o)
+		begun = append(begun, o)
+	}
+	return begun
+}
+
+func (l *load) answerRulings(unanswered []*operation) {
+	for _, o := range unanswered {
+		o.err, o.during.to, o.answered = nil, l.world.Elapsed(), l.record.nextEvent()
+		l.note("%v", o)
+		l.record.count(o)
 	}
 }
 
 // setLifetimes returns once the root group has the rules, and reports whether the call was answered too.
 func (l *load) setLifetimes(r *ruling, unanswered []*operation) bool {
 	call := buckets.Call{Bucket: ruledBucket, IdempotencyKey: fmt.Sprint(l.world.Elapsed())}
-	rules := []*entry.Rule{{Name: call.IdempotencyKey, Expiry: r.wide.expiry(), ColdAfter: entry.Never}}
+	rules := []*entry.Rule{{Bucket: ruledBucket, Name: call.IdempotencyKey, Expiry: r.wide.expiry(), ColdAfter: entry.Never}}
 	if r.narrow != (life{}) {
-		rules = append(rules, &entry.Rule{Prefix: "a", Expiry: r.narrow.expiry()})
+		rules = append(rules, &entry.Rule{Bucket: ruledBucket, Prefix: "a", Expiry: r.narrow.expiry()})
 	}
 	if r.existing {
 		call.Existing = []string{""}
 	}
+	call.Match = l.sliding.match
 	for stored := false; ; {
 		const patient = 2 * time.Second
 		began, patience := l.world.Elapsed(), oneOf(l.world, patient, l.world.Between(0, 10*time.Millisecond), l.world.Between(0, 10*time.Millisecond))
@@ -89,7 +101,11 @@ func (l *load) setLifetimes(r *ruling, unanswered []*operation) bool {
 				o.dawdled += l.world.Elapsed() - began
 			}
 		}
+		if errors.Is(err, files.ErrConditionFailed) {
+			r.previous, call.Match = l.noteSliding(), nil
+		}
 		if err == nil || stored {
+			l.watchForSliding(r, rules)
 			return err == nil
 		}
 		l.sleepBetween(0, patience)

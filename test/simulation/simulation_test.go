@@ -119,7 +119,7 @@ func TestUpgrading(t *testing.T) {
 		count = (count + 4) / 5
 	}
 	ran, exercised := runSeeds(t, count, RunUpgrading)
-	for _, what := range []string{"upgrade: a node put back", "upgrade: refused", "upgrade: adopted by all shards", "check: an old program refused", "check: records before the finish", "trash: allowed under faults"} {
+	for _, what := range []string{"upgrade: a node put back", "upgrade: refused", "upgrade: adopted by all shards", "upgrade: rules made to slide", "check: an old program refused", "check: records before the finish", "trash: allowed under faults"} {
 		if ran >= 40 && exercised[what] == 0 {
 			t.Errorf("never exercised: %s", what)
 		}

@@ -56,6 +56,13 @@ func (s *Service) announceRules(ctx context.Context, current *roster.Roster) err
 	return nil
 }
 
+// SpreadRules is for rules that an upgrade has changed. A shard that it misses gets them before it ends any file by a rule.
+func (s *Service) SpreadRules(ctx context.Context) {
+	ctx, cancel := s.rt.WithTimeout(ctx, entry.Handover)
+	defer cancel()
+	_, _ = s.handOver(ctx, s.meta.Roster().RuleSet)
+}
+
 // handOver gives every shard a rule set, and then has the roster forget the changes that led to it. While a shard's files
 // have many changes to catch up with, it leaves them there, so that the roster soon refuses more for the same bucket.
 func (s *Service) handOver(ctx context.Context, rules *entry.RuleSet) (backlog bool, err error) {

@@ -108,7 +108,10 @@ func (r ruleJSON) rule() *entry.Rule {
 	if r.NeverExpires {
 		rule.Expiry = entry.Permanent()
 	} else if r.ttl() != 0 {
-		rule.Expiry = &entry.Expiry{Ttl: r.ttl(), Anchor: entry.Anchor(max(slices.Index(anchorNames, r.TTLAnchor), 0))}
+		rule.Expiry = &entry.Expiry{Ttl: r.ttl(), Anchor: entry.Anchor_ANCHOR_MODIFIED} // Or a log would take its newest lines with it.
+		if r.TTLAnchor == anchorNames[entry.Anchor_ANCHOR_CREATED] {
+			rule.Expiry.Anchor = entry.Anchor_ANCHOR_CREATED
+		}
 	}
 	if r.NeverCold {
 		rule.ColdAfter = entry.Never

@@ -48,7 +48,13 @@ func (x *exchange) setReplicas() error {
 	return x.Members.SetReplicas(x.ctx, int(count))
 }
 
-func (x *exchange) finishUpgrade() error { return upgrade.Finish(x.ctx, x.Inspector) }
+func (x *exchange) finishUpgrade() error {
+	if err := upgrade.Finish(x.ctx, x.Inspector); err != nil {
+		return err
+	}
+	x.Buckets.SpreadRules(x.ctx)
+	return nil
+}
 
 func (x *exchange) status() error {
 	turn, err := x.statuses.Acquire(x.ctx, x.caller.FlowKey(), 1)

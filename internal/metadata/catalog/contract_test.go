@@ -46,8 +46,9 @@ func TestFilesLiveAsLongAsTheContractSays(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			playHistory(&dice{t, rand.New(rand.NewPCG(seed, 0))}, nil)
-			playHistory(&dice{t, rand.New(rand.NewPCG(seed, 1))}, func(r *contractRun) []fileStep {
+			playHistory(&dice{t, rand.New(rand.NewPCG(seed, 0))}, protocol.Version, nil)
+			playHistory(&dice{t, rand.New(rand.NewPCG(seed, 2))}, protocol.SlidingRules-1, func(r *contractRun) []fileStep { return []fileStep{r.upgrade} })
+			playHistory(&dice{t, rand.New(rand.NewPCG(seed, 1))}, protocol.Version, func(r *contractRun) []fileStep {
 				return []fileStep{r.nameAheadOfRules, r.unlinkBehindRules, r.unlinkBehindRules}
 			})
 		})
@@ -57,10 +58,10 @@ func TestFilesLiveAsLongAsTheContractSays(t *testing.T) {
 // fileStep is given a file's id and one of its names.
 type fileStep func(*dice, uint64, string)
 
-func playHistory(t *dice, more func(*contractRun) []fileStep) {
-	r := &contractRun{harness: newHarness(time.Minute), root: &roster.Roster{ClusterVersion: protocol.Version}, files: map[uint64]*contractFile{}}
+func playHistory(t *dice, version uint32, more func(*contractRun) []fileStep) {
+	r := &contractRun{harness: newHarness(time.Minute), root: &roster.Roster{ClusterVersion: version}, files: map[uint64]*contractFile{}}
 	r.rulesCheck = RulesCheck_RULES_CHECK_MADE
-	r.do(&Command_AdoptVersion{protocol.Version})
+	r.do(&Command_AdoptVersion{version})
 	r.putBucket(&roster.PutBucket{Bucket: bucketWithTrash, Settings: &entry.BucketSettings{TrashSeconds: new(uint32(timeInTrash / time.Second))}})
 	r.changeRules(t, 2)
 	onFiles := []fileStep{r.appendTo, r.giveName, r.giveName, r.giveName, r.remove, r.copyInParts, r.export}
@@ -194,6 +195,22 @@ func (r *contractRun) changeRules(t *dice, changes int) {
 		r.do(&Command_AdoptRules{r.root.RuleSet})
 	}
 	r.root = r.root.Apply(&roster.Command{Kind: &roster.Command_RulesAnnounced{RulesAnnounced: r.root.RuleSet.Revision}})
+}
+
+// upgrade comes once in a history, at any point. All rules that there are then count from the last write.
+func (r *contractRun) upgrade(t *dice, _ uint64, _ string) {
+	if r.root.Allows(protocol.SlidingRules) || t.IntN(5) > 0 {
+		return
+	}
+	r.root = r.root.Apply(&roster.Command{Kind: &roster.Command_RaiseVersion{RaiseVersion: protocol.SlidingRules}, StoredAt: r.now.UnixNano()})
+	r.apply(&Command{Kind: &Command_AdoptVersion{protocol.SlidingRules}}, &Command{Kind: &Command_AdoptRules{r.root.RuleSet}})
+	before := slices.Clone(r.rules)
+	for i := range r.rules {
+		r.rules[i].slides = r.rules[i].slides || r.rules[i].ttl != forEver
+	}
+	for id, f := range r.files {
+		f.follow(r.rules, func(name string) bool { return before.of(name) != r.rules.of(name) }, hasLife(r.view().entries.get(id)))
+	}
 }
 
 func (r *contractRun) send(t *dice, c *Change) *Info {

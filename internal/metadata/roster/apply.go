@@ -17,6 +17,9 @@ func (r *Roster) Apply(command *Command) *Roster {
 		return r
 	}
 	// A cluster without a version is new, or of a release that took no bulk requests.
+	if !r.Allows(protocol.SlidingRules) && next.Allows(protocol.SlidingRules) {
+		next.slideRules(command)
+	}
 	if r.ClusterVersion != 0 && !r.Allows(protocol.RefusedPipelines) && next.Allows(protocol.RefusedPipelines) {
 		next.keepIgnoringPipelines()
 	}

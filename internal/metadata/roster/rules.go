@@ -42,6 +42,25 @@ func (r *Roster) setRules(command *Command, bucket string, rules []*entry.Rule) 
 	}
 }
 
+// slideRules comes with protocol.SlidingRules. An earlier rule does not show whether it chose to count from a file's creation,
+// or named no anchor. So all count from the last write now, and the files that exist follow that as they do any change.
+func (r *Roster) slideRules(raise *Command) {
+	change := &Command{FilesFollow: true, StoredAt: raise.StoredAt, StoredDoubt: raise.StoredDoubt}
+	fromCreation := func(rule *entry.Rule) bool { return rule.Expiry.GetTtl() > 0 && !rule.Expiry.Slides() }
+	for _, bucket := range r.Buckets {
+		if !slices.ContainsFunc(r.RuleSet.In(bucket), fromCreation) {
+			continue
+		}
+		rules := (&entry.RuleSet{Rules: r.RuleSet.In(bucket)}).CloneVT().Rules
+		for _, rule := range rules {
+			if fromCreation(rule) {
+				rule.Expiry.Anchor = entry.Anchor_ANCHOR_MODIFIED
+			}
+		}
+		r.setRules(change, bucket, rules)
+	}
+}
+
 func (r *Roster) forgetRuleChanges(through uint64) bool {
 	s := r.RuleSet
 	left := slices.DeleteFunc(slices.Clone(s.GetUnannounced()), func(c *entry.RuleChange) bool { return c.Revision <= through })
