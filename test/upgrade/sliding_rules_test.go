@@ -1,0 +1,53 @@
+package upgrade
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/test/testcluster"
+)
+
+func TestRulesOfAnEarlierVersionComeToCountFromTheLastWrite(t *testing.T) {
+	t.Parallel()
+	// slides appends to a log, and reports whether that has moved its expiry.
+	slides := func(cluster *testcluster.Cluster, key string) bool {
+		t.Helper()
+		add := func() time.Time {
+			return cluster.Gateway(0).Do(t, "POST", "/v1/files/logs/"+key+"?append", []byte("line\n")).Want(t, http.StatusOK).Expiry(t)
+		}
+		before := add()
+		time.Sleep(1100 * time.Millisecond) // The header has whole seconds.
+		return add().After(before)
+	}
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.LastRelease(t)})
+	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/logs", []byte(`{"rules": [{"prefix": "app/", "ttl_seconds": 9000}]}`)).Want(t, http.StatusOK)
+	cluster.KillAll(t)
+	cluster.UseProgram(testcluster.Binary(t))
+	cluster.Up(t)
+	cluster.WaitHealthy(t)
+	if slides(cluster, "app/old") {
+		t.Fatal("the rule has changed before the finish, from where the cluster can go back")
+	}
+	place, copied := filepath.Join(t.TempDir(), "backup"), testcluster.Start(t, testcluster.Options{Shards: 2})
+	wantOutput(t, cluster, 0, "", "backup", place)
+	wantOutput(t, copied, 0, "logs/app/", "sync", "--from", cluster.Dir)
+	wantOutput(t, cluster, 0, "the rule for logs/app/ counts from a file's last write", "upgrade", "finish")
+	if upgraded, inCopy := slides(cluster, "app/old"), slides(copied, "app/old"); !upgraded || !inCopy {
+		t.Fatalf("the log slides after the upgrade: %v; in its copy: %v", upgraded, inCopy)
+	}
+
+	later := filepath.Join(t.TempDir(), "later")
+	wantOutput(t, cluster, 0, "", "bucket", "rule", "logs/app/", "--anchor", "created")
+	wantOutput(t, cluster, 0, "", "backup", later)
+	wantOutput(t, cluster, 0, "", "upgrade", "finish")
+	wantOutput(t, copied, 0, "", "restore", later, "--overwrite")
+	if upgraded, restored := slides(cluster, "app/new"), slides(copied, "app/new"); upgraded || restored {
+		t.Fatalf("under an anchor that was chosen, a log slides: %v; after a restore: %v", upgraded, restored)
+	}
+	wantOutput(t, copied, 0, "the rule for logs/app/ counts from a file's last write", "restore", place, "--overwrite")
+	if !slides(copied, "app/newer") {
+		t.Fatal("a rule from an earlier backup counts from the creation")
+	}
+}
