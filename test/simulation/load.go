@@ -51,7 +51,7 @@ func (c *cluster) sleepIntoBurst() {
 }
 
 func (l *load) run() {
-	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules, l.uploadInParts, l.contestBuckets, l.repeatBucketCalls, l.workUnderRules, l.readByTime}
+	jobs := []func(){l.tailLog, l.contestRepacks, l.moveBetweenTiers, l.setRules, l.uploadInParts, l.contestBuckets, l.repeatBucketCalls, l.workUnderRules, l.readByTime, l.moveGrowingLogs}
 	if l.long { // Those repeat their keys for ever.
 		jobs = []func(){l.rewriteWithoutKeys}
 	}

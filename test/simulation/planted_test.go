@@ -55,6 +55,12 @@ func plantedBugs() []plantedBug {
 		{"a listing of the trash does not wait for renames", wrongTrash, []edit{
 			{"metadata/catalog/transaction.go", "s.doom(e, link)", ""},
 		}},
+		{"a 412 binds only its own attempt", wrongAnswer, []edit{
+			{"gateway/files/commit.go", " Terms: w.terms,", ""},
+		}},
+		{"a move is guarded only in its name's shard", `a move has deleted lines`, []edit{
+			{"metadata/catalog/change.go", "(e != nil || redirect.GetOutcome() == Outcome_OUTCOME_ELSEWHERE)", "e != nil"},
+		}},
 		{"lifetime rounded down", `does not cover its file`, []edit{
 			{"base/entry/lifetime.go", "later(padded, (unit-padded%unit)%unit)", "max(padded-padded%unit, expiry/Never*Never)"},
 		}},

@@ -30,6 +30,8 @@ type Request struct {
 	// MayBeMissing makes the deletion of a free name a success, which describes no version.
 	// Like any other it uses up the key, so that a repeat cannot delete a later file.
 	MayBeMissing bool
+	// SparesUnread has a deletion fail with ErrUnread after its key's NoteEarlierRead.
+	SparesUnread bool
 	Conditions   *catalog.Conditions
 	// DestinationConditions must hold for the file that has a link's or a rename's new name, or for its absence.
 	DestinationConditions *catalog.Conditions

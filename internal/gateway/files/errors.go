@@ -27,6 +27,7 @@ var (
 	ErrUnsupportedEncoding = errors.New("unsupported Content-Encoding")
 	ErrEncodedFile         = errors.New("the file is stored with a Content-Encoding, so decoded bytes cannot be appended; to append encoded ones, leave the header out")
 	ErrQuotaExceeded       = errors.New("the bucket has reached its quota: delete files, purge its trash, or have the quota raised")
+	ErrUnread              = errors.New("the object grew while this key was reading it, so deleting it could lose lines: read or copy all of it again, or name its ETag in If-Match")
 	ErrOverloaded          = flow.ErrOverloaded
 )
 
@@ -65,6 +66,8 @@ func refusal(result *catalog.Result) error {
 		return ErrEncodedFile
 	case catalog.Outcome_OUTCOME_QUOTA_EXCEEDED:
 		return ErrQuotaExceeded
+	case catalog.Outcome_OUTCOME_UNREAD:
+		return ErrUnread
 	case catalog.Outcome_OUTCOME_STALE_SETTINGS:
 		return ErrStaleSettings
 	case catalog.Outcome_OUTCOME_EXISTS:

@@ -33,6 +33,8 @@ type version struct {
 	memory flow.Claim
 	// indexes, if set, has all the time indexes of the layout.
 	indexes entry.TimeIndexes
+	// earlierReads are those that its name had, no later than it was found.
+	earlierReads []*catalog.EarlierRead
 }
 
 // needs narrows the covers to some slabs, in the shard that has answered.
@@ -101,6 +103,7 @@ func confinement(ctx context.Context, name string) string { return keyring.From(
 // find follows a query to its file, and fetches all of the layout that it asks for.
 func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask asker) (*version, error) {
 	r, confinedTo, limit := f.newRoute(fileQuery.Target), confinement(ctx, fileQuery.Target.Name), min(fileQuery.Limit, shortLayout)
+	var earlierReads []*catalog.EarlierRead
 	for losses := 0; ; {
 		fileQuery = &catalog.FileQuery{Target: r.target, Reader: f.session.Holder(), Limit: limit, From: fileQuery.From, To: fileQuery.To, Detail: fileQuery.Detail, Period: fileQuery.Period}
 		fileQuery.ConfinedTo, fileQuery.Public = confinedTo, keyring.From(ctx).IsPublic()
@@ -118,7 +121,10 @@ func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask ask
 			v.needs(entry.Slabs(v.first.Extents))
 			err = v.memory.Grow(ctx, layoutBytes(v.first.Extents))
 		}
-		if err == nil && v.first.Outcome() == catalog.Outcome_OUTCOME_DONE {
+		if r.target.Pointer == nil {
+			earlierReads = v.first.GetResult().GetEarlierReads()
+		}
+		if v.earlierReads = earlierReads; err == nil && v.first.Outcome() == catalog.Outcome_OUTCOME_DONE {
 			return v, nil
 		}
 		v.close()

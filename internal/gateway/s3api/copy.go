@@ -23,6 +23,8 @@ type source struct {
 	name   string
 	info   *catalog.Info
 	length int64
+	// noteServed must succeed before the bytes are stored elsewhere.
+	noteServed func() error
 }
 
 // unescapeSource decodes the header that names the source of a copy or a rename. Some clients mean a
@@ -77,7 +79,8 @@ func (x *exchange) openSource(part files.Range) (*source, error) {
 	}
 	from, to := io.Pipe()
 	part = part.Within(info.Size)
-	s := &source{io.LimitReader(from, part.To-part.From), from, name, info, part.To - part.From}
+	s := &source{io.LimitReader(from, part.To-part.From), from, name, info, part.To - part.From, nil}
+	s.noteServed = func() error { return x.noteServed(name, reader, info, "x-amz-copy-source-") }
 	go func() {
 		defer reader.Close()
 		_, err := reader.WriteTo(to)
@@ -137,6 +140,9 @@ func (x *exchange) copy() error {
 	if !x.replacesTags() {
 		said.ObjectTags = from.info.Attributes.GetObjectTags()
 	}
+	if err := from.noteServed(); err != nil {
+		return err
+	}
 	inherited, _ := checksumOf(from.info.Attributes)
 	b := newBody(from, from.length, cmp.Or(named, inherited))
 	// If a link or a rename gives the source's file this name meanwhile, its old bytes must not replace it.
@@ -180,6 +186,9 @@ func (x *exchange) copyPart() error {
 	fields, err := x.noteSource(from, part)
 	if err != nil {
 		return err
+	}
+	if err := from.noteServed(); err != nil {
+		return x.bindRefusal(err, number)
 	}
 	b := newBody(from, from.length, a)
 	var info *catalog.Info

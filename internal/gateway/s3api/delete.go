@@ -26,6 +26,7 @@ const (
 func (x *exchange) remove(key string, conditions *catalog.Conditions) error {
 	request := x.request(catalog.Verb_VERB_DELETE)
 	request.Name, request.Conditions, request.MayBeMissing = x.bucket+"/"+key, conditions, conditions.Match == nil
+	request.SparesUnread = !namesAVersion(conditions)
 	_, err := x.Files.Change(x.ctx, request)
 	return err
 }

@@ -51,6 +51,7 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"),
 	problem.Is(files.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"),
 	problem.Is(buckets.ErrExists, http.StatusConflict, "BucketAlreadyOwnedByYou"),
+	problem.Is(files.ErrUnread, http.StatusConflict, "ConditionalRequestConflict"),
 	problem.Is(buckets.ErrNotEmpty, http.StatusConflict, "BucketNotEmpty"),
 	problem.Is(buckets.ErrPublic, http.StatusNotImplemented, "NotImplemented"),
 	problem.Is(roster.ErrRefused, http.StatusConflict, "InvalidRequest"),

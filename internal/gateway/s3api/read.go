@@ -58,6 +58,9 @@ func (x *exchange) get() error {
 
 func (x *exchange) send(reader *files.Reader) error {
 	defer reader.Close()
+	if err := x.noteGet(reader); err != nil {
+		return err
+	}
 	hasBody, err := x.beginRead(reader.Info)
 	if hasBody {
 		_, err = reader.WriteTo(x.w)

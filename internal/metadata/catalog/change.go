@@ -35,6 +35,9 @@ func (s *Shard) judge(c *Change) *Result {
 	if redirect.GetOutcome() == Outcome_OUTCOME_RETIRED {
 		redirect.Writes = s.writesOf(c.Target.Name, c.Target.Pointer, 0)
 	}
+	if c.Reader != 0 && (e != nil || redirect.GetOutcome() == Outcome_OUTCOME_ELSEWHERE) && s.names.guardsAgainst(c) {
+		return ended(Outcome_OUTCOME_UNREAD)
+	}
 	if redirect != nil {
 		return redirect
 	}

@@ -122,6 +122,8 @@ const (
 	Outcome_OUTCOME_ENCODED_FILE Outcome = 40
 	// The change would add bytes to a bucket that has reached its quota.
 	Outcome_OUTCOME_QUOTA_EXCEEDED Outcome = 940
+	// The deletion's sender was served an earlier version of the file, and has not read the present one.
+	Outcome_OUTCOME_UNREAD Outcome = 1111
 	// The file lives in another shard: ask there, with the pointer.
 	Outcome_OUTCOME_ELSEWHERE Outcome = 10
 	// The pointer leads nowhere any more: tell the name's shard.
@@ -187,6 +189,7 @@ var (
 		9:    "OUTCOME_NO_SUCH_PART",
 		40:   "OUTCOME_ENCODED_FILE",
 		940:  "OUTCOME_QUOTA_EXCEEDED",
+		1111: "OUTCOME_UNREAD",
 		10:   "OUTCOME_ELSEWHERE",
 		11:   "OUTCOME_RETIRED",
 		12:   "OUTCOME_CHECK_PREVIOUS_SHARDS",
@@ -228,6 +231,7 @@ var (
 		"OUTCOME_NO_SUCH_PART":          9,
 		"OUTCOME_ENCODED_FILE":          40,
 		"OUTCOME_QUOTA_EXCEEDED":        940,
+		"OUTCOME_UNREAD":                1111,
 		"OUTCOME_ELSEWHERE":             10,
 		"OUTCOME_RETIRED":               11,
 		"OUTCOME_CHECK_PREVIOUS_SHARDS": 12,
@@ -392,6 +396,7 @@ type Command struct {
 	//	*Command_Replay
 	//	*Command_Remember
 	//	*Command_Recall
+	//	*Command_NoteRead
 	//	*Command_EndBarrier
 	//	*Command_SteadyName
 	//	*Command_Lock
@@ -524,6 +529,15 @@ func (x *Command) GetRecall() *Recall {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Recall); ok {
 			return x.Recall
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetNoteRead() *NoteRead {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NoteRead); ok {
+			return x.NoteRead
 		}
 	}
 	return nil
@@ -1004,6 +1018,11 @@ type Command_Recall struct {
 	Recall *Recall `protobuf:"bytes,70,opt,name=recall,proto3,oneof"`
 }
 
+type Command_NoteRead struct {
+	// It needs protocol.GuardedMoves.
+	NoteRead *NoteRead `protobuf:"bytes,1111,opt,name=note_read,json=noteRead,proto3,oneof"`
+}
+
 type Command_EndBarrier struct {
 	// The request has been given up (barriers.go).
 	EndBarrier *Timing `protobuf:"bytes,170,opt,name=end_barrier,json=endBarrier,proto3,oneof"`
@@ -1231,6 +1250,8 @@ func (*Command_Replay) isCommand_Kind() {}
 func (*Command_Remember) isCommand_Kind() {}
 
 func (*Command_Recall) isCommand_Kind() {}
+
+func (*Command_NoteRead) isCommand_Kind() {}
 
 func (*Command_EndBarrier) isCommand_Kind() {}
 
@@ -1581,7 +1602,9 @@ type Change struct {
 	// That of an append or an overwrite. If it lands at the file's start, an encoding that it contradicts is dropped. It needs protocol.Safeguards.
 	Beginning entry.Beginning `protobuf:"varint,1070,opt,name=beginning,proto3,enum=quarry.entry.Beginning" json:"beginning,omitempty"`
 	// A hash of the conditions that the client has stated. Unless it is zero, their failure binds all attempts (refusals.go). It needs protocol.KeptRefusals.
-	Terms         uint64 `protobuf:"fixed64,1110,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms uint64 `protobuf:"fixed64,1110,opt,name=terms,proto3" json:"terms,omitempty"`
+	// A deletion is refused while this reader has an EarlierRead of the name. It needs protocol.GuardedMoves.
+	Reader        uint64 `protobuf:"fixed64,1111,opt,name=reader,proto3" json:"reader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1892,6 +1915,13 @@ func (x *Change) GetBeginning() entry.Beginning {
 func (x *Change) GetTerms() uint64 {
 	if x != nil {
 		return x.Terms
+	}
+	return 0
+}
+
+func (x *Change) GetReader() uint64 {
+	if x != nil {
+		return x.Reader
 	}
 	return 0
 }
@@ -2358,6 +2388,68 @@ func (x *Recall) GetRefusalKey() []byte {
 	return nil
 }
 
+// NoteRead records an EarlierRead in a name's shard, or ends one. It gets CONDITION_FAILED if the name has too many.
+type NoteRead struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1111,opt,name=name,proto3" json:"name,omitempty"`
+	Reader uint64                 `protobuf:"fixed64,1112,opt,name=reader,proto3" json:"reader,omitempty"`
+	// If set, the serial of the record that the reader's lookup has met. It is then served the end of the version that this has found.
+	Ends          uint64 `protobuf:"varint,1113,opt,name=ends,proto3" json:"ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteRead) Reset() {
+	*x = NoteRead{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteRead) ProtoMessage() {}
+
+func (x *NoteRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteRead.ProtoReflect.Descriptor instead.
+func (*NoteRead) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NoteRead) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NoteRead) GetReader() uint64 {
+	if x != nil {
+		return x.Reader
+	}
+	return 0
+}
+
+func (x *NoteRead) GetEnds() uint64 {
+	if x != nil {
+		return x.Ends
+	}
+	return 0
+}
+
 // SwitchRepack is pause_repack as an operator's request, which has a key and times like a Change.
 type SwitchRepack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2375,7 +2467,7 @@ type SwitchRepack struct {
 
 func (x *SwitchRepack) Reset() {
 	*x = SwitchRepack{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2479,7 @@ func (x *SwitchRepack) String() string {
 func (*SwitchRepack) ProtoMessage() {}
 
 func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2492,7 @@ func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRepack.ProtoReflect.Descriptor instead.
 func (*SwitchRepack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SwitchRepack) GetPaused() bool {
@@ -2478,7 +2570,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2582,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2595,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -2588,7 +2680,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2692,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2705,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -2750,7 +2842,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2854,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2867,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -2947,7 +3039,7 @@ type Assembly struct {
 
 func (x *Assembly) Reset() {
 	*x = Assembly{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3051,7 @@ func (x *Assembly) String() string {
 func (*Assembly) ProtoMessage() {}
 
 func (x *Assembly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3064,7 @@ func (x *Assembly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
 func (*Assembly) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Assembly) GetParts() []*ChosenPart {
@@ -3054,7 +3146,7 @@ type Lifespan struct {
 
 func (x *Lifespan) Reset() {
 	*x = Lifespan{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3158,7 @@ func (x *Lifespan) String() string {
 func (*Lifespan) ProtoMessage() {}
 
 func (x *Lifespan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3171,7 @@ func (x *Lifespan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifespan.ProtoReflect.Descriptor instead.
 func (*Lifespan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lifespan) GetExpiry() *entry.Expiry {
@@ -3204,7 +3296,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3308,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3321,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -3258,7 +3350,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3362,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3375,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -3313,7 +3405,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3417,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3430,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -3383,7 +3475,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3487,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3500,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -3452,7 +3544,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3556,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3569,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Unbind) GetName() string {
@@ -3522,7 +3614,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3626,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3639,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -3641,7 +3733,7 @@ type RepackReport struct {
 
 func (x *RepackReport) Reset() {
 	*x = RepackReport{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3745,7 @@ func (x *RepackReport) String() string {
 func (*RepackReport) ProtoMessage() {}
 
 func (x *RepackReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3758,7 @@ func (x *RepackReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepackReport.ProtoReflect.Descriptor instead.
 func (*RepackReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RepackReport) GetFile() uint64 {
@@ -3761,7 +3853,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3865,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3878,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -3827,7 +3919,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3931,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3944,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -3884,7 +3976,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3896,7 +3988,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3909,7 +4001,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -3953,7 +4045,7 @@ type DemandCheck struct {
 
 func (x *DemandCheck) Reset() {
 	*x = DemandCheck{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4057,7 @@ func (x *DemandCheck) String() string {
 func (*DemandCheck) ProtoMessage() {}
 
 func (x *DemandCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4070,7 @@ func (x *DemandCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandCheck.ProtoReflect.Descriptor instead.
 func (*DemandCheck) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DemandCheck) GetWriter() uint64 {
@@ -4017,7 +4109,7 @@ type LeaveSlab struct {
 
 func (x *LeaveSlab) Reset() {
 	*x = LeaveSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4121,7 @@ func (x *LeaveSlab) String() string {
 func (*LeaveSlab) ProtoMessage() {}
 
 func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4134,7 @@ func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
 func (*LeaveSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaveSlab) GetSlab() uint64 {
@@ -4088,7 +4180,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4100,7 +4192,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4113,7 +4205,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -4160,7 +4252,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4172,7 +4264,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4185,7 +4277,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -4205,7 +4297,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4309,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4322,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -4259,7 +4351,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4363,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4376,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -4321,7 +4413,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4425,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4438,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -4388,7 +4480,7 @@ type KeptCopy struct {
 
 func (x *KeptCopy) Reset() {
 	*x = KeptCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4492,7 @@ func (x *KeptCopy) String() string {
 func (*KeptCopy) ProtoMessage() {}
 
 func (x *KeptCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4505,7 @@ func (x *KeptCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
 func (*KeptCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeptCopy) GetSlab() uint64 {
@@ -4441,7 +4533,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4545,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +4558,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -4494,7 +4586,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4598,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +4611,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Sweep) GetBudgetsFollowing() bool {
@@ -4540,7 +4632,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4644,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4657,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -4594,7 +4686,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4606,7 +4698,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +4711,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -4655,7 +4747,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4667,7 +4759,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4680,7 +4772,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -4754,13 +4846,15 @@ type Result struct {
 	// With OUTCOME_RULES_UNCONFIRMED: the shard whose rules must be confirmed as of the time.
 	// With OUTCOME_STALE_RULES: the shard that lacks them, unless it is the target's.
 	UnconfirmedShard uint32 `protobuf:"varint,1010,opt,name=unconfirmed_shard,json=unconfirmedShard,proto3" json:"unconfirmed_shard,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// To a FileQuery, from the name's shard.
+	EarlierReads  []*EarlierRead `protobuf:"bytes,1111,rep,name=earlier_reads,json=earlierReads,proto3" json:"earlier_reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4772,7 +4866,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4785,7 +4879,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -4977,6 +5071,13 @@ func (x *Result) GetUnconfirmedShard() uint32 {
 	return 0
 }
 
+func (x *Result) GetEarlierReads() []*EarlierRead {
+	if x != nil {
+		return x.EarlierReads
+	}
+	return nil
+}
+
 // Rival is the last write before a request that its group could not date.
 type Rival struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4994,7 +5095,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5006,7 +5107,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5019,7 +5120,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{41}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Rival) GetAge() int64 {
@@ -5064,7 +5165,7 @@ type Times struct {
 
 func (x *Times) Reset() {
 	*x = Times{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5076,7 +5177,7 @@ func (x *Times) String() string {
 func (*Times) ProtoMessage() {}
 
 func (x *Times) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5089,7 +5190,7 @@ func (x *Times) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Times.ProtoReflect.Descriptor instead.
 func (*Times) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{42}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Times) GetIndex() []byte {
@@ -5124,7 +5225,7 @@ type ConfirmRules struct {
 
 func (x *ConfirmRules) Reset() {
 	*x = ConfirmRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5136,7 +5237,7 @@ func (x *ConfirmRules) String() string {
 func (*ConfirmRules) ProtoMessage() {}
 
 func (x *ConfirmRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5149,7 +5250,7 @@ func (x *ConfirmRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRules.ProtoReflect.Descriptor instead.
 func (*ConfirmRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{43}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ConfirmRules) GetRevision() uint64 {
@@ -5172,13 +5273,14 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xee\x16\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xa8\x17\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x123\n" +
 	"\aappends\x18= \x01(\v2\x17.quarry.catalog.AppendsH\x00R\aappends\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
 	"\bremember\x18\x03 \x01(\v2\x18.quarry.catalog.RememberH\x00R\bremember\x120\n" +
-	"\x06recall\x18F \x01(\v2\x16.quarry.catalog.RecallH\x00R\x06recall\x12:\n" +
+	"\x06recall\x18F \x01(\v2\x16.quarry.catalog.RecallH\x00R\x06recall\x128\n" +
+	"\tnote_read\x18\xd7\b \x01(\v2\x18.quarry.catalog.NoteReadH\x00R\bnoteRead\x12:\n" +
 	"\vend_barrier\x18\xaa\x01 \x01(\v2\x16.quarry.catalog.TimingH\x00R\n" +
 	"endBarrier\x12>\n" +
 	"\vsteady_name\x18\xab\x01 \x01(\v2\x1a.quarry.catalog.SteadyNameH\x00R\n" +
@@ -5259,7 +5361,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xa2\v\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xbb\v\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -5311,7 +5413,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\tfinal_gap\x18\xfd\a \x01(\x03R\bfinalGap\x12\x11\n" +
 	"\x03md5\x18\xf2\a \x01(\fR\x03md5\x126\n" +
 	"\tbeginning\x18\xae\b \x01(\x0e2\x17.quarry.entry.BeginningR\tbeginning\x12\x15\n" +
-	"\x05terms\x18\xd6\b \x01(\x06R\x05terms\"\x8c\x01\n" +
+	"\x05terms\x18\xd6\b \x01(\x06R\x05terms\x12\x17\n" +
+	"\x06reader\x18\xd7\b \x01(\x06R\x06reader\"\x8c\x01\n" +
 	"\aAppends\x12,\n" +
 	"\x05first\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeR\x05first\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
@@ -5352,7 +5455,11 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\x12 \n" +
 	"\vrefusal_key\x18\xd6\b \x01(\fR\n" +
-	"refusalKey\"\xeb\x01\n" +
+	"refusalKey\"M\n" +
+	"\bNoteRead\x12\x13\n" +
+	"\x04name\x18\xd7\b \x01(\tR\x04name\x12\x17\n" +
+	"\x06reader\x18\xd8\b \x01(\x06R\x06reader\x12\x13\n" +
+	"\x04ends\x18\xd9\b \x01(\x04R\x04ends\"\xeb\x01\n" +
 	"\fSwitchRepack\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -5559,7 +5666,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xaf\b\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xf2\b\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -5594,7 +5701,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\btimes_to\x18\xe7\x01 \x01(\x03R\atimesTo\x12 \n" +
 	"\vfeed_cursor\x18\xdc\x01 \x01(\x04R\n" +
 	"feedCursor\x12,\n" +
-	"\x11unconfirmed_shard\x18\xf2\a \x01(\rR\x10unconfirmedShard\"d\n" +
+	"\x11unconfirmed_shard\x18\xf2\a \x01(\rR\x10unconfirmedShard\x12A\n" +
+	"\rearlier_reads\x18\xd7\b \x03(\v2\x1b.quarry.catalog.EarlierReadR\fearlierReads\"d\n" +
 	"\x05Rival\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x03R\x04mark\x12\x1f\n" +
@@ -5621,7 +5729,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
 	"\x12\x11\n" +
-	"\rVERB_SET_TAGS\x10\v*\xd4\a\n" +
+	"\rVERB_SET_TAGS\x10\v*\xe9\a\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -5634,7 +5742,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x11OUTCOME_MALFORMED\x10\b\x12\x18\n" +
 	"\x14OUTCOME_NO_SUCH_PART\x10\t\x12\x18\n" +
 	"\x14OUTCOME_ENCODED_FILE\x10(\x12\x1b\n" +
-	"\x16OUTCOME_QUOTA_EXCEEDED\x10\xac\a\x12\x15\n" +
+	"\x16OUTCOME_QUOTA_EXCEEDED\x10\xac\a\x12\x13\n" +
+	"\x0eOUTCOME_UNREAD\x10\xd7\b\x12\x15\n" +
 	"\x11OUTCOME_ELSEWHERE\x10\n" +
 	"\x12\x13\n" +
 	"\x0fOUTCOME_RETIRED\x10\v\x12!\n" +
@@ -5682,7 +5791,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                 // 0: quarry.catalog.Verb
 	(Outcome)(0),              // 1: quarry.catalog.Outcome
@@ -5698,168 +5807,172 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Replay)(nil),            // 11: quarry.catalog.Replay
 	(*Remember)(nil),          // 12: quarry.catalog.Remember
 	(*Recall)(nil),            // 13: quarry.catalog.Recall
-	(*SwitchRepack)(nil),      // 14: quarry.catalog.SwitchRepack
-	(*Lock)(nil),              // 15: quarry.catalog.Lock
-	(*Freeze)(nil),            // 16: quarry.catalog.Freeze
-	(*Decide)(nil),            // 17: quarry.catalog.Decide
-	(*Assembly)(nil),          // 18: quarry.catalog.Assembly
-	(*Lifespan)(nil),          // 19: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),        // 20: quarry.catalog.ChosenPart
-	(*Resolve)(nil),           // 21: quarry.catalog.Resolve
-	(*Thaw)(nil),              // 22: quarry.catalog.Thaw
-	(*Unlock)(nil),            // 23: quarry.catalog.Unlock
-	(*Unbind)(nil),            // 24: quarry.catalog.Unbind
-	(*Swap)(nil),              // 25: quarry.catalog.Swap
-	(*RepackReport)(nil),      // 26: quarry.catalog.RepackReport
-	(*Renew)(nil),             // 27: quarry.catalog.Renew
-	(*ExpireLease)(nil),       // 28: quarry.catalog.ExpireLease
-	(*Fence)(nil),             // 29: quarry.catalog.Fence
-	(*DemandCheck)(nil),       // 30: quarry.catalog.DemandCheck
-	(*LeaveSlab)(nil),         // 31: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),         // 32: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),        // 33: quarry.catalog.MarkSealed
-	(*Released)(nil),          // 34: quarry.catalog.Released
-	(*ReserveCopy)(nil),       // 35: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),       // 36: quarry.catalog.ReplaceCopy
-	(*KeptCopy)(nil),          // 37: quarry.catalog.KeptCopy
-	(*AbandonCopy)(nil),       // 38: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),             // 39: quarry.catalog.Sweep
-	(*RecheckRules)(nil),      // 40: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),     // 41: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),           // 42: quarry.catalog.Blocker
-	(*Result)(nil),            // 43: quarry.catalog.Result
-	(*Rival)(nil),             // 44: quarry.catalog.Rival
-	(*Times)(nil),             // 45: quarry.catalog.Times
-	(*ConfirmRules)(nil),      // 46: quarry.catalog.ConfirmRules
-	(entry.Code)(0),           // 47: quarry.entry.Code
-	(*Slab)(nil),              // 48: quarry.catalog.Slab
-	(*CordonedStores)(nil),    // 49: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),     // 50: quarry.entry.RuleSet
-	(*FullBuckets)(nil),       // 51: quarry.catalog.FullBuckets
-	(*Pointer)(nil),           // 52: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),    // 53: quarry.entry.Arrivals
-	(*Conditions)(nil),        // 54: quarry.catalog.Conditions
-	(*NewChunk)(nil),          // 55: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),      // 56: quarry.entry.Expiry
-	(entry.Tier)(0),           // 57: quarry.entry.Tier
-	(*entry.Attributes)(nil),  // 58: quarry.entry.Attributes
-	(*entry.Field)(nil),       // 59: quarry.entry.Field
-	(*entry.Past)(nil),        // 60: quarry.entry.Past
-	(entry.Beginning)(0),      // 61: quarry.entry.Beginning
-	(*Info)(nil),              // 62: quarry.catalog.Info
-	(entry.ExpirySource)(0),   // 63: quarry.entry.ExpirySource
-	(*entry.FormerNames)(nil), // 64: quarry.entry.FormerNames
-	(*Relabel)(nil),           // 65: quarry.catalog.Relabel
-	(*Lease)(nil),             // 66: quarry.catalog.Lease
-	(*Binding)(nil),           // 67: quarry.catalog.Binding
-	(*Transaction)(nil),       // 68: quarry.catalog.Transaction
-	(*Hold)(nil),              // 69: quarry.catalog.Hold
-	(*Receipt)(nil),           // 70: quarry.catalog.Receipt
+	(*NoteRead)(nil),          // 14: quarry.catalog.NoteRead
+	(*SwitchRepack)(nil),      // 15: quarry.catalog.SwitchRepack
+	(*Lock)(nil),              // 16: quarry.catalog.Lock
+	(*Freeze)(nil),            // 17: quarry.catalog.Freeze
+	(*Decide)(nil),            // 18: quarry.catalog.Decide
+	(*Assembly)(nil),          // 19: quarry.catalog.Assembly
+	(*Lifespan)(nil),          // 20: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),        // 21: quarry.catalog.ChosenPart
+	(*Resolve)(nil),           // 22: quarry.catalog.Resolve
+	(*Thaw)(nil),              // 23: quarry.catalog.Thaw
+	(*Unlock)(nil),            // 24: quarry.catalog.Unlock
+	(*Unbind)(nil),            // 25: quarry.catalog.Unbind
+	(*Swap)(nil),              // 26: quarry.catalog.Swap
+	(*RepackReport)(nil),      // 27: quarry.catalog.RepackReport
+	(*Renew)(nil),             // 28: quarry.catalog.Renew
+	(*ExpireLease)(nil),       // 29: quarry.catalog.ExpireLease
+	(*Fence)(nil),             // 30: quarry.catalog.Fence
+	(*DemandCheck)(nil),       // 31: quarry.catalog.DemandCheck
+	(*LeaveSlab)(nil),         // 32: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),         // 33: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),        // 34: quarry.catalog.MarkSealed
+	(*Released)(nil),          // 35: quarry.catalog.Released
+	(*ReserveCopy)(nil),       // 36: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),       // 37: quarry.catalog.ReplaceCopy
+	(*KeptCopy)(nil),          // 38: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),       // 39: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),             // 40: quarry.catalog.Sweep
+	(*RecheckRules)(nil),      // 41: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),     // 42: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),           // 43: quarry.catalog.Blocker
+	(*Result)(nil),            // 44: quarry.catalog.Result
+	(*Rival)(nil),             // 45: quarry.catalog.Rival
+	(*Times)(nil),             // 46: quarry.catalog.Times
+	(*ConfirmRules)(nil),      // 47: quarry.catalog.ConfirmRules
+	(entry.Code)(0),           // 48: quarry.entry.Code
+	(*Slab)(nil),              // 49: quarry.catalog.Slab
+	(*CordonedStores)(nil),    // 50: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),     // 51: quarry.entry.RuleSet
+	(*FullBuckets)(nil),       // 52: quarry.catalog.FullBuckets
+	(*Pointer)(nil),           // 53: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),    // 54: quarry.entry.Arrivals
+	(*Conditions)(nil),        // 55: quarry.catalog.Conditions
+	(*NewChunk)(nil),          // 56: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),      // 57: quarry.entry.Expiry
+	(entry.Tier)(0),           // 58: quarry.entry.Tier
+	(*entry.Attributes)(nil),  // 59: quarry.entry.Attributes
+	(*entry.Field)(nil),       // 60: quarry.entry.Field
+	(*entry.Past)(nil),        // 61: quarry.entry.Past
+	(entry.Beginning)(0),      // 62: quarry.entry.Beginning
+	(*Info)(nil),              // 63: quarry.catalog.Info
+	(entry.ExpirySource)(0),   // 64: quarry.entry.ExpirySource
+	(*entry.FormerNames)(nil), // 65: quarry.entry.FormerNames
+	(*Relabel)(nil),           // 66: quarry.catalog.Relabel
+	(*Lease)(nil),             // 67: quarry.catalog.Lease
+	(*Binding)(nil),           // 68: quarry.catalog.Binding
+	(*Transaction)(nil),       // 69: quarry.catalog.Transaction
+	(*Hold)(nil),              // 70: quarry.catalog.Hold
+	(*Receipt)(nil),           // 71: quarry.catalog.Receipt
+	(*EarlierRead)(nil),       // 72: quarry.catalog.EarlierRead
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
-	4,  // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
-	7,  // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
-	8,  // 2: quarry.catalog.Command.appends:type_name -> quarry.catalog.Appends
-	11, // 3: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
-	12, // 4: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
-	13, // 5: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
-	9,  // 6: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
-	10, // 7: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
-	15, // 8: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	16, // 9: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	17, // 10: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	21, // 11: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	22, // 12: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	23, // 13: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	24, // 14: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	25, // 15: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	26, // 16: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	47, // 17: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	14, // 18: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	27, // 19: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	28, // 20: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	29, // 21: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	30, // 22: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	48, // 23: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	31, // 24: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	32, // 25: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	33, // 26: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	34, // 27: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	35, // 28: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	36, // 29: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	38, // 30: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	37, // 31: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	37, // 32: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	37, // 33: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	49, // 34: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	39, // 35: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	50, // 36: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	40, // 37: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	5,  // 38: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
-	46, // 39: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
-	51, // 40: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
-	52, // 41: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	53, // 42: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	0,  // 43: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	6,  // 44: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	54, // 45: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	55, // 46: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	56, // 47: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	57, // 48: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	58, // 49: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	2,  // 50: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
-	59, // 51: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	9,  // 52: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	60, // 53: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	45, // 54: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
-	61, // 55: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
-	7,  // 56: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
-	9,  // 57: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	9,  // 58: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	9,  // 59: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	52, // 60: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	54, // 61: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	9,  // 62: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	2,  // 63: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
-	52, // 64: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	62, // 65: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
-	18, // 66: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	9,  // 67: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	2,  // 68: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
-	20, // 69: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	58, // 70: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	19, // 71: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	62, // 72: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	45, // 73: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	56, // 74: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	63, // 75: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	64, // 76: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
-	52, // 77: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	65, // 78: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	53, // 79: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	55, // 80: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	47, // 81: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	66, // 82: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	48, // 83: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	4,  // 84: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	52, // 85: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,  // 86: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	62, // 87: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	52, // 88: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	42, // 89: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	67, // 90: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	68, // 91: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	48, // 92: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	69, // 93: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	19, // 94: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	70, // 95: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	53, // 96: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	44, // 97: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	4,   // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
+	7,   // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
+	8,   // 2: quarry.catalog.Command.appends:type_name -> quarry.catalog.Appends
+	11,  // 3: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
+	12,  // 4: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
+	13,  // 5: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
+	14,  // 6: quarry.catalog.Command.note_read:type_name -> quarry.catalog.NoteRead
+	9,   // 7: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
+	10,  // 8: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
+	16,  // 9: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	17,  // 10: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	18,  // 11: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	22,  // 12: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	23,  // 13: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	24,  // 14: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	25,  // 15: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	26,  // 16: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	27,  // 17: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	48,  // 18: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	15,  // 19: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	28,  // 20: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	29,  // 21: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	30,  // 22: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	31,  // 23: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	49,  // 24: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	32,  // 25: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	33,  // 26: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	34,  // 27: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	35,  // 28: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	36,  // 29: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	37,  // 30: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	39,  // 31: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	38,  // 32: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	38,  // 33: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	38,  // 34: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	50,  // 35: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	40,  // 36: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	51,  // 37: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	41,  // 38: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	5,   // 39: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
+	47,  // 40: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
+	52,  // 41: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
+	53,  // 42: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	54,  // 43: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	0,   // 44: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	6,   // 45: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	55,  // 46: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	56,  // 47: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	57,  // 48: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	58,  // 49: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	59,  // 50: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	2,   // 51: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
+	60,  // 52: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	9,   // 53: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	61,  // 54: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	46,  // 55: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
+	62,  // 56: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
+	7,   // 57: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
+	9,   // 58: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	9,   // 59: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	9,   // 60: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	53,  // 61: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	55,  // 62: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	9,   // 63: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	2,   // 64: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
+	53,  // 65: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	63,  // 66: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
+	19,  // 67: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	9,   // 68: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,   // 69: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	21,  // 70: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	59,  // 71: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	20,  // 72: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	63,  // 73: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	46,  // 74: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	57,  // 75: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	64,  // 76: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	65,  // 77: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	53,  // 78: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	66,  // 79: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	54,  // 80: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	56,  // 81: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	48,  // 82: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	67,  // 83: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	49,  // 84: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,   // 85: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	53,  // 86: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,   // 87: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	63,  // 88: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	53,  // 89: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	43,  // 90: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	68,  // 91: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	69,  // 92: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	49,  // 93: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	70,  // 94: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	20,  // 95: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	71,  // 96: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	54,  // 97: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	45,  // 98: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	72,  // 99: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
+	100, // [100:100] is the sub-list for method output_type
+	100, // [100:100] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -5874,6 +5987,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_Replay)(nil),
 		(*Command_Remember)(nil),
 		(*Command_Recall)(nil),
+		(*Command_NoteRead)(nil),
 		(*Command_EndBarrier)(nil),
 		(*Command_SteadyName)(nil),
 		(*Command_Lock)(nil),
@@ -5925,15 +6039,15 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_CountUsage)(nil),
 		(*Command_SetFullBuckets)(nil),
 	}
-	file_internal_metadata_catalog_commands_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_metadata_catalog_commands_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,7 @@ func (v *View) queryFile(q *FileQuery) *Answer {
 // queryFileWithin cuts the answer short once its extents take so many bytes. If it had to, whole is false.
 func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) {
 	a, e := v.find(q)
+	a.Result.EarlierReads = v.names.earlierReads(q.GetTarget())
 	if e == nil {
 		if q.GetTarget().GetOrigin() != 0 && a.Ending == nil {
 			a.Ending = v.ending(q.Target)

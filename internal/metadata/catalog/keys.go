@@ -14,7 +14,7 @@ const (
 	outboxQueue  space = 'N' // outboxID               → OutboxMessage
 	// nameTable.
 	bindingSpace       space = 'n' // name                   → Binding
-	previousShardQueue space = 'F' // time, name               previous shards to forget
+	previousShardQueue space = 'F' // time, name               previous shards and earlier reads to forget
 	// entryTable.
 	entrySpace     space = 'e' // file                   → Entry
 	expiryQueue    space = 'E' // time, file

@@ -27,7 +27,7 @@ func (t *nameTable) getOrNew(name string) *Binding {
 }
 
 func (t *nameTable) save(name string, binding *Binding) {
-	if binding.Pointer == nil && binding.LockedBy == 0 && len(binding.PreviousShards) == 0 {
+	if binding.Pointer == nil && binding.LockedBy == 0 && len(binding.PreviousShards)+len(binding.EarlierReads) == 0 {
 		binding = nil
 	}
 	t.records.put(name, binding)
@@ -42,7 +42,7 @@ func (t *nameTable) bind(name string, pointer *Pointer) {
 		binding.PreviousShards = slices.DeleteFunc(binding.PreviousShards, func(f *PreviousShard) bool { return f.Shard == previous.Shard })
 		binding.PreviousShards = append(binding.PreviousShards, previous)
 		binding.Revision = t.newID()
-		t.w.Set(append(previousShardQueue.key(uint64(previous.Until)), name...), nil)
+		t.tidyAt(previous.Until, name)
 	}
 	binding.Pointer = pointer
 	t.save(name, binding)
@@ -71,16 +71,22 @@ func (t *nameTable) checkPreviousShards(target *Target) *Result {
 	return &Result{Outcome: Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS, Binding: binding.CloneVT()}
 }
 
-func (t *nameTable) forgetPreviousShards(name string) {
+func (t *nameTable) tidyAt(moment int64, name string) {
+	t.w.Set(append(previousShardQueue.key(uint64(moment)), name...), nil)
+}
+
+// tidy forgets the previous shards and the earlier reads whose time is up.
+func (t *nameTable) tidy(name string) {
 	binding := t.getOrNew(name)
 	binding.PreviousShards = slices.DeleteFunc(binding.PreviousShards, func(f *PreviousShard) bool { return f.Until <= t.summary.Now })
+	binding.EarlierReads = slices.DeleteFunc(slices.Clone(binding.EarlierReads), t.isOver)
 	t.save(name, binding)
 }
 
 func (t *nameTable) sweepPreviousShards() {
 	for _, key := range t.dueKeys(previousShardQueue, t.summary.Now, sweepLimit) {
 		t.w.Delete(key)
-		t.forgetPreviousShards(string(key[len(previousShardQueue.key(0)):]))
+		t.tidy(string(key[len(previousShardQueue.key(0)):]))
 	}
 }
 

@@ -1301,7 +1301,9 @@ type Binding struct {
 	LockedBy       uint64                 `protobuf:"varint,2,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
 	PreviousShards []*PreviousShard       `protobuf:"bytes,3,rep,name=previous_shards,json=previousShards,proto3" json:"previous_shards,omitempty"`
 	// Changes whenever a previous shard is added.
-	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// They need protocol.GuardedMoves.
+	EarlierReads  []*EarlierRead `protobuf:"bytes,1111,rep,name=earlier_reads,json=earlierReads,proto3" json:"earlier_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1366,76 @@ func (x *Binding) GetRevision() uint64 {
 	return 0
 }
 
+func (x *Binding) GetEarlierReads() []*EarlierRead {
+	if x != nil {
+		return x.EarlierReads
+	}
+	return nil
+}
+
+// EarlierRead says that an access key was served bytes of an earlier version under a name (moves.go).
+type EarlierRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the key's name.
+	Reader uint64 `protobuf:"fixed64,1111,opt,name=reader,proto3" json:"reader,omitempty"`
+	Until  int64  `protobuf:"varint,1112,opt,name=until,proto3" json:"until,omitempty"`
+	// Each such read gives the record a new one.
+	Serial        uint64 `protobuf:"varint,1113,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierRead) Reset() {
+	*x = EarlierRead{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierRead) ProtoMessage() {}
+
+func (x *EarlierRead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierRead.ProtoReflect.Descriptor instead.
+func (*EarlierRead) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *EarlierRead) GetReader() uint64 {
+	if x != nil {
+		return x.Reader
+	}
+	return 0
+}
+
+func (x *EarlierRead) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *EarlierRead) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 // Info describes one version of a file.
 type Info struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1406,7 +1478,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1490,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1503,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Info) GetFile() uint64 {
@@ -1595,7 +1667,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1679,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1692,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ending) GetSize() int64 {
@@ -1667,7 +1739,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1751,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1764,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -1747,7 +1819,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1831,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1844,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -1796,7 +1868,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1880,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1893,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -1864,7 +1936,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1948,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1961,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -1930,7 +2002,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2014,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2027,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -2013,7 +2085,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2097,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2110,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -2119,7 +2191,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2203,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2216,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -2267,7 +2339,7 @@ type Relabel struct {
 
 func (x *Relabel) Reset() {
 	*x = Relabel{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2351,7 @@ func (x *Relabel) String() string {
 func (*Relabel) ProtoMessage() {}
 
 func (x *Relabel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2364,7 @@ func (x *Relabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
 func (*Relabel) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Relabel) GetVersion() uint64 {
@@ -2349,7 +2421,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2433,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2446,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -2480,7 +2552,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2564,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2577,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -2624,7 +2696,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2708,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2721,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -2680,7 +2752,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2764,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2777,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -2746,7 +2818,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2830,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2843,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Copy) GetStore() string {
@@ -2799,7 +2871,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2883,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2896,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -2879,7 +2951,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +2963,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +2976,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -3052,7 +3124,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3136,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3149,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -3110,7 +3182,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3194,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3207,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -3179,7 +3251,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3263,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3276,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -3235,7 +3307,7 @@ type SetBack struct {
 
 func (x *SetBack) Reset() {
 	*x = SetBack{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3319,7 @@ func (x *SetBack) String() string {
 func (*SetBack) ProtoMessage() {}
 
 func (x *SetBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3332,7 @@ func (x *SetBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
 func (*SetBack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetBack) GetFrom() int64 {
@@ -3391,12 +3463,17 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"generation\";\n" +
 	"\rPreviousShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xbd\x01\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\x80\x02\n" +
 	"\aBinding\x121\n" +
 	"\apointer\x18\x01 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x1b\n" +
 	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x12F\n" +
 	"\x0fprevious_shards\x18\x03 \x03(\v2\x1d.quarry.catalog.PreviousShardR\x0epreviousShards\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\xb2\x05\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12A\n" +
+	"\rearlier_reads\x18\xd7\b \x03(\v2\x1b.quarry.catalog.EarlierReadR\fearlierReads\"V\n" +
+	"\vEarlierRead\x12\x17\n" +
+	"\x06reader\x18\xd7\b \x01(\x06R\x06reader\x12\x15\n" +
+	"\x05until\x18\xd8\b \x01(\x03R\x05until\x12\x17\n" +
+	"\x06serial\x18\xd9\b \x01(\x04R\x06serial\"\xb2\x05\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -3615,7 +3692,7 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
@@ -3633,39 +3710,40 @@ var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(*Pointer)(nil),          // 13: quarry.catalog.Pointer
 	(*PreviousShard)(nil),    // 14: quarry.catalog.PreviousShard
 	(*Binding)(nil),          // 15: quarry.catalog.Binding
-	(*Info)(nil),             // 16: quarry.catalog.Info
-	(*Ending)(nil),           // 17: quarry.catalog.Ending
-	(*Part)(nil),             // 18: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 19: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 20: quarry.catalog.Edit
-	(*Move)(nil),             // 21: quarry.catalog.Move
-	(*Receipt)(nil),          // 22: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 23: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 24: quarry.catalog.Transaction
-	(*Relabel)(nil),          // 25: quarry.catalog.Relabel
-	(*Lease)(nil),            // 26: quarry.catalog.Lease
-	(*Hold)(nil),             // 27: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 28: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 29: quarry.catalog.BackRef
-	(*Copy)(nil),             // 30: quarry.catalog.Copy
-	(*Gap)(nil),              // 31: quarry.catalog.Gap
-	(*Slab)(nil),             // 32: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 33: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 34: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 35: quarry.catalog.CordonedStores
-	(*SetBack)(nil),          // 36: quarry.catalog.SetBack
-	(*entry.Arrivals)(nil),   // 37: quarry.entry.Arrivals
-	(entry.Tier)(0),          // 38: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 39: quarry.entry.Attributes
-	(*entry.Content)(nil),    // 40: quarry.entry.Content
-	(*entry.Extent)(nil),     // 41: quarry.entry.Extent
-	(entry.Code)(0),          // 42: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 43: quarry.entry.Chunk
+	(*EarlierRead)(nil),      // 16: quarry.catalog.EarlierRead
+	(*Info)(nil),             // 17: quarry.catalog.Info
+	(*Ending)(nil),           // 18: quarry.catalog.Ending
+	(*Part)(nil),             // 19: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 20: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 21: quarry.catalog.Edit
+	(*Move)(nil),             // 22: quarry.catalog.Move
+	(*Receipt)(nil),          // 23: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 24: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 25: quarry.catalog.Transaction
+	(*Relabel)(nil),          // 26: quarry.catalog.Relabel
+	(*Lease)(nil),            // 27: quarry.catalog.Lease
+	(*Hold)(nil),             // 28: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 29: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 30: quarry.catalog.BackRef
+	(*Copy)(nil),             // 31: quarry.catalog.Copy
+	(*Gap)(nil),              // 32: quarry.catalog.Gap
+	(*Slab)(nil),             // 33: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 34: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 35: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 36: quarry.catalog.CordonedStores
+	(*SetBack)(nil),          // 37: quarry.catalog.SetBack
+	(*entry.Arrivals)(nil),   // 38: quarry.entry.Arrivals
+	(entry.Tier)(0),          // 39: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 40: quarry.entry.Attributes
+	(*entry.Content)(nil),    // 41: quarry.entry.Content
+	(*entry.Extent)(nil),     // 42: quarry.entry.Extent
+	(entry.Code)(0),          // 43: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 44: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	11, // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
-	37, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
-	36, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	38, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
+	37, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
 	10, // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
 	9,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
 	7,  // 5: quarry.catalog.Summary.feed:type_name -> quarry.catalog.Feed
@@ -3673,40 +3751,41 @@ var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	4,  // 7: quarry.catalog.Usage.trash_bytes:type_name -> quarry.catalog.Sum
 	4,  // 8: quarry.catalog.Usage.upload_bytes:type_name -> quarry.catalog.Sum
 	6,  // 9: quarry.catalog.FullBuckets.buckets:type_name -> quarry.catalog.FullBucket
-	16, // 10: quarry.catalog.Departure.info:type_name -> quarry.catalog.Info
+	17, // 10: quarry.catalog.Departure.info:type_name -> quarry.catalog.Info
 	12, // 11: quarry.catalog.RuleWalk.mending:type_name -> quarry.catalog.Mending
 	13, // 12: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	14, // 13: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
-	38, // 14: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	39, // 15: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	40, // 16: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
-	39, // 17: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	37, // 18: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
-	41, // 19: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	21, // 20: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	16, // 21: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	13, // 22: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	23, // 23: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	13, // 24: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	25, // 25: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	39, // 26: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	38, // 27: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	37, // 28: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	42, // 29: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	28, // 30: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 31: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 32: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	30, // 33: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	30, // 34: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	31, // 35: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	42, // 36: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	30, // 37: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	43, // 38: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	16, // 14: quarry.catalog.Binding.earlier_reads:type_name -> quarry.catalog.EarlierRead
+	39, // 15: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	40, // 16: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	41, // 17: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
+	40, // 18: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	38, // 19: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	42, // 20: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	22, // 21: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	17, // 22: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	13, // 23: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	24, // 24: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	13, // 25: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	26, // 26: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	40, // 27: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	39, // 28: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	38, // 29: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	43, // 30: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	29, // 31: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 32: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 33: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	31, // 34: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	31, // 35: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	32, // 36: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	43, // 37: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	31, // 38: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	44, // 39: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -3714,15 +3793,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

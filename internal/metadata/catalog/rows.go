@@ -72,7 +72,7 @@ func (c *Change) differsByRow(o *Change) bool {
 	return c.Offset == o.Offset && c.Writer == o.Writer && c.Tier == o.Tier && c.Destination == o.Destination && c.Imports == o.Imports &&
 		c.Confined == o.Confined && c.MayLeaveTrash == o.MayLeaveTrash && c.MayBeMissing == o.MayBeMissing && c.Decoded == o.Decoded && c.SizedEtag == o.SizedEtag &&
 		c.Patience == o.Patience && c.CheckedFor == o.CheckedFor && c.OwnExpiry == o.OwnExpiry && c.FollowsRules == o.FollowsRules && c.RulesCheck == o.RulesCheck &&
-		c.Terms == o.Terms && c.Ingested == o.Ingested && c.RulesBelow == o.RulesBelow && c.Past.EqualVT(o.Past) && c.Times.EqualVT(o.Times) && c.FinalGap == o.FinalGap &&
+		c.Terms == o.Terms && c.Reader == o.Reader && c.Ingested == o.Ingested && c.RulesBelow == o.RulesBelow && c.Past.EqualVT(o.Past) && c.Times.EqualVT(o.Times) && c.FinalGap == o.FinalGap &&
 		c.Conditions.EqualVT(o.Conditions) && c.Expiry.EqualVT(o.Expiry) && c.Attributes.EqualVT(o.Attributes) && slices.Equal(c.Md5, o.Md5) && c.Beginning == o.Beginning &&
 		slices.EqualFunc(c.Fields, o.Fields, (*entry.Field).EqualVT) && slices.Equal(c.OtherFingerprints, o.OtherFingerprints) &&
 		c.Target.differsByRow(o.Target) && c.Timing.differsByRow(o.Timing) && c.Chunks[0].differsByRow(o.Chunks[0])

@@ -74,7 +74,7 @@ func (s *Server) followPointer(ctx context.Context, query *catalog.FileQuery, fi
 	if err != nil || len(second.Answers) != 1 || second.Answers[0].Result == nil {
 		return first
 	}
-	second.Answers[0].Result.Pointer = pointer
+	second.Answers[0].Result.Pointer, second.Answers[0].Result.EarlierReads = pointer, first.Answers[0].Result.EarlierReads
 	return second
 }
 

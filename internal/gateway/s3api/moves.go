@@ -1,0 +1,35 @@
+package s3api
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/httpheader"
+	"fernhill.example/quarry/internal/metadata/catalog"
+)
+
+// noteServed comes before the caller gets a reader's bytes, of its version or an earlier one. The prefix is that of the request's conditions on them.
+// The present version counts as read by a request for all of it, or by the last range of a download that names its ETag.
+func (x *exchange) noteServed(name string, reader *files.Reader, version *catalog.Info, prefix string) error {
+	switch part := reader.Range; {
+	case version.Size < reader.Info.Size:
+		return x.Files.NoteEarlierRead(x.ctx, name)
+	case part.To == version.Size && (part.From == 0 || part.From < part.To && slices.Contains(x.conditions(prefix).Match, version.ETag())):
+		x.Files.NotePresentRead(x.ctx, name, reader)
+	}
+	return nil
+}
+
+// noteGet is noteServed for a GetObject, unless that is about to be answered without bytes.
+func (x *exchange) noteGet(reader *files.Reader) error {
+	s, err := x.selectBytes(reader.Info)
+	if c := httpheader.ParseReadConditions(x.r.Header, ""); err == nil && c.Unmet(s.info) == "" && c.Unchanged(s.info) == "" {
+		return x.noteServed(x.name(), reader, s.info, "")
+	}
+	return nil
+}
+
+// namesAVersion reports whether a deletion's conditions would notice an append.
+func namesAVersion(c *catalog.Conditions) bool {
+	return c.Size != nil || len(c.Match) > 0 && !slices.Contains(c.Match, "*")
+}

@@ -1,0 +1,20 @@
+# Moves of growing logs
+
+**The problem.** Quarry serves a range under an earlier ETag, so that `aws s3 cp` of a live log can finish. `aws s3 mv` makes the same requests and then deletes the source:
+it lost 6 of 49 lines, and exited with 0. S3 would have stopped it with 412.
+
+| option | verdict |
+|---|---|
+| Answer 412, as S3 does | No large live log could be downloaded |
+| Remember the read in the gateway | A balancer sends the delete to another |
+| A note in the file's entry | Every append would encode it again. And after a rotation the delete hits the successor, which has no note |
+| A note in the name's binding | **Chosen.** Every delete and every lookup passes there first, and no append writes it |
+
+**What it costs.** One commit for each range that is served from an earlier version, and none if the key may not delete. A lookup brings the name's notes along, so other reads commit nothing.
+
+**Ending a note.** Nobody sees a whole download, only ranges through any gateways. So the range that reaches the end of the present version, under its ETag, counts for all of it: if the log grows before
+an earlier range is served, that range makes a new note. A look at the tail without an ETag does not count. The note is ended before the bytes are sent, or the tool's delete could overtake that.
+
+Skipping the commit if the key has a note already looked free, but a second reader could then end that note behind the first one's back. So each note gets a new serial, and only a reader whose lookup met that serial can end it.
+
+**Beyond it.** A tool that sends no ETag, or lines that come between the last read and the delete, are lost in S3 too. The server sees a read and a delete that anyone might make.
