@@ -75,8 +75,8 @@ func (c *Client) withoutRepeats() *Client {
 	return &once
 }
 
-// AppendAll makes appends, each to another file and without If options, and returns the
-// result of each. An append fails only if it is refused for good, or if ctx or Waiting ends the call.
+// AppendAll makes appends, each to another file, and returns the result of each. One with If options may end in
+// [ErrUnknownOutcome] after a long outage. An append fails only if it is refused for good, or if ctx or Waiting ends the call.
 func (s *Shipper) AppendAll(ctx context.Context, appends []Append) []Shipped {
 	results := make([]Shipped, len(appends))
 	s.AppendEach(ctx, appends, func(finished map[int]Shipped) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 )
 
@@ -76,23 +75,3 @@ func (f File) Overwrite(ctx context.Context, offset int64, data []byte, options 
 func (f File) Truncate(ctx context.Context, size int64, options ...WriteOption) (Info, error) {
 	return f.describe(ctx, f.change(http.MethodPost, "truncate="+strconv.FormatInt(size, 10), options))
 }
-
-// Appender returns a writer for which each Write is one append, durable when it
-// returns; one of more than [MaxAppendBytes] is several. The options apply to
-// each append, so [WithIdempotencyKey] is not one for here.
-func (f File) Appender(ctx context.Context, options ...WriteOption) io.Writer {
-	return writerFunc(func(data []byte) (int, error) {
-		written := 0
-		for piece := range slices.Chunk(data, MaxAppendBytes) {
-			if _, err := f.Append(ctx, piece, options...); err != nil {
-				return written, err
-			}
-			written += len(piece)
-		}
-		return written, nil
-	})
-}
-
-type writerFunc func([]byte) (int, error)
-
-func (write writerFunc) Write(data []byte) (int, error) { return write(data) }

@@ -1674,3 +1674,7 @@ Followers [no longer poll listings](prefix-feed.md), and four tests relied on th
 | `TestSendfileFindsAnotherHostsLineDuringAShortSyncedAppend`, `TestNoAppendFailsHoweverOftenItsLogIsRotated` | Stricter: the line must be found, and a rename gets five tries |
 | unit tests of hidden reads (two), of a call's length, of synced appends in the cache (two), and of the rest of a line | Their mechanisms have gone. The successors are `TestRandomPiecesOfThreadsGetTheirCallsVersionOrFail`, `TestRandomCallsThroughSeveralInodes…`, `TestOnlyAReadForThePageCacheHasTheStartOfACallSent`, `TestAnInodeTakesAnotherVersionOnlyBeforeItHasBeenRead` and `TestTheRestOfACallFailsIfAnotherHostHasComeBetween` |
 | `TestAKeyWithAPrefixHasItsRightThereAndNowhereElse` | Counts `?room` among the requests about no file, so that `df` works on a mount of a prefix |
+## Rules that count from the last write
+
+`TestAClusterOfAnyReleaseIsCopied` demanded the very rules of its source. It now demands them with the anchor `modified`, [as an upgrade leaves them](sliding-rules.md).
+Tests that relied on the former default name `created`.

@@ -109,12 +109,16 @@ func (s *stream) appendTo(name string) error {
 	if err != nil {
 		return err
 	}
-	sent, mostBytes := false, maxPortionBytes
+	sent, mostBytes, seam := false, maxPortionBytes, new(client.Seam)
 	send := func(data []byte) {
 		for len(data) > 0 || !sent {
 			piece := firstLines(data, mostBytes)
-			result := s.shipOne(client.Append{File: file, Data: piece})
-			if isTooLarge(result.Err) && lineLength(piece) < len(piece) {
+			var result client.Shipped
+			_, err := seam.Join(piece, func(place ...client.WriteOption) (client.Appended, error) {
+				result = s.shipOne(client.Append{File: file, Data: piece, Options: place})
+				return result.Appended, result.Err
+			})
+			if result.Err = err; isTooLarge(result.Err) && lineLength(piece) < len(piece) {
 				mostBytes = len(piece) / 2
 				continue
 			}

@@ -136,7 +136,7 @@ func (s *stream) ship(appends []client.Append, heldUp func(), report func(finish
 		return true
 	}
 	for i := range appends {
-		appends[i].Options = []client.WriteOption{client.WithExpiry(s.expiry)}
+		appends[i].Options = append(appends[i].Options, client.WithExpiry(s.expiry))
 	}
 	shipper.AppendEach(ctx, appends, func(finished map[int]client.Shipped) {
 		for i, result := range finished {

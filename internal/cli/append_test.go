@@ -187,3 +187,23 @@ func TestAnUnstoredLineIsNotJoinedToAnEarlierRunsHalf(t *testing.T) {
 	p.exits(9)
 	wantFile(t, unstored, "alice\thalf\nno key\nnor here\n")
 }
+
+func TestAppendStopsIfAnotherWriterComesIntoALine(t *testing.T) {
+	t.Parallel()
+	cluster := shared.Get(t)
+	file := cluster.File(t, rand.Text())
+	p := start(t, cluster.Dir, "append", "default/"+file.Key)
+	_, err := p.stdin.WriteString("paid 10")
+	check(t, err)
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
+		if got := file.Do("GET", "", nil); string(got.Body) != "paid 10" {
+			return fmt.Errorf("the file is %v", got)
+		}
+		return nil
+	})
+	file.Append([]byte("other\n"))
+	_, err = p.stdin.WriteString("00 EUR\n")
+	check(t, errors.Join(err, p.stdin.Close()))
+	p.exits(9)
+	file.WantContent([]byte("paid 10other\n"))
+}

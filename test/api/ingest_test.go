@@ -104,7 +104,7 @@ func TestATemplateHoldsAtOnceThroughEveryGateway(t *testing.T) {
 }
 
 func TestASettingThatIsLeftOutStays(t *testing.T) {
-	in := newIntake(t, `{"ingest_key": "a", "rules": [{"prefix": "", "ttl_seconds": 600}]}`)
+	in := newIntake(t, `{"ingest_key": "a", "rules": [{"prefix": "", "ttl_seconds": 600, "ttl_anchor": "created"}]}`)
 	for _, step := range [][2]string{
 		{`{}`, `{"rules":[{"prefix":"","ttl_seconds":600,"ttl_anchor":"created"}],"ingest_key":"a"}`},
 		{`{"ingest_key": "b"}`, `{"rules":[{"prefix":"","ttl_seconds":600,"ttl_anchor":"created"}],"ingest_key":"b"}`},
@@ -118,7 +118,7 @@ func TestASettingThatIsLeftOutStays(t *testing.T) {
 }
 
 func TestARuleCountsFromAnIngestedFilesLastWrite(t *testing.T) {
-	in := newIntake(t, `{"ingest_key": "log", "rules": [{"prefix": "", "ttl_seconds": 3600}]}`)
+	in := newIntake(t, `{"ingest_key": "log", "rules": [{"prefix": "", "ttl_seconds": 3600, "ttl_anchor": "created"}]}`)
 	in.post(0, "", "first").Want(t, 200)
 	first := in.get("log").Expiry(t)
 	testcluster.Eventually(t, testcluster.Timeout, func() error {

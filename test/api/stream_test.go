@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -132,4 +133,39 @@ func TestAStreamRefusesWhatItCouldNotHeed(t *testing.T) {
 	file.Do("POST", "?append&stream", body, "Content-Encoding: gzip").WantError(t, 415, "unsupported_encoding")
 	file.Do("POST", "?append&stream", body, "If-Match: *").WantError(t, 412, "precondition_failed")
 	file.WantMissing()
+}
+
+func TestAStreamEndsIfAnotherWriterComesIntoALine(t *testing.T) {
+	file, _ := begin(t)
+	s := beginStream(file)
+	s.send("paid 10", "paid 10")
+	file.Append([]byte("other\n"))
+	_, _ = io.WriteString(s, "00 EUR\n")
+	_ = s.Close()
+	(<-s.answered).WantError(t, http.StatusServiceUnavailable, "precondition_failed")
+	file.WantContent([]byte("paid 10other\n"))
+}
+
+func TestAStreamKeepsItsLinesWholeBesideAnotherWriter(t *testing.T) {
+	file, _ := begin(t)
+	s := beginStream(file)
+	s.send("one\n", "one\n")
+	file.Append([]byte("other\n"))
+	s.send("two\nth", "one\nother\ntwo\n")
+	time.Sleep(1500 * time.Millisecond) // A stream that is alone would commit the line's start by now.
+	file.Append([]byte("another\n"))
+	_, _ = io.WriteString(s, "ree\nend")
+	_ = s.Close()
+	(<-s.answered).Want(t, http.StatusOK)
+	file.WantContent([]byte("one\nother\ntwo\nanother\nthree\nend"))
+}
+
+func TestAStreamGoesOnAfterARotationWithinALine(t *testing.T) {
+	file, _ := begin(t)
+	s := beginStream(file)
+	s.send("one\ntw", "one\ntw")
+	file.Post("?rename=" + file.Beside(".1").Argument())
+	s.send("o\n", "o\n")
+	_ = s.Close()
+	(<-s.answered).Want(t, http.StatusOK)
 }

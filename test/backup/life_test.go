@@ -26,7 +26,7 @@ func TestCopiesHaveAllThatDecidesTheirFilesLives(t *testing.T) {
 	cluster, place, ctx := testcluster.Start(t, small), t.TempDir(), t.Context()
 	c, done, restored, synced := connectAsAdmin(t, cluster), wrote(t), cluster.Beside(t, small), cluster.Beside(t, small)
 	must(t, c.PutBucketDocument(ctx, "live", []byte(`{"trash_seconds": 3600, "rules": [
-		{"prefix": "", "ttl_seconds": 3600, "ttl_anchor": "modified"}, {"prefix": "hold/", "ttl_seconds": 86400}]}`)))
+		{"prefix": "", "ttl_seconds": 3600, "ttl_anchor": "modified"}, {"prefix": "hold/", "ttl_seconds": 86400, "ttl_anchor": "created"}]}`)))
 	must(t, c.PutBucketDocument(ctx, "archive", []byte(`{}`)))
 	for _, key := range []string{"moved", "shared", "held"} {
 		done(c.File("live", key).Put(ctx, strings.NewReader(key)))

@@ -198,7 +198,8 @@ func (m *move) compare() {
 	if files := m.to.Status(m.t); !slices.Equal(files.Buckets, m.from.Status(m.t).Buckets) {
 		m.t.Errorf("the copy has the buckets %v", files.Buckets)
 	}
-	m.do(m.to, "GET", "/v1/buckets/"+bucket, nil).WithoutUsage().WantBody(m.t, m.do(m.from, "GET", "/v1/buckets/"+bucket, nil).WithoutUsage().Body)
+	rules := strings.ReplaceAll(string(m.do(m.from, "GET", "/v1/buckets/"+bucket, nil).WithoutUsage().Body), `"created"`, `"modified"`) // As after an upgrade.
+	m.do(m.to, "GET", "/v1/buckets/"+bucket, nil).WithoutUsage().WantBody(m.t, []byte(rules))
 	idsOfCopies, listed := map[string]string{}, 0
 	for name := range m.names {
 		const asStored = "Accept-Encoding: identity"

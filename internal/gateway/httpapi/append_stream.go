@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
@@ -32,6 +33,10 @@ type appendStream struct {
 	// first and last describe the pieces that have been committed, if any, and stored counts their bytes.
 	first, last *catalog.Info
 	stored      int64
+
+	// hasLines is true of all but audio and video. midLine is set while the last piece has left one unfinished,
+	// and shared once another writer has come between two pieces.
+	hasLines, midLine, shared bool
 }
 
 func (x *exchange) appendStream() error {
@@ -41,7 +46,7 @@ func (x *exchange) appendStream() error {
 	}
 	httpserver.AllowPauses(x.r)
 	pieces, committed := newGatherer(), make(chan error, 1)
-	go func() { committed <- pieces.drain(s.commit) }()
+	go func() { committed <- pieces.drain(s.ready, s.commit) }()
 	readErr := pieces.fill(x.r.Body, func(bytes int64) error { return httpserver.Reserve(x.r, bytes) })
 	switch err = <-committed; {
 	case err != nil:
@@ -84,7 +89,8 @@ func (x *exchange) beginStream() (s *appendStream, err error) {
 	case x.encoding() != "":
 		return nil, fmt.Errorf("%w: a stream takes the bytes as they are to be stored", files.ErrUnsupportedEncoding)
 	}
-	s = &appendStream{ctx: x.ctx, files: x.Files}
+	kind, _, _ := strings.Cut(strings.ToLower(x.r.Header.Get("Content-Type")), "/")
+	s = &appendStream{ctx: x.ctx, files: x.Files, hasLines: kind != "audio" && kind != "video"}
 	s.next = files.Request{Verb: catalog.Verb_VERB_APPEND, Name: x.name}
 	if s.next.Conditions, err = x.conditions(); err != nil {
 		return nil, err
@@ -96,16 +102,49 @@ func (x *exchange) beginStream() (s *appendStream, err error) {
 	return s, err
 }
 
-// commit appends a piece, and waits out an outage.
+const heldLineBytes = 1 << 20
+
+// ready ends a piece at a newline. An unfinished line goes with the next piece, unless another writer is known to be about.
+func (s *appendStream) ready(pending []byte) int {
+	if !s.hasLines {
+		return len(pending)
+	}
+	if lines := bytes.LastIndexByte(pending, '\n') + 1; lines > 0 || s.shared && len(pending) < heldLineBytes {
+		return lines
+	}
+	return len(pending)
+}
+
+// commit appends a piece. The rest of a line goes directly behind its start, or into an empty file, as after a rotation.
 func (s *appendStream) commit(piece []byte) error {
-	key, backoff := rand.Text(), task.Backoff{First: 50 * time.Millisecond, Longest: 2 * time.Second}
+	key, asked := rand.Text(), s.next.Conditions
+	if !s.midLine || asked != nil && asked.Size != nil {
+		return s.commitIf(asked, key, piece)
+	}
+	err := s.commitIf(&catalog.Conditions{File: new(s.last.File), Size: new(s.last.Size)}, key, piece)
+	if !errors.Is(err, files.ErrConditionFailed) {
+		return err
+	}
+	empty := &catalog.Conditions{Size: new(int64(0))}
+	if asked != nil {
+		empty.File = asked.File
+	}
+	if err = s.commitIf(empty, key, piece); errors.Is(err, files.ErrConditionFailed) {
+		return fmt.Errorf("%w: the file has changed in the middle of one of the stream's lines", err)
+	}
+	return err
+}
+
+// commitIf waits out an outage.
+func (s *appendStream) commitIf(conditions *catalog.Conditions, key string, piece []byte) error {
+	backoff := task.Backoff{First: 50 * time.Millisecond, Longest: 2 * time.Second}
 	var doubt error
 	for attempts := s.files.NewPiece(s.ctx); ; backoff.Sleep(s.ctx, task.System()) {
 		request := s.next
-		request.IdempotencyKey, request.Body, request.Length = key, bytes.NewReader(piece), int64(len(piece))
+		request.Conditions, request.IdempotencyKey, request.Body, request.Length = conditions, key, bytes.NewReader(piece), int64(len(piece))
 		info, err := s.files.Serve(sender.With(s.ctx, attempts), &request)
 		if err == nil {
-			s.advance(info, len(piece))
+			s.advance(info, piece)
 			return nil
 		}
 		status := problemOf(err).Status
@@ -122,15 +161,17 @@ func (s *appendStream) commit(piece []byte) error {
 }
 
 // advance notes a piece that has landed. A stream that was placed by its size stays in one piece, and in one file.
-func (s *appendStream) advance(info *catalog.Info, bytes int) {
+func (s *appendStream) advance(info *catalog.Info, piece []byte) {
 	if s.first == nil {
 		s.first = info
+	} else if info.File == s.last.File && info.Offset > s.last.Size {
+		s.shared = true
 	}
-	s.last, s.stored = info, s.stored+int64(bytes)
+	s.last, s.stored, s.midLine = info, s.stored+int64(len(piece)), s.hasLines && !bytes.HasSuffix(piece, []byte("\n"))
 	switch asked := s.next.Conditions; {
 	case asked == nil:
 	case asked.Size != nil:
-		s.next.Conditions = &catalog.Conditions{File: new(info.File), Size: new(info.Offset + int64(bytes))}
+		s.next.Conditions = &catalog.Conditions{File: new(info.File), Size: new(info.Size)}
 	default:
 		s.next.Conditions = &catalog.Conditions{File: new(info.File)}
 	}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"sync"
@@ -63,16 +64,21 @@ func (g *gatherer) fill(body io.Reader, reserve func(bytes int64) error) error {
 }
 
 // drain hands the pieces to commit, until that fails, or fill has returned and nothing is left.
-func (g *gatherer) drain(commit func(piece []byte) error) error {
+// It asks ready how much of what has gathered should go now. The rest stays, unless nothing else can make room.
+func (g *gatherer) drain(ready func(pending []byte) int, commit func(piece []byte) error) error {
 	defer g.update(func() { g.ended = true })
 	pause := time.AfterFunc(piecePause, func() { g.update(func() { g.due = true }) })
 	defer pause.Stop()
 	for piece := []byte(nil); ; {
 		g.update(func() {
-			for !g.ended && !g.full && (!g.due || len(g.pending) == 0) {
+			for !g.ended && !g.full && (!g.due || ready(g.pending) == 0) {
 				g.changed.Wait()
 			}
-			piece, g.pending, g.due, g.full = g.pending, piece[:0], false, false
+			cut := len(g.pending)
+			if !g.ended {
+				cut = cmp.Or(ready(g.pending), cut)
+			}
+			piece, g.pending, g.due, g.full = g.pending[:cut], append(piece[:0], g.pending[cut:]...), false, false
 			pause.Reset(piecePause)
 		})
 		if len(piece) == 0 {
