@@ -14,6 +14,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -183,6 +184,7 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 			file := restore.File{Description: s.describe(f.file), Size: f.Size, Holes: f.holes, Open: func(context.Context) io.Reader {
 				return counting{f.open(blocks), progress}
 			}}
+			file.RuleSlides = s.point.state.Protocol < protocol.SlidingRules
 			file.CopyOf = restore.NoteOn(s.Cluster, f.id, "backup", f.rewrite, f.Size, f.Modified.UnixNano())
 			file.HasTwinAt = func(_ context.Context, names []string) (bool, error) { return s.hasTwinAt(f.file, names), nil }
 			file.AsKnownTo = func(found *client.Exported) client.Description { return s.describeBeside(f, found) }

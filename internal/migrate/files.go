@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -142,7 +143,7 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 		}
 		a.settleNames()
 		a.file = restore.File{Description: a.Description, Size: a.size, Times: a.times, CopyOf: c.from.noteOn(a.original), RuleIsGuessed: !c.from.exports()}
-		if c.mends {
+		if a.file.RuleSlides = c.from.version < protocol.SlidingRules; c.mends {
 			a.file.Description = copying.Mended(a.Description, c.from.rules)
 		}
 		a.file.Open = func(ctx context.Context) io.Reader {

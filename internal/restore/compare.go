@@ -40,9 +40,11 @@ func (f *File) asKnownTo(found *client.Exported) *File {
 	return &known
 }
 
-// sameAttributes is for a run that may replace the copy, and allows for nothing.
+// sameAttributes is for a run that may replace the copy, and allows for nothing that another copy would not have too.
 func (f *File) sameAttributes(found *client.Description) bool {
-	return f.CheckCopy(found) == nil && f.Cold == found.Cold && sameSpans(f.Lifetime, found.Lifetime) && f.sameTrash(found)
+	ours, theirs := f.Lifetime, found.Lifetime
+	hasSlid := f.RuleSlides && ours.Ruled && theirs.Slides && max(ours.TTL, ours.LeastLife) == max(theirs.TTL, theirs.LeastLife)
+	return f.CheckCopy(found) == nil && f.Cold == found.Cold && (sameSpans(ours, theirs) || hasSlid) && f.sameTrash(found)
 }
 
 // hasPart reports whether a copy has only names of the file's, and nobody has changed its description.

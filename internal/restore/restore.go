@@ -40,6 +40,8 @@ type File struct {
 	CopyOf string
 	// RuleIsGuessed says that it is not known by which name the file has got its expiry.
 	RuleIsGuessed bool
+	// RuleSlides says that its rule may count from the last write in the target, and from the creation where it comes from. See [SlideRules].
+	RuleSlides bool
 	// Open returns the bytes. It may be called again, and its context ends when they are no longer needed.
 	// An error in reading them costs only this file.
 	Open func(context.Context) io.Reader

@@ -76,7 +76,7 @@ func TestAnImportKeepsEveryAttribute(t *testing.T) {
 
 func TestAnImportedFileExpiresWhenItWouldHave(t *testing.T) {
 	c, bucket := begin(t)
-	must(t, c.SetBucketRules(t.Context(), bucket, []client.Rule{{Prefix: "short/", TTLSeconds: 60}, {Prefix: "long/", TTLSeconds: 48 * 3600}}))
+	must(t, c.SetBucketRules(t.Context(), bucket, []client.Rule{{Prefix: "short/", TTLSeconds: 60}, {Prefix: "long/", TTLSeconds: 48 * 3600, TTLAnchor: "created"}}))
 	expiring := func(key string, lifetime client.Lifetime) restore.File {
 		file := oldFile([]byte("x"), bucket+"/"+key)
 		file.Lifetime = lifetime

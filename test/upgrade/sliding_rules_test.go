@@ -33,7 +33,11 @@ func TestRulesOfAnEarlierVersionComeToCountFromTheLastWrite(t *testing.T) {
 	place, copied := filepath.Join(t.TempDir(), "backup"), testcluster.Start(t, testcluster.Options{Shards: 2})
 	wantOutput(t, cluster, 0, "", "backup", place)
 	wantOutput(t, copied, 0, "logs/app/", "sync", "--from", cluster.Dir)
+	wantOutput(t, copied, 0, "Copied and verified 0 names", "sync", "--from", cluster.Dir, "--overwrite")
+	before := cluster.Gateway(0).Do(t, "HEAD", "/v1/files/logs/app/old", nil)
 	wantOutput(t, cluster, 0, "the rule for logs/app/ counts from a file's last write", "upgrade", "finish")
+	wantOutput(t, cluster, 0, "", "restore", place, "--overwrite")
+	cluster.Gateway(0).Do(t, "HEAD", "/v1/files/logs/app/old", nil).WantSame(t, before, "ETag")
 	if upgraded, inCopy := slides(cluster, "app/old"), slides(copied, "app/old"); !upgraded || !inCopy {
 		t.Fatalf("the log slides after the upgrade: %v; in its copy: %v", upgraded, inCopy)
 	}

@@ -65,7 +65,9 @@ func TestADeletionIsRefusedWhileItsSenderMayLackLines(t *testing.T) {
 
 func TestANameHasRoomForTheEarlierReadsOfSoManyKeys(t *testing.T) {
 	h := newHarness(time.Minute)
-	note := func(reader uint64) Outcome { return h.do(&Command_NoteRead{&NoteRead{Name: "b/log", Reader: reader}}).Outcome }
+	note := func(reader uint64) Outcome {
+		return h.do(&Command_NoteRead{&NoteRead{Name: "b/log", Reader: reader}}).Outcome
+	}
 	for reader := range uint64(maxEarlierReads) {
 		note(reader + 1)
 	}
