@@ -18,3 +18,14 @@ an earlier range is served, that range makes a new note. A look at the tail with
 Skipping the commit if the key has a note already looked free, but a second reader could then end that note behind the first one's back. So each note gets a new serial, and only a reader whose lookup met that serial can end it.
 
 **Beyond it.** A tool that sends no ETag, or lines that come between the last read and the delete, are lost in S3 too. The server sees a read and a delete that anyone might make.
+
+With an append every 20 ms, one run each:
+
+| tool | 30 MiB | 1 KB |
+|---|---|---|
+| `aws s3 mv` 1.45, to another key | exits with 1, and loses none of 108 lines. At rest, a second run succeeds | exits with 0, and loses 1 of 57 |
+| `aws s3 cp` 1.45, to a local file | succeeds | succeeds |
+| `aws s3 mv` 2.9, which sends no ETag | exits with 0, and loses 16 of 76 | 1 of 67 |
+| `rclone moveto` | exits with 0, and loses 9 of 25 | 1 of 4 |
+
+Noting every copy of a file that has been appended to would stop those too. It would also refuse, for a day, the cleanup of any log that the same key has once copied, which S3 allows.
