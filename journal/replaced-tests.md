@@ -1677,4 +1677,5 @@ Followers [no longer poll listings](prefix-feed.md), and four tests relied on th
 ## Rules that count from the last write
 
 `TestAClusterOfAnyReleaseIsCopied` demanded the very rules of its source. It now demands them with the anchor `modified`, [as an upgrade leaves them](sliding-rules.md).
+The one file under such a rule may expire up to a millisecond later, since a copy from those releases makes up the last digits of its time.
 Tests that relied on the former default name `created`.

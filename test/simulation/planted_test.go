@@ -163,7 +163,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/catalog/shard.go", "max(s.summary.LeastRoster, c.RequireRoster)", "0"},
 		}},
 		{"the root group keeps no receipt", `did not take effect once`, []edit{
-			{"metadata/meta/rootreceipts.go", "w.Set(key, rpc.Marshal(command.Receipt))", "_ = rpc.Marshal(command.Receipt)"},
+			{"metadata/meta/rootreceipts.go", "w.Set(key, rpc.Marshal(receipt))", "_ = rpc.Marshal(receipt)"},
 		}},
 		{"what lay between chosen parts kept", `no file is left`, []edit{
 			{"metadata/catalog/edit.go", "l.drop(editSource(e).Id, *e.EditSource)", "if !e.Assembled { l.drop(editSource(e).Id, *e.EditSource) }"},

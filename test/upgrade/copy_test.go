@@ -204,7 +204,12 @@ func (m *move) compare() {
 	for name := range m.names {
 		const asStored = "Accept-Encoding: identity"
 		original, copied := m.do(m.from, "GET", pathOf(name), nil, asStored), m.do(m.to, "GET", pathOf(name), nil, asStored)
-		copied.WantBody(m.t, original.Body).WantSame(m.t, original, "Quarry-Size", "Quarry-Expires-At", "Last-Modified")
+		copied.WantBody(m.t, original.Body).WantSame(m.t, original, "Quarry-Size", "Last-Modified")
+		if name != bucket+"/fixed/a" {
+			copied.WantSame(m.t, original, "Quarry-Expires-At")
+		} else if later := copied.Expiry(m.t).Sub(original.Expiry(m.t)); later < 0 || later >= time.Millisecond {
+			m.t.Errorf("%q expires %v later", name, later) // It now counts from its last write, whose microseconds a copy makes up.
+		}
 		id, idOfCopy := original.Header.Get("Quarry-File-Id"), copied.Header.Get("Quarry-File-Id")
 		was, is := m.from.Admin(0).Layout(m.t, pathOf(name)), m.to.Admin(0).Layout(m.t, pathOf(name))
 		if was.Tier != is.Tier || was.Links != is.Links || cmp.Or(idsOfCopies[id], idOfCopy) != idOfCopy {
