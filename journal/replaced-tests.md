@@ -1678,4 +1678,5 @@ Followers [no longer poll listings](prefix-feed.md), and four tests relied on th
 
 `TestAClusterOfAnyReleaseIsCopied` demanded the very rules of its source. It now demands them with the anchor `modified`, [as an upgrade leaves them](sliding-rules.md).
 The one file under such a rule may expire up to a millisecond later, since a copy from those releases makes up the last digits of its time.
+`TestAnEarlierReleasesStateAndBackupOutliveAnUpgrade` demands that anchor too, and that the lives which rules have given slide.
 Tests that relied on the former default name `created`.

@@ -127,7 +127,7 @@ func fillWithEveryKind(t *testing.T, cluster *testcluster.Cluster) {
 	c, ctx, done := connect(t, cluster), t.Context(), wrote(t)
 	must(t, c.CreateBucket(ctx, "empty"))
 	must(t, c.PutBucketDocument(ctx, "logs", []byte(`{"ingest_key": "{service}.log", "cors_origins": ["https://a.example"], "trash_seconds": 3600, "quota_bytes": 1000000000,
-		"rules": [{"prefix": "", "ttl_seconds": 7200}, {"prefix": "kept/", "never_expires": true, "cold_after_seconds": 86400}]}`)))
+		"rules": [{"prefix": "", "ttl_seconds": 7200, "ttl_anchor": "created"}, {"prefix": "kept/", "never_expires": true, "cold_after_seconds": 86400}]}`)))
 	must(t, c.SetBucketRules(ctx, "default", []client.Rule{{Prefix: "tmp/", TTLSeconds: 3600, TTLAnchor: "modified"}}))
 	for name, content := range map[string][]byte{
 		"ruled": []byte("a line\n"), "kept/empty": nil, "kept/ünï cödé?#%+\n": []byte("odd"), "kept/../../../escape": []byte("out"), "kept/folder/": nil,

@@ -48,7 +48,7 @@ func withPresumedRename(s snapshot) snapshot {
 	return s
 }
 
-// finished is what version 11 makes of earlier buckets.
+// finished is what version 11 makes of earlier buckets, and of the lives that their rules have given.
 func finished(t *testing.T, s snapshot) snapshot {
 	s.Buckets = maps.Clone(s.Buckets)
 	for name, document := range s.Buckets {
@@ -57,7 +57,12 @@ func finished(t *testing.T, s snapshot) snapshot {
 		settings["ignore_pipelines"] = json.RawMessage("true")
 		encoded, err := json.Marshal(settings)
 		must(t, err)
-		s.Buckets[name] = string(encoded)
+		s.Buckets[name] = strings.ReplaceAll(string(encoded), `"ttl_anchor":"created"`, `"ttl_anchor":"modified"`)
+	}
+	s.Files = maps.Clone(s.Files)
+	for name, file := range s.Files {
+		file.Lifetime.Slides = file.Lifetime.Slides || file.Lifetime.Ruled && file.Lifetime.TTL != 0
+		s.Files[name] = file
 	}
 	return s
 }
