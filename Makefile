@@ -31,6 +31,9 @@ folders_with  = grep -rlE --include='*_test.go' $(1) ./client ./cmd ./internal .
 SHORTENED     = $(shell $(call folders_with,'testing\.Short\b|pgregory.net/rapid') | grep -Ev '$(LONG_TESTS)')
 SIMULATED     = ./test/simulation $(shell $(call folders_with,'quarry/test/rig"'))
 
+# Go starts packages in the order given. Those with real clusters mostly wait, and take longest, so they come first.
+PACKAGES      = $(shell go list ./test/... ./...)
+
 # On a small machine the packages take turns: side by side, their clusters starve each other.
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
 TEST_COMMAND ?= go test
@@ -51,12 +54,12 @@ dist:
 	packaging/build.sh bin/dist
 
 test:
-	$(GO_TEST) -short $$(go list ./... | grep -Ev '$(LONG_TESTS)')
+	$(GO_TEST) -short $$(printf '%s\n' $(PACKAGES) | grep -Ev '$(LONG_TESTS)')
 
 test-long:
 	$(GO_TEST) ./...
 
-# What "test-long" adds to "test", in four parts that CI schedules.
+# What "test-long" adds to "test", in four parts that CI schedules. "test-tools" runs its own folders at full length.
 test-long-attacks:
 	$(GO_TEST) ./test/attacks
 
@@ -67,7 +70,7 @@ test-long-simulated:
 	$(GO_TEST) $(filter $(SIMULATED),$(SHORTENED))
 
 test-long-rest:
-	$(GO_TEST) $(filter-out $(SIMULATED),$(SHORTENED))
+	$(GO_TEST) $(filter-out $(SIMULATED) $(TOOL_TESTS),$(SHORTENED))
 
 shippers: bin/shippers/usr
 	$(call install,$(SHIPPER_LIBRARIES))
@@ -95,7 +98,7 @@ test-compare:
 	go vet -C compare ./...
 	go test -C compare ./...
 
-# Its floods would starve other tests, so it runs alone.
+# Its floods would starve other tests on the same cores, so it has a target of its own.
 test-memory:
 	QUARRY_HEAVY_TESTS=1 $(GO_TEST) -run '^TestAMetaNodeStaysUnderAGibibyteWithManyFiles$$' ./test/lifecycle
 
@@ -109,7 +112,7 @@ test-known-bugs:
 
 # The tests on test/rig skip themselves here. The detector slows the nodes so much that more packages at once would starve them.
 race:
-	$(GO_TEST) $(or $(TURNS),-p=8) -race -short ./...
+	$(GO_TEST) $(or $(TURNS),-p=8) -race -short $(PACKAGES)
 
 packages:
 	$(call install,git openssl spin $(COMPARE_PACKAGES) $(TOOL_PACKAGES) $(SHIPPER_LIBRARIES))
@@ -119,10 +122,11 @@ gotestsum:
 
 # These fill Go's cache, so that targets which run side by side do not each compile the same packages.
 compile:
-	go test -exec true ./... >/dev/null
+	go list -test -export ./... >/dev/null
 
 compile-race:
-	go test -race -exec true ./... >/dev/null
+	go list -race -test -export ./... >/dev/null
+	go build -race -o bin/quarry-race ./cmd/quarry
 
 lint:
 	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)
