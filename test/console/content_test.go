@@ -91,18 +91,53 @@ func TestPlayingAFileSharesNoOther(t *testing.T) {
 	v := newLogPage(t, "played")
 	v.post("cam1.mp4?append", "video")
 	v.post("secret?append", "secret")
+	v.post("cam1.mp4.draft?append", "secret")
 	v.await("location.hash = 'bucket=played&key=cam1.mp4'", ".")
 	v.click("#play")
 	v.awaitCount("#player video", 1)
-	v.await("Promise.all(['cam1.mp4', 'secret'].map(async (key) => (await fetch(new URL(key, document.querySelector('#player video').src))).ok))", "^true,false$")
+	v.await("Promise.all(['cam1.mp4', 'secret', 'cam1.mp4.draft'].map(async (key) => (await fetch(new URL(key, document.querySelector('#player video').src))).ok))", "^true,false,false$")
 }
 
-func TestAnEncodedFileIsSavedUnderItsDecodedName(t *testing.T) {
+func TestADownloadHasTheStoredBytes(t *testing.T) {
 	t.Parallel()
-	v := newLogPage(t, "encoded")
-	v.cluster.Gateway(0).Do(t, "PUT", "/v1/files/encoded/a.txt.gz", gzipped(t, "line\n"), "Content-Encoding: gzip", "Content-Type: text/plain").Want(t, 200)
-	v.await("location.hash = 'bucket=encoded&key=a.txt.gz'", ".")
-	v.wantDownload("a.txt", []byte("line\n"))
+	v, members := newLogPage(t, "encoded"), append(gzipped(t, "first\n"), gzipped(t, "second\n")...)
+	for key, saved := range map[string]string{"a.txt.gz": "a.txt.gz", "b.txt": "b.txt.gz"} {
+		v.cluster.Gateway(0).Do(t, "PUT", "/v1/files/encoded/"+key, members,
+			"Content-Encoding: gzip", "Content-Type: text/plain", `Content-Disposition: inline; filename="plain.txt"`).Want(t, 200)
+		v.await("location.hash = 'bucket=encoded&key="+key+"'", ".")
+		v.awaitText("#file-name", key+"$")
+		v.wantDownload(saved, members)
+	}
+}
+
+func TestTheLinkOfADownloadOpensNoOtherFile(t *testing.T) {
+	t.Parallel()
+	v := newLogPage(t, "downloaded")
+	v.post("report?append", "report")
+	v.post("report.draft?append", "secret")
+	v.await("(HTMLAnchorElement.prototype.click = function () { window.saved = this.href }, location.hash = 'bucket=downloaded&key=report')", ".")
+	v.click("#download")
+	v.await("Promise.all(['report', 'report.draft'].map(async (key) => (await fetch(new URL(key, saved))).ok))", "^true,false$")
+}
+
+func TestReplacingALinkedFileSaysThatItsOtherNamesChange(t *testing.T) {
+	t.Parallel()
+	cluster, local := shared.Get(t), filepath.Join(t.TempDir(), "a")
+	check(t, os.WriteFile(local, []byte("new"), 0o600))
+	v := logPage{visit(t, cluster), cluster, "linked"}
+	v.signIn(newKey(t, cluster, "write", v.bucket))
+	v.awaitText("#log-name", "^linked/")
+	v.post("a?append", "old")
+	v.await("(confirm = (question) => Boolean(window.asked = question), 'set')", "set")
+	v.do(chromedp.SetUploadFiles(chromedp.CSS("#chosen"), []string{local}))
+	v.await("window.asked", `^Replace a\?$`)
+	v.awaitText("#uploaded", "was stored")
+
+	v.post("a?link=linked/b", "")
+	check(t, os.WriteFile(local, []byte("newer"), 0o600))
+	v.do(chromedp.SetUploadFiles(chromedp.CSS("#chosen"), []string{local}))
+	v.await("window.asked", "It has 1 other name, whose content changes too")
+	v.await("fetch('/v1/files/linked/b', {headers: {Authorization: 'Bearer ' + sessionStorage.token}}).then((r) => r.text())", "^newer$")
 }
 
 func TestReplacingALogAsksAboutItsExpiryAndShowsTheNewLines(t *testing.T) {

@@ -44,6 +44,8 @@ var routes = map[string][]route{
 		{"repack", "POST", "repack", nil, needs(keyring.Write), whileAwaited((*exchange).repack)},
 		{"get", "GET", "", nil, readsTheFile, (*exchange).get},
 		{"head", "HEAD", "", nil, readsTheFile, (*exchange).head},
+		{"get", "GET", "download", nil, readsTheFile, (*exchange).get},
+		{"head", "HEAD", "download", nil, readsTheFile, (*exchange).head},
 		{"get", "GET", "", []string{"since", "until"}, readsTheFile, (*exchange).getPeriod},
 		{"head", "HEAD", "", []string{"since", "until"}, readsTheFile, (*exchange).headPeriod},
 		{"follow", "GET", "follow", []string{"since"}, readsTheFile, whileAwaited((*exchange).follow)},

@@ -1,7 +1,7 @@
 // Plays, downloads and uploads files. A player or a download sends no token, so each gets a shared URL.
 
 import { byId, html } from './dom.js';
-import { legible } from './format.js';
+import { legible, plural } from './format.js';
 import * as gateway from './gateway.js';
 import { searchAgain } from './logs.js';
 import { folderOf, here, link } from './place.js';
@@ -34,12 +34,13 @@ async function play(bucket, key, type, tag, signal) {
   byId('player').replaceChildren(player);
 }
 
-// A browser saves a file with a Content-Encoding decoded, so its name must not say otherwise.
-const decodedName = (name) => name.replace(/\.t(gz|zst)$/i, '.tar').replace(/\.(gz|gzip|zst|zstd|br)$/i, '');
+// A download has the stored bytes, so the name of an encoded file must say so.
+const endings = new Map([['gzip', ['.gz', /\.(t?gz|gzip|svgz)$/i]], ['zstd', ['.zst', /\.(t?zst|zstd)$/i]], ['br', ['.br', /\.br$/i]]]);
 
 async function download(bucket, key, encoding, signal) {
-  const name = key.slice(folderOf(key).length);
-  html('a', { href: await gateway.shareFile(bucket, key, downloadSeconds, signal), download: /^(gzip|zstd|br)$/i.test(encoding) ? decodedName(name) : name }).click();
+  const [ending, present] = endings.get(encoding?.toLowerCase()) ?? ['', /$/];
+  const name = key.slice(folderOf(key).length) + (present.test(key) ? '' : ending);
+  html('a', { href: `${await gateway.shareFile(bucket, key, downloadSeconds, signal)}?download`, download: name }).click();
 }
 
 // withdrawContent ends what offerContent has begun.
@@ -64,7 +65,9 @@ async function uploadOne(bucket, key, file) {
   const progress = (share) => report('uploaded', `Uploading ${file.name}: ${Math.floor(100 * share)} %`);
   const found = await gateway.describe(bucket, key).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
   const expiry = found?.has('Quarry-Expires-At') ? ` It expires at ${found.get('Quarry-Expires-At')}. The new file will expire only as the bucket's rules say.` : '';
-  if (found && !confirm(`Replace ${legible(key)}?${expiry}`)) return false;
+  const others = Number(found?.get('Quarry-Other-Names') ?? 0);
+  const links = others > 0 ? ` It has ${plural(others, 'other name')}, whose content changes too.` : '';
+  if (found && !confirm(`Replace ${legible(key)}?${links}${expiry}`)) return false;
   await gateway.put(bucket, key, file, found ? { 'If-Match': found.get('ETag') } : { 'If-None-Match': '*' }, progress);
   return true;
 }

@@ -11,13 +11,22 @@ export class Refusal extends Error {
 
 const authorization = () => ({ Authorization: `Bearer ${sessionStorage.getItem('token')}` });
 
+// inPlainWords replaces the browser's own text for a failure, such as "Failed to fetch". A request that the console has given up stays as it is.
+const inPlainWords = (words) => (error) => {
+  if (error.name === 'AbortError') throw error;
+  throw new Error(error.name === 'TimeoutError' ? 'the gateway did not answer in time' : words, { cause: error });
+};
+
+const brokeOff = inPlainWords('the answer broke off');
+
 async function request(method, target, signal = AbortSignal.timeout(requestTimeout)) {
-  const response = await fetch(target, { method, headers: authorization(), signal, cache: 'no-store' });
+  const response = await fetch(target, { method, headers: authorization(), signal, cache: 'no-store' }).catch(inPlainWords('the gateway cannot be reached'));
   if (!response.ok) {
-    const problem = await response.json().catch(() => ({ message: `the gateway answered ${response.status}` }));
-    throw new Refusal(response.status, problem.message);
+    const problem = await response.json().catch(() => {});
+    throw new Refusal(response.status, problem?.message ?? `the gateway answered ${response.status}`);
   }
-  return response;
+  const json = () => response.json().catch(inPlainWords("the answer broke off, or is not a gateway's"));
+  return { headers: response.headers, body: response.body, json };
 }
 
 // The whole name is one segment of the path, or the browser would resolve a key such as "../a".
@@ -47,11 +56,13 @@ export const changes = async (bucket, prefix, after, signal) =>
 async function* recordsOf(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   try {
-    for (let rest = '', part; !(part = await reader.read()).done; ) {
+    for (let rest = '', part; !(part = await reader.read().catch(brokeOff)).done; ) {
       const lines = (rest + part.value).split('\n');
       rest = lines.pop();
       yield* lines.map((line) => JSON.parse(line));
     }
+  } catch (error) {
+    throw error instanceof SyntaxError ? new Error("the answer is not a gateway's") : error;
   } finally {
     reader.cancel().catch(() => {});
   }

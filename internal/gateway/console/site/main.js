@@ -80,7 +80,7 @@ function signOut(reason) {
 function showFailure({ status, message }) {
   if (status === 401) signOut('That is not a token of this cluster, or it has expired.');
   else if (status === 403) signOut('That key cannot read, so the console has nothing to show it.');
-  else if (byId('console').hidden) signOut(`The gateway could not be asked: ${message}`);
+  else if (byId('console').hidden) signOut(`Not signed in: ${message}.`);
   else showSilence();
 }
 
@@ -102,8 +102,13 @@ async function watchStatus() {
 byId('sign-out').onclick = () => signOut('');
 byId('sign-in').onsubmit = (event) => {
   event.preventDefault();
-  sessionStorage.setItem('token', byId('token').value.trim());
+  const token = byId('token').value.trim();
   byId('sign-in').reset();
+  if (!/^[!-~]+$/.test(token)) { // A browser refuses to send some other characters.
+    byId('refusal').textContent = 'That is not a token: a token is one word, of plain letters, digits and punctuation.';
+    return;
+  }
+  sessionStorage.setItem('token', token);
   byId('sign-in').inert = true;
   watchStatus();
 };
