@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"net/http"
 	"net/url"
+	"strings"
 )
 
 // Status is the state of a cluster.
@@ -171,9 +172,22 @@ func (c *Client) FsckAfter(ctx context.Context, next string) (FsckReport, error)
 
 // AcceptLoss has a cluster go on from outdated metadata, and gives up all that was written
 // since. It returns once the meta nodes have been told; [Client.Status] shows when they are back.
-func (c *Client) AcceptLoss(ctx context.Context) error {
+// It is [ErrRefused], and does nothing, while one store speaks of a removal that this would undo. The message names each.
+func (c *Client) AcceptLoss(ctx context.Context) error { return c.AcceptLossWith(ctx, Removals{}) }
+
+// Removals answer a refusal of [Client.AcceptLoss], with the names from its message. The confirmed ones are made again, which cannot be undone.
+type Removals struct{ Confirmed, Denied []string }
+
+// AcceptLossWith is [Client.AcceptLoss] with those answers.
+func (c *Client) AcceptLossWith(ctx context.Context, removals Removals) error {
 	r := c.adminRequest(http.MethodPost, "/v1/recover")
 	r.query = "accept-loss"
+	if len(removals.Confirmed) > 0 {
+		r.query += "&confirm-removal=" + url.QueryEscape(strings.Join(removals.Confirmed, ","))
+	}
+	if len(removals.Denied) > 0 {
+		r.query += "&deny-removal=" + url.QueryEscape(strings.Join(removals.Denied, ","))
+	}
 	return c.confirm(ctx, r)
 }
 

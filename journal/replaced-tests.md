@@ -1680,3 +1680,9 @@ Followers [no longer poll listings](prefix-feed.md), and four tests relied on th
 The one file under such a rule may expire up to a millisecond later, since a copy from those releases makes up the last digits of its time.
 `TestAnEarlierReleasesStateAndBackupOutliveAnUpgrade` demands that anchor too, and that the lives which rules have given slide.
 Tests that relied on the former default name `created`.
+| test | change | why |
+|---|---|---|
+| `TestOneStoreKeepsANodeOutOfARecoveryWithAnEarlierSalt` | loses its mark. It requires the question, and confirms it | [a recovery now asks](bugs/recover-cannot-open-later-seals.md) |
+| `TestOneStoreKeepsAKeyOutOfARecoveryWithAnEarlierSalt`, `TestOneStoreKeepsKeysAndPrefixesOutWhenAllOtherMachinesGoBack`, `TestOneStoreDecidesNothingAboutAccessInARecovery`, `TestOneStoreAndAnEndedMetaNodeEndNoKeyInARecovery`, and one case of `TestThievesGainNothingByBeingNamedInARecovery` | require the question, and deny it. Their checks are the same | likewise |
+| `TestABackupInAFullBucketCanBePruned` | is now `TestAPruneInAFullBucketSaysHowMuchRoomItNeeds`, without a mark | [the prune still fails](bugs/full-bucket-cannot-be-pruned.md), and the test pins that the room it names is enough |
+| `TestAnEncodedFileIsSavedUnderItsDecodedName` | is now `TestADownloadHasTheStoredBytes` | Chromium saved only the first member of a gzip file |

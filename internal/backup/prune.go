@@ -120,14 +120,25 @@ func (a *Archive) writeBases(ctx context.Context, h *history, before id) error {
 			return refusePrune(s.damage[0])
 		}
 		body, err := s.asBase()
-		if err == nil {
-			_, err = a.writeIndex(ctx, indexName{id: i, kind: baseKind}, s.header, body)
-		}
 		if err != nil {
 			return err
 		}
+		if size, err := a.writeIndex(ctx, indexName{id: i, kind: baseKind}, s.header, body); err != nil {
+			return fmt.Errorf("a prune must store %d bytes before it can delete anything, and could not. If the place is full, free that much or raise its quota: %w",
+				size*h.basesToWrite(i, before), err)
+		}
 	}
 	return nil
+}
+
+// basesToWrite counts the indexes from one on that need a base. There is more than one only if backups have overlapped, and each is about as large.
+func (h *history) basesToWrite(from, before id) (count int64) {
+	for _, i := range h.kept() {
+		if parent := h.needed(i).parent; i >= from && parent != "" && parent < before {
+			count++
+		}
+	}
+	return count
 }
 
 func refusePrune(damage error) error {

@@ -19,6 +19,7 @@ const recoveryTimeout = 30 * time.Second
 
 func (a *app) recoverCommand() *cobra.Command {
 	var accepted bool
+	var removals client.Removals
 	cmd := &cobra.Command{
 		Use:   "recover --accept-loss",
 		Short: "Go on from old metadata, and give up all that was written since",
@@ -38,7 +39,8 @@ This command makes the old copy the truth, and cannot be undone:
 
 Keys that were revoked or rotated since, and nodes that were removed, stay out, and closed
 public prefixes stay closed. The meta nodes ask the other nodes about those, so start all
-that you can first.
+that you can first. If only one store speaks of a removal, the command does nothing, and
+names it: run it again with --confirm-removal or --deny-removal.
 
 The gateways may take no admin_token while the metadata is old. So the command uses the
 token in authority.json, if that lies beside cluster.json and $QUARRY_TOKEN is not set.
@@ -51,7 +53,7 @@ good: it names a new panel from those that answer. On current folders that loses
 				return usagef("this loses acknowledged writes: say --accept-loss")
 			}
 			return a.withRecoveryClient(func(c *client.Client) error {
-				if err := c.AcceptLoss(cmd.Context()); err != nil {
+				if err := c.AcceptLossWith(cmd.Context(), removals); err != nil {
 					return adviseAuthority(err)
 				}
 				spinner := waitProgress(cmd, "starting")
@@ -72,6 +74,8 @@ good: it names a new panel from those that answer. On current folders that loses
 		},
 	}
 	cmd.Flags().BoolVar(&accepted, "accept-loss", false, "go on although acknowledged writes are lost")
+	cmd.Flags().StringSliceVar(&removals.Confirmed, "confirm-removal", nil, "the removal of this `NAME`, which the command has asked about, is true: make it again")
+	cmd.Flags().StringSliceVar(&removals.Denied, "deny-removal", nil, "the removal of this `NAME` is false: go on without it")
 	return cmd
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** A prune must store a base before it may delete anything.
 
-**Fix.** None; it is open. Three ways were weighed, and none was built:
+**Fix.** None. The error says how many bytes the prune needs, and the runbook keeps that much of the quota free. Three ways were weighed, and none was built:
 
 - A reserve, as a folder has, frees too little. Quotas in S3 are soft: in that try the bucket stood at 120 % after one pack, and a fast backup overshoots by all that it sends in a second or two.
 - To delete packs before the mark would take them from a running backup that still builds on them.
@@ -14,4 +14,4 @@
 
 **Cost.** The operator must raise the quota for one prune.
 
-**Test.** `TestABackupInAFullBucketCanBePruned` is expected to fail.
+**Test.** `TestAPruneInAFullBucketSaysHowMuchRoomItNeeds`.

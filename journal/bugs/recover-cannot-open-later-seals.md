@@ -1,4 +1,4 @@
-# A recovery could not open the seals from after a meta certificate had ended (partly fixed)
+# A recovery could not open the seals from after a meta certificate had ended
 
 **Found by** a tester of the operator's tools, with [recover-asks-only-the-backups-nodes](recover-asks-only-the-backups-nodes.md).
 
@@ -22,10 +22,15 @@ Now each seal counts (`meta/access_ids.go`). A version of a key of `cluster.json
 The price is that the thief of both an ended meta node and a store can end all keys in a recovery, after which the `authority_token` makes new ones.
 `TestOneStoreKeepsAKeyOutOfARecoveryWithAnEarlierSalt`, `TestOneStoreKeepsKeysAndPrefixesOutWhenAllOtherMachinesGoBack`, `TestAForgedSealKeepsNoVersionThatATrueOneHasEnded`.
 
-**What remains.** A node's removal still takes two stores, and `TestOneStoreKeepsANodeOutOfARecoveryWithAnEarlierSalt` is expected to fail. A removal cannot be undone, so a forged one of stores or meta nodes would lose data.
+**What remained.** A node's removal still took two stores. A removal cannot be undone, so a forged one of stores or meta nodes would lose data.
 A forged one of gateways would silence the nodes that know best what was revoked. Also, one seal does not count against a later one than the backup's on which all other stores agree, as `TestOneStoreAndAnEndedMetaNodeEndNoKeyInARecovery` demands.
 These ways out were weighed, and not built:
 
 - The new token's salt in the second seal. The ended identity knows all that the backup's folders and a revived identity know, so its thief could read that too.
 - The seals' salt under a key of each meta node's own. That key is lost with the machine, and a backup is then started under a revived identity.
 - To refuse a recovery for a seal that does not open. Any one store could then prevent it.
+
+**The rest is a question** (`meta/access_doubts.go`). The last way out works once the operator can overrule the store: the recovery stops until each removal that only one store names is confirmed or denied. So does a lone later seal of key ids.
+The gateway first asks all meta nodes, and only then tells any to go on, since the shards of one that had no doubt would otherwise have given up their writes already. That costs one more round of calls to all nodes.
+A meta node follows a confirmation only if a store tells it the same, and takes the node's id from its own roster. A liar that names something new each time must be stopped, and the question names it.
+`TestOneStoreKeepsANodeOutOfARecoveryWithAnEarlierSalt`, `TestTheOperatorDecidesOnALoneLaterSeal`, `TestAConfirmedRemovalEndsOnlyTheNodeThatWasNamed`.

@@ -40,6 +40,9 @@ const (
 
 // These features come with the version LiveArchive.
 const (
+	// RecoveryQuestions has a recovery ask the operator about the removals that only one store speaks of.
+	RecoveryQuestions = LiveArchive
+
 	// ConfinedToAName ends a follow through one file's shared URL at any rename, also to a name that begins with the old one.
 	ConfinedToAName = LiveArchive
 

@@ -3,9 +3,11 @@ package httpapi
 import (
 	"net/http"
 	"strconv"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/maintenance/upgrade"
+	"fernhill.example/quarry/internal/metadata/meta"
 )
 
 // maxIdentityBytes keeps a removal from swelling the roster.
@@ -38,7 +40,12 @@ func (x *exchange) revokeIdentity() error {
 	return x.Members.RevokeIdentity(x.ctx, record)
 }
 
-func (x *exchange) acceptLoss() error { return x.Members.AcceptLoss(x.ctx) }
+func (x *exchange) acceptLoss() error {
+	list := func(parameter string) []string {
+		return strings.FieldsFunc(x.query.Get(parameter), func(r rune) bool { return r == ',' })
+	}
+	return x.Members.AcceptLossWith(x.ctx, meta.Verdicts{Confirmed: list("confirm-removal"), Denied: list("deny-removal")})
+}
 
 func (x *exchange) setReplicas() error {
 	count, err := x.number("count", 0)

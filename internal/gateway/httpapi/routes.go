@@ -95,7 +95,7 @@ var routes = map[string][]route{
 	"/v1/repack/pause":  {{"pause", "POST", "", nil, runsTheCluster, once((*exchange).pauseRepacking)}},
 	"/v1/repack/resume": {{"resume", "POST", "", nil, runsTheCluster, once((*exchange).resumeRepacking)}},
 	"/v1/recover": {
-		{"recover", "POST", "accept-loss", nil, runsTheCluster, (*exchange).acceptLoss},
+		{"recover", "POST", "accept-loss", []string{"confirm-removal", "deny-removal"}, runsTheCluster, (*exchange).acceptLoss},
 		{"lost_names", "POST", "lost-names", nil, runsTheCluster, whileAwaited((*exchange).linkLostNames)},
 	},
 	"/v1/keys": {

@@ -88,8 +88,20 @@ func (s *Server) whoMayKnow(known *roster.Roster, named []string) (targets []rpc
 	return targets
 }
 
-// keepOutCommand returns the root group's first command in a recovery, or nil if this node has no replica of it.
-func (s *Server) keepOutCommand(ctx context.Context, named []string) []byte {
+// evidence is what the nodes say about the time that a recovery loses.
+type evidence struct {
+	known *roster.Roster
+	// lost and seals are the rosters and the seals of key ids that count, and staysOut has the nodes that they call removed.
+	lost     *roster.LostRosters
+	seals    []*roster.Roster
+	staysOut map[string]bool
+	// heard names the stores and repackers that have answered.
+	heard  []string
+	doubts []doubt
+}
+
+// gatherEvidence returns nil if this node has no replica of the root group. It does not listen to the nodes that the operator calls removed.
+func (s *Server) gatherEvidence(ctx context.Context, named, confirmed []string) *evidence {
 	if !slices.ContainsFunc(s.host.Status(), func(g raftgroup.GroupStatus) bool { return g.Group == roster.RootGroup }) {
 		return nil
 	}
@@ -112,10 +124,17 @@ func (s *Server) keepOutCommand(ctx context.Context, named []string) []byte {
 			access.SealedAccess, access.SealedKeyIds = nil, nil
 		}
 	})
+	reports = slices.DeleteFunc(reports, func(r accessReport) bool { return slices.Contains(confirmed, r.name) })
 	reports = withoutRemovedNodes(append(slices.Concat(oneForEachNode(reports), sealed), accessReport{role: config.Meta, access: known.Access()}))
-	lost := credible(slices.Clone(reports))
+	e := &evidence{known: known, lost: credible(slices.Clone(reports)), seals: laterKeyIDs(reports, known)}
+	e.weigh(reports)
+	return e
+}
+
+// keepOutCommand returns the root group's first command in a recovery.
+func (s *Server) keepOutCommand(e *evidence) []byte {
+	known, lost, seals := e.known, e.lost, e.seals
 	withSalts := append(slices.Clone(lost.Rosters), known)
-	seals := laterKeyIDs(reports, known)
 	for _, later := range seals { // They come last, so that an answer with salts wins.
 		lost.Rosters = append(lost.Rosters, later.WithSaltsFrom(withSalts, fmt.Sprintf("%016x%016x", s.rt.Random(), s.rt.Random()), seals...))
 	}

@@ -7,13 +7,13 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // recoverBesideOneStore takes all machines but store-4's back to before some changes, among which a meta certificate ends.
-func recoverBesideOneStore(c *rig.Cluster, change func()) *roster.Roster {
+func recoverBesideOneStore(c *rig.Cluster, verdicts meta.Verdicts, change func()) *roster.Roster {
 	for _, n := range c.Meta.Roster().WithRole(config.Repacker) {
 		c.CutPower(n.Name)
 	}
@@ -25,7 +25,7 @@ func recoverBesideOneStore(c *rig.Cluster, change func()) *roster.Roster {
 	change()
 	endKeyAndSalt(c)
 	restartMachines(c, others, backup)
-	return recoverOnce(c)
+	return recoverWith(c, verdicts)
 }
 
 func TestOneStoreKeepsKeysAndPrefixesOutWhenAllOtherMachinesGoBack(t *testing.T) {
@@ -37,7 +37,7 @@ func TestOneStoreKeepsKeysAndPrefixesOutWhenAllOtherMachinesGoBack(t *testing.T)
 		}
 		publish("closed/", "open/")
 		rotateAdminKey(c, "ended", "the old salt")
-		current := recoverBesideOneStore(c, func() {
+		current := recoverBesideOneStore(c, meta.Verdicts{Denied: []string{"meta-9"}}, func() {
 			publish("open/")
 			rotateAdminKey(c, "present", "the new salt")
 		})
@@ -49,9 +49,9 @@ func TestOneStoreKeepsKeysAndPrefixesOutWhenAllOtherMachinesGoBack(t *testing.T)
 }
 
 func TestOneStoreKeepsANodeOutOfARecoveryWithAnEarlierSalt(t *testing.T) {
-	knownbug.Open(t, "recover-cannot-open-later-seals")
+	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
-		current := recoverBesideOneStore(c, func() {
+		current := recoverBesideOneStore(c, meta.Verdicts{Confirmed: []string{"gateway-8", "meta-9"}}, func() {
 			c.Must(c.Operator().RevokeIdentity(context.Background(), config.NodeRecord{ID: 98, Name: "gateway-8", Role: config.Gateway}))
 		})
 		c.Check(current.WasRemoved("gateway-8"), "the removed gateway is back")

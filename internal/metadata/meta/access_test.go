@@ -22,9 +22,15 @@ func addBareKey(c *rig.Cluster, id string) {
 	changeRosterTo(c, &roster.Command{Kind: &roster.Command_AddKey{AddKey: &roster.AddKey{Key: &roster.Key{Id: id}, Revocations: c.Meta.Roster().Revocations}}})
 }
 
-func recoverOnce(c *rig.Cluster) *roster.Roster {
+func recoverOnce(c *rig.Cluster) *roster.Roster { return recoverWith(c, meta.Verdicts{}) }
+
+// recoverWith requires that a recovery asks about just these subjects, and does nothing until it has the verdicts.
+func recoverWith(c *rig.Cluster, verdicts meta.Verdicts) *roster.Roster {
 	c.Until("the status to say so", time.Minute, says(c, "an old copy"))
-	c.Must(c.Operator().AcceptLoss(context.Background()))
+	if subjects := slices.Concat(verdicts.Confirmed, verdicts.Denied); len(subjects) > 0 {
+		wantQuestions(c, subjects)
+	}
+	c.Must(c.Operator().AcceptLossWith(context.Background(), verdicts))
 	c.Until("the groups to start", 30*time.Second, func() bool { s := status(c); return s.OutdatedGroups+s.SilentShards == 0 })
 	c.Until("the root group to answer", 30*time.Second, func() bool { _, err := c.Meta.RefreshRoster(context.Background()); return err == nil })
 	return c.Meta.Roster()
@@ -103,7 +109,7 @@ func TestOneStoreDecidesNothingAboutAccessInARecovery(t *testing.T) {
 		})
 		c.Impersonate("store-4", liar, c.Meta.Roster().Node("store-4").Address)
 		restart(c, allMetas, backup)
-		current := recoverOnce(c)
+		current := recoverWith(c, meta.Verdicts{Denied: []string{"store-1"}})
 		c.Check(asked && current.HasKey("kept") && len(current.ClusterKeys)+len(current.Removed) == 0, "asked: %v; the roster is %v", asked, current)
 	})
 }

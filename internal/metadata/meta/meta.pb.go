@@ -119,8 +119,12 @@ type Response struct {
 	// Where a proposal stands in its group's log, unless it only renews leases.
 	Committed *timeline.Point `protobuf:"bytes,90,opt,name=committed,proto3" json:"committed,omitempty"`
 	// As in a shard's result.
-	Rival         *catalog.Rival `protobuf:"bytes,129,opt,name=rival,proto3" json:"rival,omitempty"`
-	Usage         *UsageTotals   `protobuf:"bytes,940,opt,name=usage,proto3" json:"usage,omitempty"`
+	Rival *catalog.Rival `protobuf:"bytes,129,opt,name=rival,proto3" json:"rival,omitempty"`
+	Usage *UsageTotals   `protobuf:"bytes,940,opt,name=usage,proto3" json:"usage,omitempty"`
+	// To an AcceptLossRequest that only asks: the doubts that it has not answered.
+	Doubts []*Doubt `protobuf:"bytes,1130,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// To an AcceptLossRequest: a subject that it confirms, and that no store speaks of. Nothing was done.
+	Unfounded     string `protobuf:"bytes,1131,opt,name=unfounded,proto3" json:"unfounded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +283,20 @@ func (x *Response) GetUsage() *UsageTotals {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Response) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+func (x *Response) GetUnfounded() string {
+	if x != nil {
+		return x.Unfounded
+	}
+	return ""
 }
 
 // ProposeRequest holds a catalog.Batch, or for the root group a roster.Command.
@@ -1533,7 +1551,11 @@ type AcceptLossRequest struct {
 	// The start of the meta node whose loss the operator was shown.
 	Incarnation uint64 `protobuf:"varint,70,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The nodes that the sender knows of, each an rpc.Target. Old metadata lacks those that have joined since.
-	Nodes         []string `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,100,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Nothing is to be done yet. The answer has the doubts whose subjects are neither confirmed nor denied.
+	OnlyAsk       bool     `protobuf:"varint,1130,opt,name=only_ask,json=onlyAsk,proto3" json:"only_ask,omitempty"`
+	Confirmed     []string `protobuf:"bytes,1131,rep,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Denied        []string `protobuf:"bytes,1132,rep,name=denied,proto3" json:"denied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1582,6 +1604,81 @@ func (x *AcceptLossRequest) GetNodes() []string {
 	return nil
 }
 
+func (x *AcceptLossRequest) GetOnlyAsk() bool {
+	if x != nil {
+		return x.OnlyAsk
+	}
+	return false
+}
+
+func (x *AcceptLossRequest) GetConfirmed() []string {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
+func (x *AcceptLossRequest) GetDenied() []string {
+	if x != nil {
+		return x.Denied
+	}
+	return nil
+}
+
+// Doubt is a removal that a recovery would undo, and that too few nodes speak of to be believed.
+type Doubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A node's name, or "keys@" and said_by for the keys and public prefixes that this node says have ended.
+	Subject       string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	SaidBy        string `protobuf:"bytes,2,opt,name=said_by,json=saidBy,proto3" json:"said_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Doubt) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Doubt) GetSaidBy() string {
+	if x != nil {
+		return x.SaidBy
+	}
+	return ""
+}
+
 // CompareRequest asks how a meta node's replicas stand to the points that the stores have seen.
 type CompareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1592,7 +1689,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1701,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[21]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1714,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CompareRequest) GetPoints() []*timeline.Point {
@@ -1642,7 +1739,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[22]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1751,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[22]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1764,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Comparison) GetCurrent() []uint32 {
@@ -1719,7 +1816,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[23]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1828,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[23]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1841,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Membership) GetGroup() uint32 {
@@ -1790,7 +1887,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[24]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1899,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[24]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1912,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UsageRequest) GetShards() []*ShardUsage {
@@ -1853,7 +1950,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[25]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1962,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[25]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1975,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardUsage) GetShard() uint32 {
@@ -1925,7 +2022,7 @@ type UsageTotals struct {
 
 func (x *UsageTotals) Reset() {
 	*x = UsageTotals{}
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[26]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2034,7 @@ func (x *UsageTotals) String() string {
 func (*UsageTotals) ProtoMessage() {}
 
 func (x *UsageTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_meta_meta_proto_msgTypes[26]
+	mi := &file_internal_metadata_meta_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2047,7 @@ func (x *UsageTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageTotals.ProtoReflect.Descriptor instead.
 func (*UsageTotals) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_meta_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UsageTotals) GetWhole() bool {
@@ -1985,7 +2082,7 @@ var File_internal_metadata_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a'internal/metadata/catalog/records.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xee\x05\n" +
+	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a'internal/metadata/catalog/records.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xba\x06\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12 \n" +
@@ -2005,7 +2102,9 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x05unmet\x18\xd6\b \x01(\bR\x05unmet\x124\n" +
 	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\x12,\n" +
 	"\x05rival\x18\x81\x01 \x01(\v2\x15.quarry.catalog.RivalR\x05rival\x12/\n" +
-	"\x05usage\x18\xac\a \x01(\v2\x18.quarry.meta.UsageTotalsR\x05usage\"\xf3\x01\n" +
+	"\x05usage\x18\xac\a \x01(\v2\x18.quarry.meta.UsageTotalsR\x05usage\x12+\n" +
+	"\x06doubts\x18\xea\b \x03(\v2\x12.quarry.meta.DoubtR\x06doubts\x12\x1d\n" +
+	"\tunfounded\x18\xeb\b \x01(\tR\tunfounded\"\xf3\x01\n" +
 	"\x0eProposeRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12\x1a\n" +
@@ -2106,10 +2205,16 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x15RefreshCordonsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"K\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\x9f\x01\n" +
 	"\x11AcceptLossRequest\x12 \n" +
 	"\vincarnation\x18F \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05nodes\x18d \x03(\tR\x05nodes\"@\n" +
+	"\x05nodes\x18d \x03(\tR\x05nodes\x12\x1a\n" +
+	"\bonly_ask\x18\xea\b \x01(\bR\aonlyAsk\x12\x1d\n" +
+	"\tconfirmed\x18\xeb\b \x03(\tR\tconfirmed\x12\x17\n" +
+	"\x06denied\x18\xec\b \x03(\tR\x06denied\":\n" +
+	"\x05Doubt\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x17\n" +
+	"\asaid_by\x18\x02 \x01(\tR\x06saidBy\"@\n" +
 	"\x0eCompareRequest\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\"\xcb\x01\n" +
 	"\n" +
@@ -2163,7 +2268,7 @@ func file_internal_metadata_meta_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_meta_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_metadata_meta_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(Status)(0),                   // 0: quarry.meta.Status
 	(*Response)(nil),              // 1: quarry.meta.Response
@@ -2187,56 +2292,58 @@ var file_internal_metadata_meta_meta_proto_goTypes = []any{
 	(*MetaAddresses)(nil),         // 19: quarry.meta.MetaAddresses
 	(*RefreshCordonsRequest)(nil), // 20: quarry.meta.RefreshCordonsRequest
 	(*AcceptLossRequest)(nil),     // 21: quarry.meta.AcceptLossRequest
-	(*CompareRequest)(nil),        // 22: quarry.meta.CompareRequest
-	(*Comparison)(nil),            // 23: quarry.meta.Comparison
-	(*Membership)(nil),            // 24: quarry.meta.Membership
-	(*UsageRequest)(nil),          // 25: quarry.meta.UsageRequest
-	(*ShardUsage)(nil),            // 26: quarry.meta.ShardUsage
-	(*UsageTotals)(nil),           // 27: quarry.meta.UsageTotals
-	(*catalog.Result)(nil),        // 28: quarry.catalog.Result
-	(*catalog.Answer)(nil),        // 29: quarry.catalog.Answer
-	(*roster.Roster)(nil),         // 30: quarry.roster.Roster
-	(*roster.Receipt)(nil),        // 31: quarry.roster.Receipt
-	(catalog.Outcome)(0),          // 32: quarry.catalog.Outcome
-	(*timeline.Point)(nil),        // 33: quarry.timeline.Point
-	(*catalog.Rival)(nil),         // 34: quarry.catalog.Rival
-	(*catalog.Query)(nil),         // 35: quarry.catalog.Query
-	(*roster.Node)(nil),           // 36: quarry.roster.Node
-	(*catalog.FileQuery)(nil),     // 37: quarry.catalog.FileQuery
-	(*raftgroup.LogEnd)(nil),      // 38: quarry.raftgroup.LogEnd
-	(*catalog.Usage)(nil),         // 39: quarry.catalog.Usage
-	(*catalog.FullBuckets)(nil),   // 40: quarry.catalog.FullBuckets
+	(*Doubt)(nil),                 // 22: quarry.meta.Doubt
+	(*CompareRequest)(nil),        // 23: quarry.meta.CompareRequest
+	(*Comparison)(nil),            // 24: quarry.meta.Comparison
+	(*Membership)(nil),            // 25: quarry.meta.Membership
+	(*UsageRequest)(nil),          // 26: quarry.meta.UsageRequest
+	(*ShardUsage)(nil),            // 27: quarry.meta.ShardUsage
+	(*UsageTotals)(nil),           // 28: quarry.meta.UsageTotals
+	(*catalog.Result)(nil),        // 29: quarry.catalog.Result
+	(*catalog.Answer)(nil),        // 30: quarry.catalog.Answer
+	(*roster.Roster)(nil),         // 31: quarry.roster.Roster
+	(*roster.Receipt)(nil),        // 32: quarry.roster.Receipt
+	(catalog.Outcome)(0),          // 33: quarry.catalog.Outcome
+	(*timeline.Point)(nil),        // 34: quarry.timeline.Point
+	(*catalog.Rival)(nil),         // 35: quarry.catalog.Rival
+	(*catalog.Query)(nil),         // 36: quarry.catalog.Query
+	(*roster.Node)(nil),           // 37: quarry.roster.Node
+	(*catalog.FileQuery)(nil),     // 38: quarry.catalog.FileQuery
+	(*raftgroup.LogEnd)(nil),      // 39: quarry.raftgroup.LogEnd
+	(*catalog.Usage)(nil),         // 40: quarry.catalog.Usage
+	(*catalog.FullBuckets)(nil),   // 41: quarry.catalog.FullBuckets
 }
 var file_internal_metadata_meta_meta_proto_depIdxs = []int32{
 	0,  // 0: quarry.meta.Response.status:type_name -> quarry.meta.Status
-	28, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
-	29, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
-	30, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
-	31, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
+	29, // 1: quarry.meta.Response.results:type_name -> quarry.catalog.Result
+	30, // 2: quarry.meta.Response.answers:type_name -> quarry.catalog.Answer
+	31, // 3: quarry.meta.Response.roster:type_name -> quarry.roster.Roster
+	32, // 4: quarry.meta.Response.receipt:type_name -> quarry.roster.Receipt
 	1,  // 5: quarry.meta.Response.each:type_name -> quarry.meta.Response
-	32, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
-	33, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
-	34, // 8: quarry.meta.Response.rival:type_name -> quarry.catalog.Rival
-	27, // 9: quarry.meta.Response.usage:type_name -> quarry.meta.UsageTotals
-	2,  // 10: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
-	35, // 11: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
-	36, // 12: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
-	37, // 13: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
-	37, // 14: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
-	14, // 15: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
-	36, // 16: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
-	33, // 17: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
-	38, // 18: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
-	24, // 19: quarry.meta.Comparison.memberships:type_name -> quarry.meta.Membership
-	26, // 20: quarry.meta.UsageRequest.shards:type_name -> quarry.meta.ShardUsage
-	39, // 21: quarry.meta.ShardUsage.buckets:type_name -> quarry.catalog.Usage
-	40, // 22: quarry.meta.UsageTotals.full:type_name -> quarry.catalog.FullBuckets
-	39, // 23: quarry.meta.UsageTotals.bucket:type_name -> quarry.catalog.Usage
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	33, // 6: quarry.meta.Response.lateness:type_name -> quarry.catalog.Outcome
+	34, // 7: quarry.meta.Response.committed:type_name -> quarry.timeline.Point
+	35, // 8: quarry.meta.Response.rival:type_name -> quarry.catalog.Rival
+	28, // 9: quarry.meta.Response.usage:type_name -> quarry.meta.UsageTotals
+	22, // 10: quarry.meta.Response.doubts:type_name -> quarry.meta.Doubt
+	2,  // 11: quarry.meta.ProposeAllRequest.proposals:type_name -> quarry.meta.ProposeRequest
+	36, // 12: quarry.meta.AskRequest.queries:type_name -> quarry.catalog.Query
+	37, // 13: quarry.meta.ForwardedRequest.sender:type_name -> quarry.roster.Node
+	38, // 14: quarry.meta.WatchRequest.file_query:type_name -> quarry.catalog.FileQuery
+	38, // 15: quarry.meta.ScanRequest.file_query:type_name -> quarry.catalog.FileQuery
+	14, // 16: quarry.meta.Backlogs.shards:type_name -> quarry.meta.Backlog
+	37, // 17: quarry.meta.RosterRequest.node:type_name -> quarry.roster.Node
+	34, // 18: quarry.meta.CompareRequest.points:type_name -> quarry.timeline.Point
+	39, // 19: quarry.meta.Comparison.ends:type_name -> quarry.raftgroup.LogEnd
+	25, // 20: quarry.meta.Comparison.memberships:type_name -> quarry.meta.Membership
+	27, // 21: quarry.meta.UsageRequest.shards:type_name -> quarry.meta.ShardUsage
+	40, // 22: quarry.meta.ShardUsage.buckets:type_name -> quarry.catalog.Usage
+	41, // 23: quarry.meta.UsageTotals.full:type_name -> quarry.catalog.FullBuckets
+	40, // 24: quarry.meta.UsageTotals.bucket:type_name -> quarry.catalog.Usage
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_meta_meta_proto_init() }
@@ -2250,7 +2357,7 @@ func file_internal_metadata_meta_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_meta_meta_proto_rawDesc), len(file_internal_metadata_meta_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

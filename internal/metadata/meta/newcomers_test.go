@@ -84,7 +84,11 @@ func TestThievesGainNothingByBeingNamedInARecovery(t *testing.T) {
 					return nil
 				}
 				restartMachines(c, allMetas, backup)
-				c.Check(!recoverOnce(c).WasRemoved("store-1"), "the lie was believed")
+				var verdicts meta.Verdicts
+				if thieves[0].name == "store-4" { // Only a member is worth a question.
+					verdicts.Denied = []string{"store-1"}
+				}
+				c.Check(!recoverWith(c, verdicts).WasRemoved("store-1"), "the lie was believed")
 			})
 		})
 	}
@@ -199,7 +203,7 @@ func TestOneStoreKeepsAKeyOutOfARecoveryWithAnEarlierSalt(t *testing.T) {
 			c.CutPower(n.Name)
 		}
 		restartMachines(c, allMetas, backup)
-		c.Check(!recoverOnce(c).HasKey("revoked"), "the revoked key is back")
+		c.Check(!recoverWith(c, meta.Verdicts{Denied: []string{"meta-9"}}).HasKey("revoked"), "the revoked key is back")
 	})
 }
 
@@ -215,6 +219,6 @@ func TestOneStoreAndAnEndedMetaNodeEndNoKeyInARecovery(t *testing.T) {
 		})
 		c.Impersonate("store-4", liar, "store-4")
 		restartMachines(c, allMetas, backup)
-		c.Check(recoverOnce(c).HasKey("kept") && asked, "the lie was believed, or not heard")
+		c.Check(recoverWith(c, meta.Verdicts{Denied: []string{"keys@store-4"}}).HasKey("kept") && asked, "the lie was believed, or not heard")
 	})
 }
