@@ -32,7 +32,7 @@ func TestFailuresAreToldInPlainWords(t *testing.T) {
 		{broken, "the answer broke off, or is not a gateway's", "the answer broke off"},
 	} {
 		v.await("(window.answer = "+c.answer+", 'set')", "set")
-		v.open("pattern=line&prefix=" + "a.log"[:i+1])
+		v.open("grep=line&prefix=" + "a.log"[:i+1])
 		v.awaitText("#listed", "^"+c.listing+"$")
 		v.awaitText("#log-note", ": "+c.search+"$")
 	}

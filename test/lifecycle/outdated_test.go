@@ -126,6 +126,10 @@ func TestRecoverGoesOnFromOldMetadata(t *testing.T) {
 	if output, err := quarryRecover(t, cluster); err == nil || !strings.Contains(output, "say --accept-loss") {
 		t.Fatalf("quarry recover went on without --accept-loss: %s", output)
 	}
+	if output, err := quarryRecover(t, cluster, "--accept-loss", "--deny-removal", "store-2,store-3", "--confirm-removal", "store-1"); err == nil ||
+		!strings.Contains(output, `speaks of the removal of "store-1"`) {
+		t.Fatalf("quarry recover took the confirmation of a removal that nobody has named: %s", output)
+	}
 	if output, err := quarryRecover(t, cluster, "--accept-loss"); err != nil {
 		t.Fatalf("quarry recover: %v: %s", err, output)
 	}
