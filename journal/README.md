@@ -62,6 +62,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [S3's settings, and its everyday tools](s3-settings.md)
 - [reading by time](reading-by-time.md)
 - [searching](search.md)
+- [searching shipped lines and compressed files](searching-envelopes.md)
 - [syncing folders](sync.md)
 - [a typed name is one file or one folder](one-name.md)
 - [the rules of copying](copying-rules.md)
@@ -86,6 +87,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [reading the APIs against the contract](reading-the-doors.md)
 - [clients and gateways](clients-and-gateways.md)
 - [log shippers](ingest.md)
+- [keeping what ingest acknowledges](ingest-keeps-what-it-acknowledges.md)
 - [what their records cost](ingest-speed.md)
 
 ## Speed

@@ -1686,3 +1686,9 @@ Tests that relied on the former default name `created`.
 | `TestOneStoreKeepsAKeyOutOfARecoveryWithAnEarlierSalt`, `TestOneStoreKeepsKeysAndPrefixesOutWhenAllOtherMachinesGoBack`, `TestOneStoreDecidesNothingAboutAccessInARecovery`, `TestOneStoreAndAnEndedMetaNodeEndNoKeyInARecovery`, and one case of `TestThievesGainNothingByBeingNamedInARecovery` | require the question, and deny it. Their checks are the same | likewise |
 | `TestABackupInAFullBucketCanBePruned` | is now `TestAPruneInAFullBucketSaysHowMuchRoomItNeeds`, without a mark | [the prune still fails](bugs/full-bucket-cannot-be-pruned.md), and the test pins that the room it names is enough |
 | `TestAnEncodedFileIsSavedUnderItsDecodedName` | is now `TestADownloadHasTheStoredBytes` | Chromium saved only the first member of a gzip file |
+
+## rsyslog's lines are held to exactly what it sent
+
+`TestShippersLoseNoLineWhileNodesAreKilled` wanted only that the acknowledged lines of rsyslog stand in the file in their order, with anything between them. Now the file must be exactly its requests:
+each acknowledged one once and in order, none that got a 4xx, and one without an answer at most once and whole. Its bucket has one file, so that an hour's change cannot reorder it.
+`TestRsyslogsLinesAreStoredExactlyAsItSendsThem` cuts two requests off in a row. In four runs of four, the real rsyslog then sent line 1 and those behind it before line 0, so the order of its input is none that a server can keep.

@@ -13,7 +13,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 )
@@ -24,26 +23,13 @@ type balancer struct {
 	successes, failures atomic.Int64
 	// losesAnswer has the next success go unheard, as when a gateway dies just after its commit.
 	losesAnswer atomic.Bool
-
-	mu           sync.Mutex
-	acknowledged []byte
+	// breaks is how many requests are still to be cut off before they reach a gateway.
+	breaks atomic.Int64
+	ledger
 }
 
-// bodyKey finds a request's body in its context, once it has been sent.
-type bodyKey struct{}
-
-// acknowledgedBodies returns those of all requests that a gateway has stored, one after another.
-func (b *balancer) acknowledgedBodies() []byte {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.acknowledged
-}
-
-func (b *balancer) noteAcknowledged(request *http.Request) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.acknowledged = append(b.acknowledged, request.Context().Value(bodyKey{}).([]byte)...)
-}
+// answeredKey finds the function in a request's context that tells the ledger of its status.
+type answeredKey struct{}
 
 func newBalancer(t *testing.T, gateways []string) *balancer {
 	b := &balancer{}
@@ -53,12 +39,16 @@ func newBalancer(t *testing.T, gateways []string) *balancer {
 			gateway, _ := url.Parse(gateways[int(turn.Load())%len(gateways)]) // The cluster has written it.
 			r.SetURL(gateway)
 			body, _ := io.ReadAll(r.In.Body) // One that is cut short fails by its stated length.
-			r.Out = r.Out.WithContext(context.WithValue(r.Out.Context(), bodyKey{}, body))
+			if r.In.Header.Get("Authorization") != "" && len(body) > 0 && b.breaks.Add(-1) >= 0 {
+				panic(http.ErrAbortHandler)
+			}
+			r.Out = r.Out.WithContext(context.WithValue(r.Out.Context(), answeredKey{}, b.note(body)))
 			if r.Out.Body != nil {
 				r.Out.Body = io.NopCloser(bytes.NewReader(body))
 			}
 		},
 		ModifyResponse: func(response *http.Response) error {
+			response.Request.Context().Value(answeredKey{}).(func(int))(response.StatusCode)
 			if response.Request.Method != http.MethodPost || response.StatusCode == http.StatusUnauthorized {
 				return nil
 			}
@@ -66,7 +56,6 @@ func newBalancer(t *testing.T, gateways []string) *balancer {
 				b.failures.Add(1)
 				return nil
 			}
-			b.noteAcknowledged(response.Request)
 			if b.losesAnswer.CompareAndSwap(true, false) {
 				return errLost
 			}

@@ -7,10 +7,8 @@ package shippers_test
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -69,7 +67,7 @@ func TestShippersLoseNoLineWhileNodesAreKilled(t *testing.T) {
 
 	// rsyslog would drop a batch after this error, or any other, if its answer were whole.
 	writeUntil("an error", func(s *shipper) bool { return s.name != "rsyslog" || s.failures.Load() > 0 })
-	createBucket("rsyslog")
+	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/rsyslog", []byte(oneFile)).Want(t, 200)
 	writeUntilStored()
 	for _, s := range all {
 		s.losesAnswer.Store(true)
@@ -82,10 +80,9 @@ func TestShippersLoseNoLineWhileNodesAreKilled(t *testing.T) {
 	for _, s := range all {
 		var numbers []int
 		testcluster.Eventually(t, testcluster.Timeout, func() error {
-			acknowledged := s.acknowledgedBodies()
 			numbers = storedNumbers(t, cluster.Gateway(1), s)
 			if s.reorders {
-				return errors.Join(checkComplete(slices.Sorted(slices.Values(numbers)), written), checkOrderAsSent(numbers, acknowledged, written))
+				return checkReordered(numbers, s.sent(), written)
 			}
 			return checkComplete(numbers, written)
 		})
@@ -107,25 +104,6 @@ func checkComplete(numbers []int, written int) error {
 	}
 	if next < written {
 		return fmt.Errorf("line %d of %d is missing or out of order", next, written)
-	}
-	return nil
-}
-
-var numberedLine = regexp.MustCompile(`line (\d+)\.`)
-
-// checkOrderAsSent wants the lines of the acknowledged requests in the order in which those had them.
-func checkOrderAsSent(numbers []int, acknowledged []byte, written int) error {
-	lines := numberedLine.FindAllSubmatch(acknowledged, -1)
-	if len(lines) < written {
-		return fmt.Errorf("only %d lines of %d were acknowledged", len(lines), written)
-	}
-	for _, line := range lines {
-		number, _ := strconv.Atoi(string(line[1]))
-		at := slices.Index(numbers, number)
-		if at < 0 {
-			return fmt.Errorf("line %d is not stored behind the one that was sent before it", number)
-		}
-		numbers = numbers[at+1:]
 	}
 	return nil
 }
