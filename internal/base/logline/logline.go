@@ -55,7 +55,7 @@ func namesMessage(name []byte) bool {
 // isEnvelope is true of a document of the bulk API, and of an object with a time and a message, or with what OTLP has in its place.
 func isEnvelope(line []byte) bool {
 	hasTime, hasContent := false, false
-	for in := (stringReader{rest: line}); MayHaveTexts(line) && !(hasTime && hasContent) && in.next(); {
+	for in := (stringReader{rest: line}); MayHaveTexts(line) && (!hasTime || !hasContent) && in.next(); {
 		if !in.isName || in.depth != 1 {
 			continue
 		}

@@ -17,7 +17,7 @@ type jsonReader struct {
 	escaped bool
 	// overEscaped says that some string so far has an escape which appendString might not write.
 	overEscaped bool
-	err     error
+	err         error
 }
 
 func readJSON(text []byte) *jsonReader { return &jsonReader{text: text} }
