@@ -1692,3 +1692,50 @@ Tests that relied on the former default name `created`.
 `TestShippersLoseNoLineWhileNodesAreKilled` wanted only that the acknowledged lines of rsyslog stand in the file in their order, with anything between them. Now the file must be exactly its requests:
 each acknowledged one once and in order, none that got a 4xx, and one without an answer at most once and whole. Its bucket has one file, so that an hour's change cannot reorder it.
 `TestRsyslogsLinesAreStoredExactlyAsItSendsThem` cuts two requests off in a row. In four runs of four, the real rsyslog then sent line 1 and those behind it before line 0, so the order of its input is none that a server can keep.
+
+
+## The order between connections
+
+That promise was [withdrawn](no-order-between-connections.md), but for ffmpeg's uploads. Nobody but the author of the change has checked these yet.
+
+**Removed with the promise.** Each demanded an order between the connections of a client without ffmpeg's headers, or tested the turns' own structures.
+
+| from | tests |
+|---|---|
+| `httpserver/answered_linux_test.go` | `TestADeleteWaitsForAPipelineThatBeginsAfterAnAnswer`, `TestADeleteWaitsForAPutOnAConnectionWhoseAnswersHaveAllLeft`, `TestEveryKindOfWriteWaitsForAnEarlierOneOnAKeptConnection`, `TestAWriteWaitsForOneThatLiesBehindACommit`, `TestAWriteDoesNotWaitForALaterOneOnAKeptConnection`, `TestAWriteOnAKeptConnectionWaitsForAnEarlierOneWhoseClientHasLeft` |
+| `aside_linux_test.go`, `late_close_linux_test.go` | `TestAnAppendOnAKeptConnectionPassesALineThatIsHeld`, `TestAnAppendThatStoodAsideIsWaitedForIfEitherClientHasLeft`, `TestAKeptAppendWaitsForOneWhoseClientLeftDuringItsCommit` |
+| `held_up_linux_test.go` | `TestATurnThatIsMovedAheadStopsWaitingForThoseThatItHasPassed`, `TestHungUpAppendsOnTwoKeptConnectionsKeepTheirOrder`, `TestHungUpWritesOnThreeKeptConnectionsKeepTheirOrder`, `TestAWriteWaitsForAPipelineThatHasNotBegun`, `TestPipelinesWithDeletesDoNotWaitForEachOther`, `TestAnAppendOnAKeptConnectionSharesTheCommitOfAHungUpOne` |
+| `long_body_linux_test.go`, `closure_test.go`, `ports_linux_test.go` | `TestLongWritesKeepTheirOrderThoughTheirClosesAreHidden`, `TestTheWaitsForSlowLongBodiesDoNotAddUp`, `TestAppendsOfAClientThatEndsTLSAfterEachKeepTheirOrder`, `TestWritesThatAreNotAwaitedKeepTheirOrderBetweenPorts` |
+| `order_linux_test.go`, `other_names_linux_test.go` | `TestAWriteDoesNotWaitForAConnectionThatWaitsForIt`, `TestNoUploadWaitsForOneThatHasBeenPassed`, `TestAppendsWhoseClientHangsUpDoNotWaitForEachOthersCommits` |
+| `files/convoy_test.go` | its four tests of queued appends, as no append is queued behind another connection's |
+| marked `unawaited-order-has-bounds` | `TestNoDeletePassesAnUnsentPutOnAConnectionThatHasCarriedAnAnswer`, `TestAHungUpAppendOnAKeptConnectionWaitsForAWholePipeline`, `TestAKeptAppendWaitsForAHungUpOneBeyondManyOpenConnections` |
+
+**Moved to `gateway/recording`,** where their requests have ffmpeg's headers.
+
+| before | now |
+|---|---|
+| `TestWritesThatAreNotAwaitedKeepTheOrderOfTheirConnections`, `TestAGatewaysOwnDelaysDoNotChangeTheOrderOfWritesThatAreNotAwaited`, `TestWritesKeepTheirOrderOnTheOpenConnectionsOfAProxy`, `TestAPlaylistIsStoredAfterTheSegmentThatWasSentBeforeIt`, `TestAPlaylistWaitsForASegmentThatTheGatewayIsSlowToRead` | `TestTheWritesOfARecordingKeepTheOrderThatAPlayerNeeds`. Its master playlist now lists the other |
+| `TestADeleteWaitsForItsPutInAnotherConnectionsPipeline`, `TestNoDeletePassesAPipelineThatIsKnownFromItsStart` | `TestRecordingsEndAsIfEachWriteHadBeenAwaited`, which excuses no swap |
+| `TestAOneOffUploadThatWasPassedIsRefusedUnlessTheLaterOneFails`, `TestAOneOffUploadThatWasPassedDropsNoLaterOne` | `TestAnUploadThatWasPassedIsRefusedUnlessTheLaterOneFails`, `TestAnUploadThatWasPassedDropsNoLaterOne` |
+| `TestAOneOffUploadIsPlacedByItsHeadAndDropsNoneThatWaitedForIt`, `TestAOneOffUploadOfUnknownOutcomeDropsNoneThatWaitedForIt` | `TestAWriteIsNotRefusedForAnEarlierOneWhoseHeadCameLater` |
+| `TestWritesThatOutwaitAStalledUploadKeepTheirOrder`, `TestAPlaylistPassesAnUploadThatDoesNotEnd` | the same names |
+| `TestWritesOfClientsThatWaitRunSideBySide`, `TestABatchWhoseBodyIsSlowHoldsUpNoPipeline`, `TestABodyThatIsNotReadHoldsUpNoAwaitedWriteToAnotherName`, and `TestABodyThatIsNotReadHoldsUpNoHungUpWriteToAnotherName`, which was marked `stalled-upload-holds-up-unawaited-writes` | `TestNoOtherWriteWaitsForAnotherConnection`, and `TestNoWriteWaitsForAnotherConnectionsUpload` in `test/api` |
+
+**Narrowed to what is still promised.**
+
+| test | change |
+|---|---|
+| `TestWritesKeepTheirOrderIfTheirClientDoesNotWait`, `TestACopyThatNamesItsSourcesVersionKeepsItsPlaceAmongWritesToThatSource`, `TestARestoreKeepsItsPlaceAmongWritesThatAreNotAwaited`, `TestIngestKeepsItsPlaceIfItsClientDoesNotWait`, `TestABurstOfAppends…` (now `TestAPipelineOfAppends…`) | The same requests and results, on one connection |
+| `TestEveryKindOfWriteKeepsItsOrderIfItsClientDoesNotWait` | Keeps its two pipelines, and loses its two runs with a connection for each write |
+| `TestOneOffUploadsTakeEffect…`, `TestOneOffUploadsKeepTheirOrder…` (now `TestARecordersUploads…`) | Send ffmpeg's `User-Agent` |
+| `TestLongAppendsKeepTheirOrderIfTheirClientHangsUp` (now `TestEachAppendIsMadeWholeIfItsClientHangsUp`), `TestAServerThatStopsCarriesOutTheWritesInItsBacklogWhoseClientsHaveLeft` | Demand every write, in any order. The second now excuses only a stop of over half a second, which is what the backlog gets |
+| `TestALongSlowPipelineOfAClientThatNeverReadsKeepsItsTail` | Has a handler of its own, and also checks the order |
+
+**Limits.** These were marked, and are not fixed. Each test now pins what does hold.
+
+| limit | before | now |
+|---|---|---|
+| `unread-answers-cost-unsent-writes` | `TestAPipelineBehindAnAnsweredWriteKeepsItsTail` | its twin with a half-close |
+| `deep-pipeline-gets-no-answers` | `TestAClientThatKeepsItsPipelineFullIsAnswered` | its twin that waits for the first answer |
+| `waiting-client-loses-its-copy-to-a-later-write` | `TestAWaitingClientsCopyOutlastsALaterWrite` | `TestACopyToANewNameAndARenameOutlastALaterWrite` |
+| `pipelined-completion-is-refused-for-its-own-parts` | `TestACompletionIsNotRefusedForThePartsOfItsOwnPipeline` | `TestACompletionThatWasPipelinedIntoAPauseCanBeRepeated` |

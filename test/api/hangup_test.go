@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -114,6 +115,27 @@ func TestARecordersUploadsTakeEffectInTheOrderOfTheirConnections(t *testing.T) {
 			t.Fatalf("upload %d got %+v, %v", i+1, response, err)
 		}
 	}
+}
+
+// All connections have one address and one key, and the slow upload ends only after the others.
+func TestNoWriteWaitsForAnotherConnectionsUpload(t *testing.T) {
+	file, _ := begin(t)
+	upload := wire(file, "PUT", "", tenBytes, len(tenBytes))
+	slow, err := net.Dial("tcp", addressOf(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer slow.Close()
+	if _, err := slow.Write(upload[:len(upload)-1]); err != nil {
+		t.Fatal(err)
+	}
+	testcluster.SendAndClose(t, addressOf(file), append(wire(file, "PUT", "", []byte("a"), 1), wire(file, "POST", "?append", []byte("b"), 1)...))
+	testcluster.Eventually(t, 30*time.Second, func() error { // The gateway would give the upload up only after two minutes.
+		if got := file.Do("GET", "", nil).Body; string(got) != "ab" {
+			return fmt.Errorf("the file has %q", got)
+		}
+		return nil
+	})
 }
 
 func pipelinedPuts(file testcluster.File, count int, content []byte) (requests []byte) {

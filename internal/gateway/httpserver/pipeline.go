@@ -190,9 +190,6 @@ func (s *holdingSocket) Read(buffer []byte) (int, error) {
 
 func (s *holdingSocket) holds() bool { return s.heldBytes.Load() > 0 }
 
-// isHeard reports whether its client gets answers.
-func (s *holdingSocket) isHeard() bool { return s.answered.Load() && !s.muted.Load() }
-
 func (s *holdingSocket) Write(data []byte) (int, error) {
 	if s.muted.Load() {
 		return len(data), nil

@@ -61,12 +61,16 @@ func TestNoOtherWriteWaitsForAnotherConnection(t *testing.T) {
 
 // A proxy connects twice, and then sends the two heads in any order.
 func TestAWriteIsNotRefusedForAnEarlierOneWhoseHeadCameLater(t *testing.T) {
-	s := serve(t, patient, nil)
-	first := s.open("")
-	s.leave(put("list?second"))
-	time.Sleep(300 * time.Millisecond)
-	first.send(put("list?first"))
-	s.wantEnded("first", "second")
+	for status, ended := range map[int]string{0: "first", uncertain: "first:500"} {
+		t.Run(ended, func(t *testing.T) {
+			s := serve(t, patient, func(step, query string) int { return map[string]int{"answerfirst": status}[step+query] })
+			first := s.open("")
+			s.leave(put("list?second"))
+			time.Sleep(300 * time.Millisecond)
+			first.send(put("list?first"))
+			s.wantEnded(ended, "second")
+		})
+	}
 }
 
 // The first one's date reaches beyond the second's beginning.
@@ -95,6 +99,24 @@ func TestAnUploadThatWasPassedIsRefusedUnlessTheLaterOneFails(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The newer upload has stopped waiting, and its client has left. The older then gets to its commit first.
+func TestAnUploadThatWasPassedDropsNoLaterOne(t *testing.T) {
+	committing, commit := make(chan struct{}), make(chan struct{})
+	s := serve(t, patience{write: time.Minute, own: 100 * time.Millisecond}, func(step, query string) int {
+		if step == "commit" && query == "newer" {
+			close(committing)
+			<-commit
+		}
+		return 0
+	})
+	older := s.open("")
+	s.leave(put("list?newer"))
+	<-committing
+	older.send(put("list?older")).want(http.StatusOK)
+	close(commit)
+	s.wantEnded("older", "newer")
 }
 
 // Were each to count its own wait, all would give up on the stalled upload at the same moment, and race.

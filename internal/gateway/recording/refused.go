@@ -17,7 +17,7 @@ import (
 
 // ffmpeg goes on after a refusal, so its next playlist lists a segment that was never stored. Such a playlist is refused, and the last
 // good one stays, with its segments. But an HLS playlist may list that segment for the rest of the recording. So once
-// it ends with a segment that was stored, it is taken again, with gaps in place of the others.
+// it ends with a segment that was stored, it is taken again, and stored without those that were not.
 
 const (
 	// keptOutcomes is how many refused names and folders are remembered. Each playlist refreshes those that it lists.
@@ -25,6 +25,8 @@ const (
 	// longestPlaylist is what is looked at of one. That is over a week of segments of two seconds.
 	longestPlaylist = 16 << 20
 	dashExtension   = ".mpd"
+	// anyName has failed once any has. Until then, a recorder's playlists need not be read.
+	anyName = "/"
 )
 
 var (
@@ -69,7 +71,9 @@ func (u *Upload) noteOutcome(stored bool) {
 		return
 	}
 	folder := path.Dir(u.name)
-	u.note(0, u.name, !stored)
+	if u.note(0, u.name, !stored); !stored {
+		u.note(0, anyName, true)
+	}
 	if u.note(u.role, folder, !stored); u.role == segment { // Segments often have a folder below their playlist's.
 		u.note(segment, path.Dir(folder), !stored)
 	}
@@ -81,6 +85,9 @@ func (u *Upload) checkPlaylist(passed []*Upload) error {
 		if u.hasFailed(segment, path.Dir(u.name)) {
 			return errSegmentRefused
 		}
+		return nil
+	}
+	if len(passed) == 0 && !u.hasFailed(0, anyName) {
 		return nil
 	}
 	text, err := u.readPlaylist()
@@ -110,10 +117,10 @@ func (u *Upload) checkPlaylist(passed []*Upload) error {
 		}
 	}
 	r := u.request
-	if endsWithGap || gaps != nil && (r.ContentLength >= 0 || len(text) == longestPlaylist) {
+	if endsWithGap || gaps != nil && (healsSoon(text) || r.ContentLength >= 0 || len(text) == longestPlaylist) {
 		return errSegmentRefused
 	}
-	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(withGaps(text, gaps)), r.Body))
+	r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(without(text, gaps)), r.Body))
 	return nil
 }
 

@@ -49,12 +49,19 @@ func TestAPlaylistThatEndsWithARefusedSegmentLeavesTheLastGoodOne(t *testing.T) 
 	}
 }
 
-func TestARecordingGoesOnWithGapsForItsRefusedSegments(t *testing.T) {
-	s := serve(t, patient, refuseFull)
-	s.leave(put("cam/0.ts"), put("cam/1.ts?full"), put("cam/2.ts?full"), put("cam/3.ts"))
-	s.await(list("cam/v.m3u8", listOf("0.ts", "1.ts", "2.ts", "3.ts")), http.StatusOK)
-	if got := s.file("cam/v.m3u8"); got != listOf("0.ts", gap, gap, "3.ts") {
-		t.Errorf("the playlist is %q", got)
+func TestARecordingGoesOnWithoutItsRefusedSegments(t *testing.T) {
+	const event, entry = "#EXT-X-PLAYLIST-TYPE:EVENT\n", "#EXTINF:1,\n3.ts\n"
+	for story, more := range map[string]string{"an event": event, "its end": "#EXT-X-ENDLIST\n", "a long window": strings.Repeat(entry, shortWindow)} {
+		t.Run(story, func(t *testing.T) {
+			s := serve(t, patient, refuseFull)
+			s.leave(put("cam/0.ts"), put("cam/1.ts?full"), put("cam/2.ts?full"), put("cam/3.ts"))
+			window := listOf("0.ts", "1.ts", "2.ts", "3.ts")
+			s.await(list("cam/v.m3u8", window), http.StatusServiceUnavailable)
+			s.await(list("cam/v.m3u8", window+more), http.StatusOK)
+			if got := s.file("cam/v.m3u8"); got != listOf("0.ts")+discontinuity+entry+more {
+				t.Errorf("the playlist is %q", got)
+			}
+		})
 	}
 }
 

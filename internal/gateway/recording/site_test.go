@@ -22,6 +22,9 @@ import (
 
 const oneOff, persistent, lastChunk = "Connection: close\r\n", "Connection: keep-alive\r\n", "0\r\n\r\n"
 
+// uncertain is the status of a write that may have taken effect.
+const uncertain = http.StatusInternalServerError
+
 // request is one as ffmpeg sends it. Its path is its name, and its query tells it from the others.
 func request(method, target, headers, body string) string {
 	if body != "" {
@@ -43,7 +46,7 @@ type site struct {
 	t         *testing.T
 	address   string
 	recorders *Recorders
-	// step, if set, is called before a write's "key", "body" and "commit". It may refuse the write with a status.
+	// step, if set, is called before a write's "key", "body", "commit" and "answer". The last two may fail with a status.
 	step func(step, query string) (status int)
 
 	mu     sync.Mutex
@@ -88,8 +91,9 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.ended = append(s.ended, fmt.Sprint(r.URL.RawQuery, ":", status))
-		sender.NoteRefused(r.Context())
-		w.WriteHeader(status)
+		if w.WriteHeader(status); status != uncertain {
+			sender.NoteRefused(r.Context())
+		}
 	}
 }
 
@@ -123,6 +127,9 @@ func (s *site) write(r *http.Request) (status int) {
 	}
 	if stamp := before.Add(-ages.Least); stamp.After(s.stamps[name]) {
 		s.stamps[name] = stamp
+	}
+	if status := step("answer"); status != 0 {
+		return status
 	}
 	if s.files[name], s.ended = string(body), append(s.ended, query); r.Method == http.MethodDelete {
 		delete(s.files, name)
