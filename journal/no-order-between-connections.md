@@ -1,0 +1,62 @@
+# No order between connections
+
+## The problem
+
+87df9c45 promised that a client which does not wait has its writes to a name carried out in order, on any connections. TCP has no such order, so the gateway guessed it
+([the order of requests](order-of-requests.md)): every write took a turn in a line of its address, and looked at other sockets for bytes that might be earlier.
+Each counterexample added a guess. In the end the guesses harmed clients that do wait:
+
+- A saturated gateway got a few short pipelines, and no fault. Puts of clients that wait, to names of their own, took up to 36.9 s.
+- An outside check lost 79 of 906 appends whose clients had hung up (seed 748053). That part is not traced, but the same seed loses none without the turns.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Another bound on the waits | Not tried. Earlier bounds had made the known issue `unawaited-order-has-bounds` |
+| No order at all | ffmpeg reads no answer, so old playlists would stay and deletes would pass their puts |
+| **An order only for requests with ffmpeg's headers** | Chosen. It sends one request after the other, so the order of its connections is the order of its writes |
+
+## What it gains
+
+The load above, on two cores for the cluster and its clients together, one run each on a shared machine:
+
+| | before | after |
+|---|--:|--:|
+| appends a second | 2,312 | 7,629 |
+| longest put of a waiting client | 36.9 s | 0.44 s |
+| puts in 40 s | 236 | 2,190 |
+
+About 1,800 lines of the product went, and 950 came. Gone are the lines, the appends' queue (`convoy.go`), the joint accepting of both ports, and the kernel's time stamp
+on each read. A write no longer polls the listeners, nor peeks at its socket to see whether it is followed. These parts were not measured apart.
+
+## What stayed, and why
+
+- **Held answers** (`httpserver/pipeline.go`). They keep a client's kernel from dropping its unsent writes, and need no other connection.
+- **Following a stamp** (`httpserver/stamps.go`). Without it, the second of two puts that lay in one paused socket is refused for the first. Following any earlier write of the connection,
+  without names, would be shorter. On paper it either undoes a rival's write or, on a busy gateway, never applies. Only requests that lay unread, and ffmpeg's, take its lock.
+- **The listener's backlog at a stop,** which may hold writes whose clients have left.
+
+## Recordings
+
+A write's place is its connection's, and it waits only for earlier places. That rules out the cycles for which the turns needed timeouts. Two guesses remain, and cost only ffmpeg time:
+a connection that has sent no head after two seconds is passed, and a pipeline that has been silent for half a second has nothing on its way.
+
+Sixteen real ffmpegs at one address (HLS and DASH, with and without `-http_persistent`, half of them at full speed) all ended with the files that they write to a folder, in both of two runs.
+So did those of the old program.
+
+### A refused segment
+
+With a full quota, the playlist was replaced by one whose segments were all missing.
+
+| option | verdict |
+|---|---|
+| Refuse every playlist that lists a refused segment | Right for a short window, and chosen for that. An `event` playlist lists it for ever, so one 503 would end the recording |
+| `#EXT-X-GAP` with the segment's own address | A player that ignores the tag may get an older recording's segment of that name |
+| `#EXT-X-GAP` with `gap` or `gap.mp4` as the address | Tried. ffmpeg 5.1 rejects the whole playlist, as the extension does not fit the other segments |
+| **Leave it out, with `#EXT-X-DISCONTINUITY`** | Chosen for all others. The stored playlist then differs from the one that was sent. In a long sliding window the later segments' numbers shift once, when the hole slides out |
+
+Deletes wait while the playlist is refused, or they would take the last good one's segments. The price: after five minutes they are refused and their segments stay, a window's worth for each outage.
+And a quota that is too small for one window is no longer freed by the recorder's own deletes.
+
+A DASH manifest names its segments by a pattern and a timeline. It is refused while segments are, and is not edited afterwards.
