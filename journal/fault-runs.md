@@ -1523,3 +1523,17 @@ Its checker was corrected again for equal bodies and full stores, and a second m
 | the main job, 48011 | All 11 parts held |
 | the corrected history check, strict, 48012 | All five parts held |
 | seven simulations, 30 seeds each from 4801001 | All passed |
+
+## The checks after the order between connections was deleted
+
+On 105cbe54, once each, on four cores of a busy machine. [The decision](no-order-between-connections.md) has the figures from before.
+
+| check | result |
+|---|---|
+| a saturated gateway with short pipelines, 40 s | The longest put of a waiting client took 441 ms, where it took 36.9 s |
+| the main job with three replicas, seed 748053, four minutes | Held: 109 faults, 2,060,931 appends saved and none lost. Promise 57, which had broken with this seed, held in 2,199 cases |
+| three outside cases: a playlist with refused segments, a delete behind its put, an old request behind a proxy | Right, also after the last change to playlists |
+| five outside reproductions of earlier bugs about order | Right. None demands the order that was withdrawn: that of the 16,000 hung-up appends only counts them |
+| `TestAbandoned…` and `TestPutsOverHTTPSOutliveTheirSenders`, on 2e7ac24a | Passed, unchanged |
+
+The other parts of the main job, and the strict history check, were not run.

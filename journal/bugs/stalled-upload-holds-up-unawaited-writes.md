@@ -10,3 +10,5 @@
 A `Content-Length` can show that the socket holds only the body, but not what the client's machine holds behind it, and a stream has no length. Reading ahead has no bound, as a body may have terabytes.
 
 **Test.** `TestABodyThatIsNotReadHoldsUpNoHungUpWriteToAnotherName`, which is expected to fail.
+
+**Since then** [the order between connections was withdrawn](../no-order-between-connections.md), which ended this.

@@ -15,3 +15,5 @@ An outside test found one more bound. A hung-up append on a kept connection wait
 `awaitHangUps` could wait for pipelines as a put does. With that, the marked test passed 20 times. It was not kept, as it has had no whole run of the other tests and no check for deadlocks.
 
 **Tests.** `TestAKeptAppendWaitsForAHungUpOneBeyondManyOpenConnections` and `TestAHungUpAppendOnAKeptConnectionWaitsForAWholePipeline`, which are expected to fail.
+
+**Since then** [the order between connections was withdrawn](../no-order-between-connections.md), which ended this.
