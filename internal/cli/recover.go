@@ -65,11 +65,15 @@ good: it names a new panel from those that answer. On current folders that loses
 				if err != nil {
 					return adviseAuthority(err)
 				}
-				return a.print(cmd, recovered{status, found}, func(w io.Writer) {
+				err = a.print(cmd, recovered{status, found}, func(w io.Writer) {
 					describeLostNames(w, found)
 					fmt.Fprintf(w, "The cluster goes on with %d files. Check \"quarry key list\" and \"quarry node list\", and run \"quarry fsck\".\n", status.Files)
 					fmt.Fprintln(w, `If the keys in cluster.json are refused now, run "quarry key rotate token admin_token s3" beside authority.json.`)
 				})
+				if err == nil && found.WithoutBucket > 0 {
+					err = fmt.Errorf("%w: some lost names have no bucket", errLeftOut)
+				}
+				return err
 			})
 		},
 	}
