@@ -1739,3 +1739,7 @@ That promise was [withdrawn](no-order-between-connections.md), but for ffmpeg's 
 | `deep-pipeline-gets-no-answers` | `TestAClientThatKeepsItsPipelineFullIsAnswered` | its twin that waits for the first answer |
 | `waiting-client-loses-its-copy-to-a-later-write` | `TestAWaitingClientsCopyOutlastsALaterWrite` | `TestACopyToANewNameAndARenameOutlastALaterWrite` |
 | `pipelined-completion-is-refused-for-its-own-parts` | `TestACompletionIsNotRefusedForThePartsOfItsOwnPipeline` | `TestACompletionThatWasPipelinedIntoAPauseCanBeRepeated` |
+## A finish that only an error message asked for
+
+While `TestUpgrading` waited for its upgrader, it called the finish to quote the refusal. In seed 26 that succeeded in the pause after the last node was replaced,
+and the check of the gate then blamed the product for a field of the new version. It now makes that call only once the upgrader may finish too. No limit or seed has changed.

@@ -145,6 +145,9 @@ func (u *upgrader) removeTheLost() {
 }
 
 func (u *upgrader) finished() error {
+	if !u.mayBeUpgraded { // A finish from here could succeed behind the upgrader's back, who may still put a node back.
+		return errors.New("the upgrade has still not replaced every program")
+	}
 	if !u.over {
 		return fmt.Errorf("the upgrade has still not ended: %w", u.finish())
 	}
