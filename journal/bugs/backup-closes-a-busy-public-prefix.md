@@ -9,3 +9,5 @@
 **Why it is open.** Such a cluster gives the same answers if the prefix was closed while each of those versions was there, and to publish one is worse. The point cannot name the prefix for the restore, as the last release refuses an index with a new field.
 
 **Test.** `TestABusyPrefixOfVersion9StaysPublic`, which is expected to fail.
+
+**Ended** since [the oldest version is 10](../the-oldest-version.md): such a cluster is no longer backed up, and the marked test is replaced.

@@ -15,3 +15,5 @@ If a restore meets the very file in the cluster that was backed up, that cluster
 Before the finish, gateways refuse new names for files that expire among rules with both anchors. So a file with only a guest name, which one import restores today, might not have come back at all.
 
 **Tests.** `TestALinkedFileThatVersion9HasMovedFollowsItsNewBucketAfterARestore`, `TestAGuestNameInAnOldCopyKeepsAFileButDoesNotEndIt`, `TestAnOldPointLeavesTheFilesThatTheirOwnClusterHasMended`, and the marked `TestAMovedNameThatIsRestoredBeforeTheFinishKeepsItsFileAfterIt`.
+
+**Ended** since [the oldest version is 10](../the-oldest-version.md): a target before that version is refused, and the marked test is replaced.

@@ -9,3 +9,5 @@
 **Why it is not fixed.** No code was tried, as nothing tells the two apart. To take all such zeros for a gap would give wrong times to written ones instead, in new files too.
 
 **Test.** `TestAWriteIntoAGapThatTheLastReleaseHasFilledGetsItsOwnTime`, which is expected to fail.
+
+**A limit** since [the oldest version is 10](../the-oldest-version.md). Nothing was fixed, and the test pins that no byte is lost.

@@ -14,3 +14,5 @@ So a run could prove itself complete only on a source at rest, where nothing is 
 **Cost.** From those releases, one to four more listings for each search.
 
 **Tests.** `TestAFileThatIsRenamedBehindSeveralListingsIsCopied`, and `TestAFileThatIsRenamedBehindEveryListingIsCopiedOrNamed`, which is expected to fail.
+
+**Refused** since [the oldest version is 10](../the-oldest-version.md): the further listings are gone, and a run from such a source needs `--writers-stopped` to succeed or to delete.

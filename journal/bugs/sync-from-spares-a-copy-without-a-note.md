@@ -15,3 +15,5 @@ And once the source has renamed an older file over the original, the copy looks 
 **Cost.** The run names such a file and exits with 1, until the operator deletes the copy.
 
 **Tests.** `TestACopyWithoutANoteGetsTheSourcesNewExpiry`, `TestAClientsChangeOfACopyWithoutANoteStays`, and `TestACopyWithoutANoteGivesWayToAnOlderFile`, which is expected to fail.
+
+**Still open** now that [the oldest version is 10](../the-oldest-version.md). No new such copies arise, but without the ledger one that was found equal is spared too.

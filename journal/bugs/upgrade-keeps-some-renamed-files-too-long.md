@@ -21,3 +21,5 @@ A file's shard is that of its first name, but two names can share one. A version
 A file that is kept can still be deleted, so the mending keeps both. A [copy](old-copy-takes-a-moved-name-for-a-link.md) does not even show whether a link was renamed, so there plain links keep files too.
 
 **Tests.** `TestAMendedGuestKeepsAFileButDoesNotEndIt`, `TestMendingGivesNoGuestThePowerToEndAPermanentFile`, and the marked `TestAPlainLinkFromAnOldBackupKeepsNoFile`, `TestMendingKeepsTheExpiryOfALogThatWasRotatedUnderOneRule` and `TestARenamedGuestDoesNotShieldAFileFromItsOwnersExisting`.
+
+**A limit** since [the oldest version is 10](../the-oldest-version.md). Nothing was fixed. The finish names such files, and the tests pin that they are kept.
