@@ -60,10 +60,16 @@ func (a *archive) tryWhatIsNew() {
 			try("POST", log+"?link=tried/link"+fmt.Sprint(i), "")
 		}
 		try("POST", "/v1/ingest/tried/_bulk?pipeline=mask", "{\"index\": {\"_id\": \"1\"}}\n{\"message\": \"bulk\"}\n")
+		try("POST", "/v1/ingest/tried", `{"message": "`+strings.Repeat(`\n`, 600_000)+`"}`)
 		try("GET", "/v1/files/tried/?grep=line", "")
+		try("GET", "/v1/files/tried/?changes", "")
+		try("DELETE", "/v1/files/tried/link0", "")
 		try("PUT", "/v1/buckets/tried", `{"ignore_pipelines": true}`)
 	}
 	a.moveAGrowingLog()
+	_, _ = a.s3().PutBucketCors(a.t.Context(), &s3.PutBucketCorsInput{
+		Bucket: new("tried"), CORSConfiguration: &types.CORSConfiguration{CORSRules: []types.CORSRule{{AllowedMethods: []string{"PUT"}, AllowedOrigins: []string{"https://a.example"}}}},
+	})
 	_, _ = a.s3().PutPublicAccessBlock(a.t.Context(), &s3.PutPublicAccessBlockInput{
 		Bucket: new("tried"), PublicAccessBlockConfiguration: &types.PublicAccessBlockConfiguration{BlockPublicPolicy: new(true), RestrictPublicBuckets: new(true)},
 	})
