@@ -26,12 +26,13 @@ func TestTheLastReleaseUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	a.fillGuarded()
 	a.checkFiles()
 	wantOutput(t, a.Cluster, 0, "", "backup", place)
-	inBackup := maps.Clone(a.files)
+	inBackup, oldHeaders := maps.Clone(a.files), a.keptHeaders()
 
 	writers := a.underWritesOf([]int{0, 0, 0, 10, 100, 1000, 20_000}, 20*time.Millisecond, func(writers []*writer) {
 		a.roll(present, writers)
 		a.fill("new, before the finish/")
 		a.checkFiles()
+		a.forgetHeadersBeyond(oldHeaders)
 		a.showRecordsTo(old)
 		a.roll(old, writers)
 		a.checkReceipts()
@@ -62,7 +63,31 @@ func TestTheLastReleaseUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	a.wantRestored(place, inBackup)
 }
 
-// roll installs a program on one node after another. Beside each mix of meta nodes, both programs' gateways must serve all that is there.
+// keptHeaders returns those of all first answers, which later ones must repeat.
+func (a *archive) keptHeaders() (all []http.Header) {
+	for _, file := range a.files {
+		if file != nil {
+			all = append(all, file.headers)
+		}
+	}
+	for _, r := range a.receipts {
+		all = append(all, r.first.Header)
+	}
+	return all
+}
+
+// forgetHeadersBeyond lets an old gateway leave out the headers that it has never sent, though it has answered the same requests.
+func (a *archive) forgetHeadersBeyond(old []http.Header) {
+	known := http.Header{}
+	for _, headers := range old {
+		maps.Copy(known, headers)
+	}
+	for _, headers := range a.keptHeaders() {
+		maps.DeleteFunc(headers, func(name string, _ []string) bool { return known[name] == nil })
+	}
+}
+
+// roll installs a program on one node after another. The first gateway, which gets it first, reads all files beside each mix of meta nodes.
 func (a *archive) roll(program string, writers []*writer) {
 	nodes := slices.Clone(a.Nodes)
 	slices.SortStableFunc(nodes, func(x, y *testcluster.Node) int { return turnOf(x) - turnOf(y) })
