@@ -11,6 +11,18 @@ whether a folder was renamed, when it last changed. Each fix had guessed further
 | a folder's time | The present | Listings at each `stat`, with a budget |
 | `ls -l` | A listing gives the kernel its files' attributes for half a second. Every open still asks, and every change names the id | No cache at all |
 
+The two programs took turns on one cluster, on four cores of a busy machine:
+
+| | 87df9c45 | rebuilt |
+|---|---|---|
+| `ls -l` of 10,000 files, s | 43.7, 46.6, 26.5 | 0.24, 0.26, 0.25 |
+| appends of 100 bytes a second | 34,900, 31,400, 26,600 | 35,300, 35,000, 36,900 |
+| appends of 1,000 bytes a second | 28,800, 44,300, 22,800 | 31,900, 29,100, 30,400 |
+| creating 200 small files in a folder, s | 2.7, 2.6, 1.9 | 1.6, 1.6, 1.7 |
+| writing 128 MiB, s | 0.97, 0.87, 0.75 | 0.67, 0.77, 0.69 |
+
+The listing's cache alone accounts for the first row. Appends no longer read the caller's system call.
+
 ## What a prototype got wrong
 
 It had the same design, and passed the marked tests that can pass. These are the differences.
@@ -23,6 +35,7 @@ It had the same design, and passed the marked tests that can pass. These are the
   So the call's number and flags are still read, for writes without `O_APPEND`, and to tell `io_submit`, whose calls are not counted. No memory is read.
 - **A file that was moved back passed for a witness.** The link's generation is not in the shards' answers, but the time at which the link was made is, and changes at the same moments. Exporting that needed no protocol version.
   Two renames of one file within one tick of a shard's clock, around a look, would still pass.
+- **The kernel no longer knows that two names are one file.** So a rename between them removed the source, where POSIX keeps both, and a listing's count of names outlived a `link`. Random calls beside a local folder found both, but only with more seeds.
 - A rename into a folder now names the file that it replaces, and a creation that finds its name taken checks the folder before it truncates. A new name can still land in a successor within one round trip, but it replaces nothing.
 - A folder whose only file keeps being replaced gets a marker. A read-only mount cannot make one, so there a full path fails if two replacements hit its two tries.
 

@@ -1670,6 +1670,7 @@ Followers [no longer poll listings](prefix-feed.md), and four tests relied on th
 | `TestASpoolTakesNewFiles…`, `TestAProgramStaysInAFolderThatOutlastsItsMarker`, `TestAFolderThatHasExpiredWithItsMarkerTakesNewFiles`, `TestNothingIsWrittenInAFolderThatWasReplaced` | A folder without a witness is stale. The first now enters its folder, the second uses its file first, and the last two demand `ESTALE` |
 | `TestSearchesReadAMarkerAgainOnlyAfterItsRename` | There are no searches. Its check of the successor stays under another name |
 | `TestRandomCallsOfTwoHostsDoWhatTheyDoInALocalFolder` | Lists through a third mount, as `stat` may lag after a listing. `TestNoOpenOrChangeReliesOnAListing` covers that moment |
+| `TestRandomCallsDoWhatTheyDoInALocalFolder` | Seeks to the end after an append, and compares that. The kernel's own position misses writes through another inode of the file, which seed 5 showed |
 | the marked tests of `sendfile` without an `fstat`, of a hidden `RWF_NOAPPEND`, and of a new name while a shard is down | These are limits. Each now pins what does hold |
 | `TestSendfileFindsAnotherHostsLineDuringAShortSyncedAppend`, `TestNoAppendFailsHoweverOftenItsLogIsRotated` | Stricter: the line must be found, and a rename gets five tries |
 | unit tests of hidden reads (two), of a call's length, of synced appends in the cache (two), and of the rest of a line | Their mechanisms have gone. The successors are `TestRandomPiecesOfThreadsGetTheirCallsVersionOrFail`, `TestRandomCallsThroughSeveralInodes…`, `TestOnlyAReadForThePageCacheHasTheStartOfACallSent`, `TestAnInodeTakesAnotherVersionOnlyBeforeItHasBeenRead` and `TestTheRestOfACallFailsIfAnotherHostHasComeBetween` |

@@ -60,6 +60,7 @@ func TestAStatIsCurrentASecondAfterAListingAndAtOnceForThisMountsChanges(t *test
 	cluster := shared.Get(t)
 	h := mount(t, cluster)
 	h.want("echo 1 >f; : >g; ls -l >/dev/null; echo 2 >>f; rm g; stat -c %s f; test ! -e g; ls -l >/dev/null", "4\n")
+	h.want("ln f twin; stat -c %h f; rm twin; ls -l >/dev/null", "2\n")
 	cluster.File(t, t.Name()+"/f").Append([]byte("3\n"))
 	h.want("sleep 1; stat -c %s f", "6\n")
 }

@@ -3,7 +3,6 @@
 package mount_test
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"flag"
@@ -16,6 +15,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -55,6 +57,19 @@ func describe(info fs.FileInfo, err error) (string, error) {
 	return fmt.Sprintf("%d bytes, %d names", info.Size(), status.Nlink), nil
 }
 
+func (r *tree) list(folder string) ([]os.DirEntry, error) {
+	if r.lister == "" {
+		return os.ReadDir(folder)
+	} else if _, err := os.Stat(folder + "/"); err != nil {
+		return nil, err
+	}
+	folder = strings.Replace(folder, r.dir, r.lister, 1)
+	if _, err := os.Stat(folder + "/"); errors.Is(err, syscall.ENOTDIR) { // Its last listing had a file there.
+		time.Sleep(time.Second)
+	}
+	return os.ReadDir(folder)
+}
+
 func (r *tree) callOnNames() (string, error) {
 	path, other := r.path(), r.path()
 	switch r.random.IntN(9) {
@@ -73,7 +88,7 @@ func (r *tree) callOnNames() (string, error) {
 	case 6:
 		return describe(os.Stat(path))
 	case 7:
-		entries, err := os.ReadDir(strings.Replace(filepath.Dir(path), r.dir, cmp.Or(r.lister, r.dir), 1))
+		entries, err := r.list(filepath.Dir(path))
 		return fmt.Sprint(entries), err
 	default:
 		return digest(os.ReadFile(path))
@@ -107,6 +122,11 @@ func (r *tree) callOnFile() (_ string, err error) {
 		return describe(file.Stat())
 	default:
 		_, err = file.Write(data)
+		// An append leaves its position where the kernel takes the file to end, which misses writes through another inode.
+		if flags, _ := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0); err == nil && flags&os.O_APPEND != 0 {
+			offset, err = file.Seek(0, io.SeekEnd)
+			return fmt.Sprint("append up to ", offset), err
+		}
 		return "write", err
 	}
 }

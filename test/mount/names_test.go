@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -60,4 +61,14 @@ func TestAnOpenFileSurvivesAMoveOutOfTheMount(t *testing.T) {
 func TestALinkTooManyHasItsErrno(t *testing.T) {
 	t.Parallel()
 	mount(t, shared.Get(t)).want(`: >0; perl -e '1 while link 0, ++$n; print $n if $!{EMLINK}'`, "256")
+}
+
+func TestARenameBetweenTwoNamesOfAFileKeepsBoth(t *testing.T) {
+	t.Parallel()
+	h := mount(t, shared.Get(t))
+	h.shell("mkdir d; echo kept >f; ln f g; ln f d/h")
+	for _, name := range []string{"g", "d/h"} {
+		check(t, syscall.Rename(h.path("f"), h.path(name)))
+		h.want("stat -c %h f; cat f "+name, "3\nkept\nkept\n")
+	}
 }
