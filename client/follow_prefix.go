@@ -107,7 +107,7 @@ func (p *prefixFollower) watch(ctx context.Context) error {
 		if err := p.look(ctx); err != nil {
 			return err
 		}
-		if pause = feedPause; p.cursor == "" {
+		if pause = max(feedPause, min(2*time.Since(began), listPause)); p.cursor == "" {
 			pause = max(listPause, min(4*time.Since(began), 20*listPause))
 		}
 	}

@@ -178,7 +178,7 @@ func (f *followedFile) prepare(ctx context.Context, out lineSender) (Info, error
 		return version, err
 	}
 	if version.RewriteVersion != f.read.RewriteVersion {
-		if out.flush(); f.read.Size > 0 && !f.leftOut {
+		if out.flush(); !f.leftOut { // Even an empty file may have had lines in between.
 			out.report(errRewritten)
 		}
 		f.read.RewriteVersion, f.read.Size, f.start = version.RewriteVersion, 0, nil

@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"net/http"
@@ -91,4 +93,48 @@ func TestAChangeOfNoByteHasNoFileFollowedAgain(t *testing.T) {
 	must(log.Overwrite(t.Context(), 1, nil))
 	must(log.Append(t.Context(), []byte("last\n")))
 	wantLine(t, next, "last")
+}
+
+func TestAFollowerTellsOfAGapInTheFeedAndFindsWhatIsLeft(t *testing.T) {
+	var begun, forgotten atomic.Bool
+	cluster := sharedCluster(t)
+	direct := connect(t, cluster, client.Options{})
+	bucket := freshBucket(t, direct)
+	must(direct.File(bucket, "first").Append(t.Context(), []byte("old\n")))
+	next := followBucket(t, connect(t, cluster, client.Options{Transport: faultyNetwork{func(response *http.Response) error {
+		if !response.Request.URL.Query().Has("changes") || !begun.Load() || response.StatusCode != http.StatusOK {
+			return nil
+		}
+		var page struct{ Next string }
+		err := errors.Join(json.NewDecoder(response.Body).Decode(&page), response.Body.Close())
+		gap := !forgotten.Swap(true)
+		if gap {
+			must(direct.File(bucket, "second").Append(t.Context(), []byte("listed\n")))
+		}
+		response.Body = io.NopCloser(strings.NewReader(fmt.Sprintf(`{"next": %q, "list": %v, "gap": %[2]v}`, page.Next, gap)))
+		return err
+	}}}), bucket)
+	wantLine(t, next, "new")
+	begun.Store(true)
+	if _, err, _ := next(); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Fatal("the gap gives", err)
+	}
+	wantLine(t, next, "listed")
+}
+
+func TestAFollowerTellsOfAnEmptyFileThatWasEmptiedAgain(t *testing.T) {
+	c := connect(t, sharedCluster(t), client.Options{})
+	bucket := freshBucket(t, c)
+	log := c.File(bucket, "log")
+	must(log.Append(t.Context(), nil))
+	must(c.File(bucket, "other").Append(t.Context(), []byte("old\n")))
+	next := followBucket(t, c, bucket)
+	wantLine(t, next, "new")
+	must(log.Append(t.Context(), []byte("perhaps unseen\n")))
+	must(log.Put(t.Context(), strings.NewReader("last\n")))
+	for line, err, _ := next(); !errors.Is(err, client.ErrChanged); line, err, _ = next() {
+		if line.Text != "perhaps unseen" {
+			t.Fatalf("followed %q and %v without a warning", line.Text, err)
+		}
+	}
 }

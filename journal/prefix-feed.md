@@ -36,7 +36,9 @@ The client also does the listing when told to. A cluster before version 11 is th
 
 After each page it reads the departures, and moves those files to their present names. One that is now behind the walk is a stray, is searched next, and is in the cursor until then.
 Doing this only at the end would have searched each rotated log twice, or needed the ids of all searched files in the cursor.
-A file that moves from behind the walk to ahead of it is still met twice. To skip it one would have to tell a rename from a link and a deletion, and keep it in every later cursor.
+A file that moves from behind the walk to ahead of it, as `log.1` does to `log.2`, stays in the cursor as met. *Wrong guess,* found before it ran: that any file which has lost a name behind the walk has been met.
+It may have been linked there after the walk had passed. So the shard says whether the file's one name descends from the lost one, and in any other case it is searched again.
+If a listed file is gone, the one that has its name now is searched in its place, as a name that is replaced by uploads must not drop out. The model found that this can meet a file twice, once in 548 seeds. That was left.
 
 ## What is still a guess
 

@@ -139,3 +139,40 @@ func TestASearchSaysThatItMayBeIncomplete(t *testing.T) {
 	v.awaitText("#log-note", "^1,001 lines, which may not be all$")
 	v.awaitText("#log-warning", "Search again")
 }
+
+// answerChanges has the page get this for each question to the feed.
+func (v logPage) answerChanges(answer string) {
+	v.t.Helper()
+	v.await(fmt.Sprintf(`((real) => (window.fetch = async (target, options) => (target.includes('?changes') ? Response.json(%s) : real(target, options)), 'set'))(fetch)`, answer), "set")
+}
+
+func TestLiveGoesByListingsUntilTheClusterHasFeeds(t *testing.T) {
+	t.Parallel()
+	for bucket, place := range map[string]string{"listed-file": theFile, "listed-folder": theFolder} {
+		v := newLogPage(t, bucket)
+		v.answerChanges("{files: [], next: '', list: true}")
+		v.post("web/a.log?append", "one\n")
+		v.open(place + "&live=yes")
+		v.awaitLines("one")
+		v.away(func() {
+			v.post("web/a.log?append", "two\n")
+			v.post("web/a.log?rename="+bucket+"/old/a.1", "")
+			v.post("web/a.log?append", "three\n")
+		})
+		v.awaitLines("one", "two", "three")
+		v.away(func() {
+			v.post("web/a.log?append", "four\n")
+			v.post("web/a.log.1.gz?append", string(gzipped(t, "three\nfour\n")))
+			v.remove("web/a.log")
+		})
+		v.awaitLines("one", "two", "three", "four")
+	}
+}
+
+func TestLiveTellsOfAGapInTheFeed(t *testing.T) {
+	v := liveOn(t, "gap", theFolder)
+	v.answerChanges("{files: [], next: 'x', list: true, gap: true}")
+	v.awaitText("#log-warning", "may be missing")
+	v.post("web/a.log?append", "two\n")
+	v.awaitLines("one", "two")
+}

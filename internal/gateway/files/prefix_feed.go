@@ -15,7 +15,7 @@ import (
 )
 
 // feedPageFiles is about how many files a page of a prefix's feed has, from all shards together.
-const feedPageFiles = 4000
+const feedPageFiles = 1500
 
 // FeedPage is what has become of some files under a prefix. Each is as it was at some moment of the call.
 type FeedPage struct {
@@ -36,6 +36,8 @@ type ChangedFile struct {
 	Gone bool
 	// FormerKeys are those with the prefix that it has lost, in that order.
 	FormerKeys []string
+	// Linked says that it has had several names at once, or may have. Otherwise renames have made each of its keys of the one before.
+	Linked bool
 }
 
 // Departures returns the files that have lost a name under a prefix since a place. From the zero place it returns only the present one.
@@ -120,7 +122,7 @@ func changedFiles(feed *catalog.PrefixFeedPage, key *keyring.Key, rootBytes int)
 	for _, d := range feed.Departures {
 		if !d.Info.Guest || !key.Scoped() {
 			file := update(d.Name, d.Info, true)
-			file.FormerKeys = append(file.FormerKeys, file.Key)
+			file.FormerKeys, file.Linked = append(file.FormerKeys, file.Key), file.Linked || !d.OnlyRenamed
 		}
 	}
 	for _, l := range feed.Present {

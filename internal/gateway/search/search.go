@@ -1,6 +1,7 @@
 // Package search finds the lines that match a pattern in the files under a prefix. It has no index.
 //
 //	walk.go     lists the files, and keeps track of those that are renamed meanwhile
+//	trail.go    is what a cursor says of them
 //	sources.go  opens a few ahead
 //	source.go   is one of them, in one version
 //	search.go   cuts them into segments, has many scanned at once, and reports their matches in order

@@ -7,12 +7,13 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // A walk over names meets every file that keeps a name. It can miss only one that loses a name before the walk has listed that.
 // So after each page it asks the prefix's feed which files have, and where they are now. One that is still ahead is left to
 // a later page. One that is within this page gets its place there. One that has moved behind is a stray, and comes first.
-// From then on a file is known by its id.
+// One that has moved the other way has been met already. From then on a file is known by its id.
 
 const (
 	pageNames = 1000
@@ -41,12 +42,6 @@ type page struct {
 	trail trail
 }
 
-// moved is a file that has lost a name ahead of the walk.
-type moved struct {
-	files.Listed
-	formerKeys []string
-}
-
 // firstStops returns what the search's cursor has left to do before the next page.
 func (r *search) firstStops() (page, error) {
 	t, err := decodeTrail(r.After.trail)
@@ -72,7 +67,7 @@ func (r *search) firstStops() (page, error) {
 }
 
 // addStrays keeps the rest of them in each one's cursor.
-func (p *page) addStrays(strays []uint64, known map[uint64]*moved) {
+func (p *page) addStrays(strays []uint64, known map[uint64]*files.ChangedFile) {
 	for i, file := range strays {
 		p.trail.strays = strays[i+1:]
 		s := stop{name: p.last, file: file, behind: Cursor{key: p.last, trail: p.trail.encode()}}
@@ -91,35 +86,67 @@ func (r *search) pageAfter(before page) (page, error) {
 	if err != nil {
 		return p, err
 	}
-	last := p.last
-	if p.more = more; more {
-		last = listed[len(listed)-1].Key
-	}
-	renamed, err := r.readMoves(&p.trail, p.last)
+	moved, err := r.readMoves(&p.trail)
 	if err != nil {
 		return p, err
 	}
+	last := catalog.PastGroup(r.Prefix)
+	if p.more = more; more {
+		last = listed[len(listed)-1].Key
+	}
+	p.fill(listed, last, moved, r.Period)
+	return p, nil
+}
+
+// fill takes a listing of the keys up to last, and the files that have lost a name since the page before.
+func (p *page) fill(listed []files.Listed, last string, moved map[uint64]*files.ChangedFile, period files.Period) {
+	met, ahead := p.sortOut(moved, last)
 	byKey := map[string]files.Listed{}
 	for _, l := range listed {
-		if m := renamed[l.Info.File]; m == nil || !slices.Contains(m.formerKeys, l.Key) && l.Info.File != r.After.within.File {
+		if m := moved[l.Info.File]; !met[l.Info.File] && (m == nil || !slices.Contains(m.FormerKeys, l.Key)) {
 			byKey[l.Key] = l
 		}
 	}
 	var strays []uint64
-	for _, file := range slices.Sorted(maps.Keys(renamed)) {
-		// Shards are asked at different moments, so two files may seem to have one key.
-		switch m := renamed[file]; {
-		case file == r.After.within.File: // The search has gone on in it, under its earlier name.
-		case m.Key <= p.last || !slices.Contains([]uint64{0, file}, byKey[m.Key].Info.GetFile()):
+	for _, file := range slices.Sorted(maps.Keys(moved)) {
+		switch m := moved[file]; {
+		case m.Key <= p.last:
 			strays = append(strays, file)
-		case m.Key <= last || !more:
+		case m.Key > last:
+		case byKey[m.Key].Info != nil && byKey[m.Key].Info.File != file: // Shards are asked at different moments, so two files may seem to have one key.
+			strays, met[file] = append(strays, file), true
+		default:
 			byKey[m.Key] = m.Listed
 		}
 	}
-	p.addStrays(strays, renamed)
-	p.addListed(byKey, r.Period)
-	p.last = last
-	return p, nil
+	p.trail.met = slices.Sorted(maps.Keys(met))
+	p.addStrays(strays, moved)
+	p.addListed(byKey, period)
+	for _, l := range listed {
+		if !ahead[l.Info.File] {
+			delete(met, l.Info.File)
+		}
+	}
+	p.last, p.trail.met = last, slices.Sorted(maps.Keys(met))
+}
+
+// sortOut leaves those in moved that may yet have to be searched. It returns the files that are
+// known to have been searched and that the walk may meet again, and those that have moved beyond last.
+func (p *page) sortOut(moved map[uint64]*files.ChangedFile, last string) (met, ahead map[uint64]bool) {
+	met, ahead = map[uint64]bool{}, map[uint64]bool{}
+	for _, file := range p.trail.met {
+		met[file] = true
+	}
+	for file, m := range moved {
+		switch ahead[file] = m.Key > last; {
+		case met[file] || !m.Linked && m.FormerKeys[0] <= p.last:
+			met[file] = true
+		case slices.Max(m.FormerKeys) > p.last:
+			continue
+		}
+		delete(moved, file)
+	}
+	return met, ahead
 }
 
 func (p *page) addListed(byKey map[string]files.Listed, period files.Period) {
@@ -134,34 +161,31 @@ func (p *page) addListed(byKey map[string]files.Listed, period files.Period) {
 	}
 }
 
-// readMoves brings a trail up to date. It returns the files that have lost a later key than passed, and still have one
-// with the prefix. The file in which the search has gone on counts whichever key it has lost.
-func (r *search) readMoves(t *trail, passed string) (map[uint64]*moved, error) {
-	renamed := map[uint64]*moved{}
+// readMoves brings a trail up to date. It returns the files that have lost a key with the prefix, and still have one.
+func (r *search) readMoves(t *trail) (map[uint64]*files.ChangedFile, error) {
+	moved := map[uint64]*files.ChangedFile{}
 	for more := !t.feed.IsZero(); more; {
 		feed, err := r.files.Departures(r.ctx, r.Bucket, r.Prefix, t.feed)
 		if err != nil {
 			return nil, err
 		}
 		for _, f := range feed.Files {
-			m := renamed[f.Info.File]
-			switch {
+			switch m := moved[f.Info.File]; {
 			case f.Gone:
-				delete(renamed, f.Info.File)
+				delete(moved, f.Info.File)
 			case m != nil:
-				m.Listed, m.formerKeys = f.Listed, append(m.formerKeys, f.FormerKeys...)
-			case !slices.ContainsFunc(f.FormerKeys, func(key string) bool { return key > passed }) && f.Info.File != r.After.within.File:
-			case len(renamed) == mostMoved:
+				m.Listed, m.FormerKeys, m.Linked = f.Listed, append(m.FormerKeys, f.FormerKeys...), m.Linked || f.Linked
+			case len(moved) == mostMoved:
 				t.lost = true
-			default:
-				renamed[f.Info.File] = &moved{f.Listed, f.FormerKeys}
+			case len(f.FormerKeys) > 0:
+				moved[f.Info.File] = &f
 			}
 		}
 		if t.lost, more = t.lost || feed.Gap || feed.Next.IsZero(), feed.More; !feed.Next.IsZero() {
 			t.feed = feed.Next
 		}
 	}
-	return renamed, nil
+	return moved, nil
 }
 
 // find opens a stop's file under whatever name it has now. If it has left the prefix, the file that has taken its name stands in for it.

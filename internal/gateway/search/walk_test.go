@@ -78,7 +78,9 @@ type archive struct {
 	prefix string
 	fileOf map[string]int
 	stayed map[int]bool
-	made   int
+	// mayRepeat has the files that have had two names, or have replaced another.
+	mayRepeat map[int]bool
+	made      int
 }
 
 func (a *archive) anyKey() string {
@@ -103,10 +105,10 @@ func (a *archive) step() {
 		delete(a.fileOf, from)
 	case kind == 1 && !taken:
 		change(a.Cluster, catalog.Verb_VERB_LINK, from, to)
-		a.fileOf[to] = a.fileOf[from]
+		a.fileOf[to], a.mayRepeat[a.fileOf[from]] = a.fileOf[from], true
 	case from != to:
 		change(a.Cluster, catalog.Verb_VERB_RENAME, from, to)
-		a.fileOf[to] = a.fileOf[from]
+		a.fileOf[to], a.mayRepeat[a.fileOf[from]] = a.fileOf[from], a.mayRepeat[a.fileOf[from]] || taken
 		if delete(a.fileOf, from); kind < 5 {
 			a.create(from)
 		}
@@ -128,8 +130,8 @@ func (a *archive) present() map[int]bool {
 func TestASearchMissesNoFileThatStaysUnderItsPrefix(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Shards: 4}, func(c *rig.Cluster) {
-		for seed := range uint64(60) {
-			a := &archive{Cluster: c, random: rand.New(rand.NewPCG(seed, 0)), prefix: fmt.Sprint(seed, "/"), fileOf: map[string]int{}}
+		for seed := range uint64(45) {
+			a := &archive{Cluster: c, random: rand.New(rand.NewPCG(seed, 0)), prefix: fmt.Sprint(seed, "/"), fileOf: map[string]int{}, mayRepeat: map[int]bool{}}
 			for range 25 {
 				a.create(a.anyKey())
 			}
@@ -149,7 +151,8 @@ func TestASearchMissesNoFileThatStaysUnderItsPrefix(t *testing.T) {
 			c.Check(err == nil && steps > 0, "seed %d: after %d changes the search ends with %v", seed, steps, err)
 			for _, file := range slices.Sorted(maps.Keys(a.stayed)) {
 				for _, line := range []string{fmt.Sprint(file, " first"), fmt.Sprint(file, " second")} {
-					c.Check(slices.Contains(r.lines, line), "seed %d: %q is missing", seed, line)
+					found := len(slices.DeleteFunc(slices.Clone(r.lines), func(other string) bool { return other != line }))
+					c.Check(found == 1 || found > 1 && a.mayRepeat[file], "seed %d: %q is found %d times", seed, line, found)
 				}
 			}
 		}

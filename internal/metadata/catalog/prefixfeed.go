@@ -23,7 +23,7 @@ func (s *Shard) noteDeparture(e *entry.Entry, link *entry.Link) {
 		return
 	}
 	info := &Info{File: e.Id, Size: e.Size, RewriteVersion: s.rewriteVersion(e), ModifiedAt: e.ModifiedAt, Guest: link.Guest}
-	save(s.w, departureSpace.key(s.summary.NextDeparture), &Departure{Name: link.Name, Info: info, At: s.summary.Now})
+	save(s.w, departureSpace.key(s.summary.NextDeparture), &Departure{Name: link.Name, Info: info, At: s.latestTime(), Origin: link.Origin})
 	if s.summary.NextDeparture++; s.summary.NextDeparture-s.summary.FirstDeparture > keptDepartures+keptDepartures/4 {
 		first := s.summary.NextDeparture - keptDepartures
 		s.w.DeleteRange(departureSpace.key(s.summary.FirstDeparture), departureSpace.key(first))
@@ -40,8 +40,9 @@ type feedPage struct {
 	*PrefixFeedPage
 	prefix string
 	// room is how many more records it may have.
-	room      int
-	described map[uint64]bool
+	room int
+	// described has what addFile has returned for each file.
+	described map[uint64]uint64
 }
 
 func (v *View) prefixFeed(q *PrefixFeed) *Answer {
@@ -49,7 +50,7 @@ func (v *View) prefixFeed(q *PrefixFeed) *Answer {
 		return &Answer{}
 	}
 	page := &PrefixFeedPage{NextDeparture: v.summary.NextDeparture, RecoveredFloor: v.summary.RecoveredFloor}
-	p := feedPage{v, page, q.GetPrefix(), min(max(int(q.GetLimit()), 1), MaxListPage), map[uint64]bool{}}
+	p := feedPage{v, page, q.GetPrefix(), min(max(int(q.GetLimit()), 1), MaxListPage), map[uint64]uint64{}}
 	more := q.FromDeparture != nil && p.addDepartures(*q.FromDeparture)
 	if q.AfterIndex != nil {
 		more = p.addChanges(*q.AfterIndex) || more
@@ -66,7 +67,7 @@ func (p *feedPage) addDepartures(from uint64) (more bool) {
 			p.NextDeparture = number(key, 0)
 		} else if departure := decode[Departure](key, value); strings.HasPrefix(departure.Name, p.prefix) {
 			p.Departures, p.room = append(p.Departures, departure), p.room-1
-			p.addFile(departure.Info.GetFile())
+			departure.OnlyRenamed = p.addFile(departure.Info.GetFile()) == departure.Origin
 		}
 		return !more
 	})
@@ -87,15 +88,20 @@ func (p *feedPage) addChanges(after uint64) (more bool) {
 	return p.Index < user.index
 }
 
-func (p *feedPage) addFile(file uint64) {
-	if p.described[file] {
-		return
+// addFile returns the origin of the file's link, or zero unless it has exactly one.
+func (p *feedPage) addFile(file uint64) (origin uint64) {
+	if origin, known := p.described[file]; known {
+		return origin
 	}
-	p.described[file] = true
 	e := p.entries.records.load(p.r, file) // Whether it has expired is left to whoever opens it.
 	if link := FirstLink(e, func(l *entry.Link) bool { return strings.HasPrefix(l.Name, p.prefix) }); link != nil {
 		p.Present, p.room = append(p.Present, &Listed{Name: link.Name, Info: p.describeAs(e, link)}), p.room-1
 	}
+	if len(e.GetLinks()) == 1 {
+		origin = e.Links[0].Origin
+	}
+	p.described[file] = origin
+	return origin
 }
 
 // FirstLink returns the wanted link that a listing would show first. A file in the trash has none.
