@@ -168,26 +168,28 @@ func readingKey(t *testing.T, bucket, prefix string) string {
 	return key.Token
 }
 
-// Old files are taken up here only once a new one has been followed.
-func TestOldFilesHoldUpNoNewOne(t *testing.T) {
+// The old files' lines never come here, and there are more new files than streams.
+func TestOldFilesHoldUpNoNewOnes(t *testing.T) {
+	const files = 300
 	c := connect(t, sharedCluster(t), client.Options{})
 	bucket := freshBucket(t, c)
-	testcluster.Concurrently(t, 16, 300, func(i int) error {
-		_, err := c.File(bucket, fmt.Sprint("old/", i)).Append(t.Context(), []byte("old\n"))
-		return err
-	})
+	fill := func(age string) {
+		testcluster.Concurrently(t, 16, files, func(i int) error {
+			_, err := c.File(bucket, fmt.Sprint(age, i)).Append(t.Context(), []byte(age+"\n"))
+			return err
+		})
+	}
+	fill("old")
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
-	defer cancel()
 	var begun sync.Once
-	for line, err := range c.FollowPrefix(ctx, bucket, "", func(client.File, client.Info) (int64, error) {
-		begun.Do(func() { must(c.File(bucket, "new").Append(t.Context(), []byte("new\n"))) })
+	next, stop := iter.Pull2(c.FollowPrefix(ctx, bucket, "", func(client.File, client.Info) (int64, error) {
+		begun.Do(func() { fill("new") })
 		<-ctx.Done()
 		return 0, ctx.Err()
-	}) {
-		if line.Text != "new" {
-			t.Errorf("followed %+v and %v", line, err)
-		}
-		cancel()
-		break
+	}))
+	defer stop()
+	defer cancel()
+	for range files {
+		wantLine(t, next, "new")
 	}
 }

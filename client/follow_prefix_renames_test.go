@@ -122,7 +122,8 @@ func TestAFollowerTellsOfAGapInTheFeedAndFindsWhatIsLeft(t *testing.T) {
 	wantLine(t, next, "listed")
 }
 
-func TestAFollowerTellsOfAnEmptyFileThatWasEmptiedAgain(t *testing.T) {
+// It cannot know that the file has had no lines in between.
+func TestAFollowerTellsOfTheRewritingOfAnEmptyFile(t *testing.T) {
 	c := connect(t, sharedCluster(t), client.Options{})
 	bucket := freshBucket(t, c)
 	log := c.File(bucket, "log")
@@ -130,11 +131,9 @@ func TestAFollowerTellsOfAnEmptyFileThatWasEmptiedAgain(t *testing.T) {
 	must(c.File(bucket, "other").Append(t.Context(), []byte("old\n")))
 	next := followBucket(t, c, bucket)
 	wantLine(t, next, "new")
-	must(log.Append(t.Context(), []byte("perhaps unseen\n")))
 	must(log.Put(t.Context(), strings.NewReader("last\n")))
-	for line, err, _ := next(); !errors.Is(err, client.ErrChanged); line, err, _ = next() {
-		if line.Text != "perhaps unseen" {
-			t.Fatalf("followed %q and %v without a warning", line.Text, err)
-		}
+	if line, err, _ := next(); !errors.Is(err, client.ErrChanged) {
+		t.Fatalf("followed %q and %v without a warning", line.Text, err)
 	}
+	wantLine(t, next, "last")
 }

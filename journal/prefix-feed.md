@@ -44,3 +44,19 @@ If a listed file is gone, the one that has its name now is searched in its place
 
 The console takes a new `a.log.1.gz` for the copy of a vanished `a.log` by its name, and says so whenever it shows lines from it that it had lacked.
 It tells a truncation to above zero from a log that was begun anew by the first line. Both only decide what stays on the screen.
+
+## Speed
+
+On four cores of a busy machine, in the shape of `quarry up`. The follower's figures are of one run each, against 87df9c45, and the searches' of three alternating runs, against the commit before.
+
+| | before | after |
+|---|--:|--:|
+| cores for an idle `tail -F -n 0` of 54,000 files, with the whole cluster; without it 0.05 to 0.07 | 3.46 | 0.14 |
+| a new file's first line there, s | 1.7 to 4.8 | within the 0.2 between two questions |
+| a search of one small file, ms | 2.5 to 3.3 | **4.6 to 6.4** |
+| a search of 20,000 small files, s | 1.48 to 1.61 | 1.49 to **1.89** |
+
+A search asks all shards once more at its start, and once more for each page. The cost to appends while someone follows, and to deletions, was not measured.
+
+In one run of 46 s, six logs were rotated every few lines, half the time into another folder, while the follower was suspended for 5 s, one meta node for 8 s, and another was killed.
+Of 4,480 lines, `tail -F` printed each once, and the command of 87df9c45 beside it 2,590. Beside that, 123 searches of 1,540 files each found all of 40 files that were being renamed without pause, each once.
