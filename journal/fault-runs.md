@@ -1534,6 +1534,7 @@ On 105cbe54, once each, on four cores of a busy machine. [The decision](no-order
 | the main job with three replicas, seed 748053, four minutes | Held: 109 faults, 2,060,931 appends saved and none lost. Promise 57, which had broken with this seed, held in 2,199 cases |
 | three outside cases: a playlist with refused segments, a delete behind its put, an old request behind a proxy | Right, also after the last change to playlists |
 | five outside reproductions of earlier bugs about order | Right. None demands the order that was withdrawn: that of the 16,000 hung-up appends only counts them |
+| the first two again, on 32d5cd31 | The longest put took 366 ms. The main job held: 87 faults, 2,088,246 appends saved and none lost, and promise 57 in 2,203 cases |
 | `TestAbandoned…` and `TestPutsOverHTTPSOutliveTheirSenders`, on 2e7ac24a | Passed, unchanged |
 
 The other parts of the main job, and the strict history check, were not run.
