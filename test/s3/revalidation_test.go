@@ -2,7 +2,7 @@ package s3
 
 import (
 	"bytes"
-	"mime"
+	"cmp"
 	"strings"
 	"testing"
 	"time"
@@ -42,10 +42,11 @@ func TestWhiteSpaceInMetadataIsSignedAndKept(t *testing.T) {
 	b := newBucket(t)
 	for _, value := range []string{"a\tb", "a  b", "a \t b", "a\u00a0b", "a\u3000 b"} {
 		metadata := map[string]string{"note": value}
+		shown := cmp.Or(map[string]string{"a\u00a0b": "=?UTF-8?b?YcKgYg==?=", "a\u3000 b": "=?UTF-8?b?YeOAgCBi?="}[value], value)
 		must(b.PutObject(t.Context(), &s3.PutObjectInput{Bucket: b.name, Key: new("sdk"), Metadata: metadata}))(t)
 		must(b.minio().PutObject(t.Context(), *b.name, "minio", bytes.NewReader(nil), 0, minio.PutObjectOptions{UserMetadata: metadata}))(t)
 		for _, key := range []string{"sdk", "minio"} {
-			equal(t, "the note from "+key, must(new(mime.WordDecoder).DecodeHeader(must(b.head(key))(t).Metadata["note"]))(t), value)
+			equal(t, "the note from "+key, must(b.head(key))(t).Metadata["note"], shown)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/xml"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -88,16 +87,45 @@ func (w *Workload) readS3Answer(ctx context.Context, op *history.Op, response *h
 	case op.Kind == history.List:
 		return readS3Listing(answer, response.Body, w.prefix(op.Family))
 	case op.Upload != "":
-		// S3 may report a failure in the body of a 200.
-		var result struct{ ETag, Code string }
-		err := xml.NewDecoder(response.Body).Decode(&result)
-		answer.Version = history.Version{ETag: result.ETag, Size: op.Length}
-		if result.Code != "" {
-			return errors.New(result.Code)
+		text, err := io.ReadAll(response.Body)
+		if err != nil {
+			return err
 		}
+		if answer.Status = statusInBody(text); !op.Succeeded() {
+			answer.Version = history.Version{}
+			return readRefusal(op, bytes.NewReader(text))
+		}
+		var result struct{ ETag string }
+		err = xml.Unmarshal(text, &result)
+		answer.Version = history.Version{ETag: result.ETag, Size: op.Length}
 		return err
 	}
 	return nil
+}
+
+// statusInBody returns the status that the body of a 200 stands for. A long request sends its 200
+// before it may fail, and a refusal that comes so is judged like any other.
+func statusInBody(text []byte) int {
+	var failure struct {
+		XMLName xml.Name `xml:"Error"`
+		Code    string
+	}
+	if xml.Unmarshal(text, &failure) != nil {
+		return http.StatusOK
+	}
+	switch failure.Code {
+	case "ServiceUnavailable", "SlowDown":
+		return http.StatusServiceUnavailable
+	case "InsufficientStorage", "QuotaExceeded":
+		return http.StatusInsufficientStorage
+	case "NoSuchBucket", "NoSuchKey", "NoSuchUpload":
+		return http.StatusNotFound
+	case "ConditionalRequestConflict":
+		return http.StatusConflict
+	case "PreconditionFailed":
+		return http.StatusPreconditionFailed
+	}
+	return http.StatusBadRequest
 }
 
 func readS3Listing(answer *history.Answer, body io.Reader, prefix string) error {

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"bytes"
 	"context"
 	"crypto/md5"
 	"encoding/xml"
@@ -75,11 +74,11 @@ func (c *client) retryInS3(ctx context.Context, method, path string, header http
 			return statusError(response.StatusCode)
 		}
 		text, err := io.ReadAll(response.Body)
-		switch {
+		switch status := statusInBody(text); {
 		case err != nil:
 			return err
-		case bytes.Contains(text, []byte("<Error>")): // A long request has sent its 200 before it failed.
-			return fmt.Errorf("a failure after the status: %s", text)
+		case status != http.StatusOK:
+			return statusError(status)
 		case answer == nil:
 			return nil
 		default:
