@@ -28,6 +28,9 @@ type BucketSettings struct {
 	// There are none by default, so that no foreign page can read the answers. Name the origin of a page that plays or
 	// uploads files. See journal/media.md.
 	CORSOrigins []string `json:"cors_origins,omitzero"`
+	// CORSRules limit the origins that they name; the others may send anything. They are changed only together with
+	// CORSOrigins. A list that is empty and not nil removes them all, as does the removal of all origins.
+	CORSRules []CORSRule `json:"cors_rules,omitzero"`
 	// TrashSeconds is how long files that are deleted or replaced from now on stay in the [Client.Trash]. Zero keeps none.
 	// It lets a mistake be undone. It is off by default because such files keep their space that long, and deleting takes
 	// about a fifth longer. Set it where files cannot be made again. See journal/trash.md.
@@ -36,6 +39,18 @@ type BucketSettings struct {
 	// It keeps one team from filling the cluster, and costs a write nothing. It is off by default, as it refuses
 	// data: set it where a cluster is shared. See journal/quotas.md.
 	QuotaBytes *int64 `json:"quota_bytes,omitempty"`
+}
+
+// CORSRule is what the pages of some origins may send.
+type CORSRule struct {
+	// ID and ExposeHeaders are only kept, for S3.
+	ID            string   `json:"id,omitempty"`
+	Origins       []string `json:"origins"`
+	Methods       []string `json:"methods"`
+	Headers       []string `json:"headers,omitempty"`
+	ExposeHeaders []string `json:"expose_headers,omitempty"`
+	// MaxAgeSeconds is how long a browser may go by a preflight's answer.
+	MaxAgeSeconds *uint32 `json:"max_age_seconds,omitempty"`
 }
 
 // PublicAccessBlock has the switches of S3's setting of that name. Any one of them that is true turns it on.

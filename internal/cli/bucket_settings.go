@@ -70,6 +70,9 @@ func (a *app) bucketSettingsCommand() *cobra.Command {
 					fmt.Fprintln(w, "public access\tblocked")
 				}
 				showList(w, "CORS origin", settings.CORSOrigins)
+				for _, rule := range settings.CORSRules {
+					fmt.Fprintf(w, "CORS rule\t%s from %s\n", strings.Join(rule.Methods, ", "), strings.Join(rule.Origins, ", "))
+				}
 				fmt.Fprintf(w, "trash\t%s\n", formatTrash(*settings.TrashSeconds))
 				fmt.Fprintf(w, "quota\t%s\n", formatQuota(*cmp.Or(settings.QuotaBytes, new(int64))))
 			})

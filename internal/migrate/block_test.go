@@ -18,6 +18,11 @@ func TestABlockOnPublicAccessIsCopiedAndNeverLifted(t *testing.T) {
 	if got, want := must(m.to.BucketDocument(t.Context(), "site")), must(m.from.BucketDocument(t.Context(), "site")); string(got) != string(want) {
 		t.Fatalf("the copy has %s, want %s", got, want)
 	}
+	m.from.bucket("site", `{"cors_origins": ["*"], "cors_rules": []}`)
+	m.sync(lastStep, results{})
+	if got := must(m.to.BucketSettings(t.Context(), "site")); got.CORSRules != nil {
+		t.Fatalf("the copy still has %v", got.CORSRules)
+	}
 	m.from.bucket("site", `{"public_prefixes": ["www/"], "public_access_block": {}, "cors_origins": [], "s3_documents": {}}`)
 	m.sync(lastStep, results{"site": restore.Failed})
 	const want = `{"public_access_block":{"block_public_acls":false,"block_public_policy":true},"rules":[]}`

@@ -137,9 +137,9 @@ func (b *bucket) make(ctx context.Context, c *client.Client, existing Existing) 
 // A bucket that has only these settings, which S3's tools give a new one, is as good as bare.
 const blockSetting, documentsSetting = "public_access_block", "s3_documents"
 
-// defaults are the values that take each setting back. New cors_origins take the cors_rules back.
+// defaults are the values that take each setting back.
 var defaults = map[string]string{
-	"ingest_key": `""`, "public_prefixes": "[]", "cors_origins": "[]",
+	"ingest_key": `""`, "public_prefixes": "[]", "cors_origins": "[]", "cors_rules": "[]",
 	blockSetting: "{}", documentsSetting: "{}",
 	"trash_seconds": "0", "quota_bytes": "0", ignorePipelines: "false",
 }

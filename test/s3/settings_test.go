@@ -77,7 +77,7 @@ func TestCORSRulesReadBackAndAreObeyed(t *testing.T) {
 	ask("https://app.example.com", "DELETE", "", http.StatusForbidden)
 
 	b.setNatively(`{"cors_rules": []}`).Want(t, http.StatusBadRequest)
-	b.setNatively(`{"cors_origins": ["https://app.example.com"]}`).Want(t, http.StatusOK)
+	b.setNatively(`{"cors_origins": ["https://app.example.com"], "cors_rules": []}`).Want(t, http.StatusOK)
 	ask("https://app.example.com", "DELETE", "authorization", http.StatusOK)
 	ask("https://other.example", "GET", "", http.StatusForbidden)
 }

@@ -40,6 +40,7 @@ func TestS3sSettingsWaitForTheFinishAndOutlastARestore(t *testing.T) {
 		}
 	}
 	putAll(http.StatusConflict)
+	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/default", []byte(`{"cors_origins": ["*"], "cors_rules": []}`)).Want(t, http.StatusOK)
 	wantOutput(t, cluster, 0, "", "bucket", "settings", "default", "--block-public-access=false")
 	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
 	wantOutput(t, cluster, 0, "", "backup", before)

@@ -2010,8 +2010,10 @@ type BucketSettings struct {
 	PublicPrefixes *Texts `protobuf:"bytes,3,opt,name=public_prefixes,json=publicPrefixes,proto3" json:"public_prefixes,omitempty"`
 	// The web origins whose pages may use the bucket.
 	CorsOrigins *Texts `protobuf:"bytes,4,opt,name=cors_origins,json=corsOrigins,proto3" json:"cors_origins,omitempty"`
-	// What some of those origins are limited to. A change of the origins replaces these too. It needs protocol.CORSRules.
+	// What some of those origins are limited to. They end with the last origin. It needs protocol.CORSRules.
 	CorsRules []*CorsRule `protobuf:"bytes,1171,rep,name=cors_rules,json=corsRules,proto3" json:"cors_rules,omitempty"`
+	// Only in a change, where an empty list of rules would leave them as they are. It needs protocol.CORSRules.
+	DropsCorsRules bool `protobuf:"varint,1173,opt,name=drops_cors_rules,json=dropsCorsRules,proto3" json:"drops_cors_rules,omitempty"`
 	// While a part of it is on, the bucket has no public prefix. It needs protocol.PublicAccessBlocks.
 	PublicAccessBlock *PublicAccessBlock `protobuf:"bytes,1170,opt,name=public_access_block,json=publicAccessBlock,proto3" json:"public_access_block,omitempty"`
 	// S3's settings as they were put, sorted by name. They decide nothing. A change replaces
@@ -2094,6 +2096,13 @@ func (x *BucketSettings) GetCorsRules() []*CorsRule {
 		return x.CorsRules
 	}
 	return nil
+}
+
+func (x *BucketSettings) GetDropsCorsRules() bool {
+	if x != nil {
+		return x.DropsCorsRules
+	}
+	return false
 }
 
 func (x *BucketSettings) GetPublicAccessBlock() *PublicAccessBlock {
@@ -3051,7 +3060,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\x12\x1a\n" +
-	"\bdisabled\x18\a \x01(\bR\bdisabled\"\x94\x05\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xbf\x05\n" +
 	"\x0eBucketSettings\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
 	"\n" +
@@ -3059,7 +3068,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x0fpublic_prefixes\x18\x03 \x01(\v2\x13.quarry.entry.TextsR\x0epublicPrefixes\x126\n" +
 	"\fcors_origins\x18\x04 \x01(\v2\x13.quarry.entry.TextsR\vcorsOrigins\x126\n" +
 	"\n" +
-	"cors_rules\x18\x93\t \x03(\v2\x16.quarry.entry.CorsRuleR\tcorsRules\x12P\n" +
+	"cors_rules\x18\x93\t \x03(\v2\x16.quarry.entry.CorsRuleR\tcorsRules\x12)\n" +
+	"\x10drops_cors_rules\x18\x95\t \x01(\bR\x0edropsCorsRules\x12P\n" +
 	"\x13public_access_block\x18\x92\t \x01(\v2\x1f.quarry.entry.PublicAccessBlockR\x11publicAccessBlock\x127\n" +
 	"\fs3_documents\x18\x94\t \x03(\v2\x13.quarry.entry.FieldR\vs3Documents\x12)\n" +
 	"\rtrash_seconds\x18\x84\a \x01(\rH\x01R\ftrashSeconds\x88\x01\x01\x12%\n" +

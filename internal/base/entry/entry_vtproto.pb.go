@@ -492,6 +492,7 @@ func (m *BucketSettings) CloneVT() *BucketSettings {
 	r.Bucket = m.Bucket
 	r.PublicPrefixes = m.PublicPrefixes.CloneVT()
 	r.CorsOrigins = m.CorsOrigins.CloneVT()
+	r.DropsCorsRules = m.DropsCorsRules
 	r.PublicAccessBlock = m.PublicAccessBlock.CloneVT()
 	r.TrashSince = m.TrashSince
 	if rhs := m.IngestKey; rhs != nil {
@@ -1613,6 +1614,9 @@ func (this *BucketSettings) EqualVT(that *BucketSettings) bool {
 				return false
 			}
 		}
+	}
+	if this.DropsCorsRules != that.DropsCorsRules {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3574,6 +3578,18 @@ func (m *BucketSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DropsCorsRules {
+		i--
+		if m.DropsCorsRules {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x49
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.S3Documents) > 0 {
 		for iNdEx := len(m.S3Documents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.S3Documents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5066,6 +5082,9 @@ func (m *BucketSettings) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DropsCorsRules {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9739,6 +9758,26 @@ func (m *BucketSettings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropsCorsRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropsCorsRules = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15942,6 +15981,26 @@ func (m *BucketSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropsCorsRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropsCorsRules = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

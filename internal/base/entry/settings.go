@@ -44,8 +44,8 @@ func (s *RuleSet) Changed(bucket string, change *BucketSettings) *BucketSettings
 		return true
 	})
 	next.Bucket = bucket
-	if change.CorsOrigins != nil {
-		next.CorsRules = change.CorsRules
+	if next.DropsCorsRules || len(next.CorsOrigins.GetItems()) == 0 {
+		next.CorsRules, next.DropsCorsRules = nil, false
 	}
 	next.S3Documents = changedDocuments(s.SettingsOf(bucket).GetS3Documents(), change.S3Documents)
 	return next

@@ -35,7 +35,7 @@ func (s *Service) checkS3Settings(ctx context.Context, change *entry.BucketSetti
 		return nil, fmt.Errorf("%w: a bucket keeps at most %d bytes of S3's documents. A lifecycle needs none if each rule has a Filter with a Prefix, and no action on versions",
 			files.ErrInvalid, maxDocumentBytes)
 	}
-	if change == nil || change.PublicAccessBlock == nil && len(change.CorsRules)+len(change.S3Documents) == 0 || s.meta.Roster().Allows(version) {
+	if change == nil || change.PublicAccessBlock == nil && !change.DropsCorsRules && len(change.CorsRules)+len(change.S3Documents) == 0 || s.meta.Roster().Allows(version) {
 		return change, nil
 	}
 	current, err := s.meta.RefreshRosterFor(ctx, keyring.From(ctx).FlowKey())
@@ -48,7 +48,7 @@ func (s *Service) checkS3Settings(ctx context.Context, change *entry.BucketSetti
 			roster.ErrRefused, version)
 	}
 	change = change.CloneVT() // It only removes what no bucket has yet.
-	if change.PublicAccessBlock, change.S3Documents = nil, nil; change.SizeVT() == 0 {
+	if change.PublicAccessBlock, change.S3Documents, change.DropsCorsRules = nil, nil, false; change.SizeVT() == 0 {
 		return nil, nil
 	}
 	return change, nil

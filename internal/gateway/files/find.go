@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -234,6 +235,24 @@ func (s *Service) Stat(ctx context.Context, name string) (*catalog.Info, error) 
 		return nil, err
 	}
 	return s.finder.stat(ctx, name)
+}
+
+// OwnNames returns the bucket that a name's file belongs to, and all its names there.
+func (s *Service) OwnNames(ctx context.Context, name string) (bucket string, names []string, _ error) {
+	if err := s.checkName(ctx, name); err != nil {
+		return "", nil, err
+	}
+	v, err := s.finder.find(ctx, &catalog.FileQuery{Target: &catalog.Target{Name: name}, Detail: true}, s.finder.ask)
+	if err != nil {
+		return "", nil, err
+	}
+	defer v.close()
+	for _, link := range v.first.Entry.Links {
+		if !link.Guest {
+			names = append(names, link.Name)
+		}
+	}
+	return cmp.Or(v.first.Entry.Bucket(), entry.BucketOf(name)), names, nil
 }
 
 func (f *finder) stat(ctx context.Context, name string) (*catalog.Info, error) {

@@ -49,6 +49,7 @@ func (d *documentSet) UnmarshalJSON(text []byte) error {
 
 func (s s3SettingsJSON) addTo(changes *entry.BucketSettings) {
 	changes.PublicAccessBlock, changes.CorsRules = s.PublicAccessBlock, s.CORSRules
+	changes.DropsCorsRules = s.CORSRules != nil && len(s.CORSRules) == 0
 	if s.S3Documents != nil { // Like any setting, they are replaced as a whole.
 		for _, name := range buckets.S3Documents {
 			changes.S3Documents = append(changes.S3Documents, &entry.Field{Name: name, Value: s.S3Documents[name]})

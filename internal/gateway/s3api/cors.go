@@ -69,7 +69,7 @@ func (x *exchange) setCORS(typed []string, rules []*entry.CorsRule) error {
 	if err != nil {
 		return err
 	}
-	change := &entry.BucketSettings{CorsOrigins: &entry.Texts{Items: origins}, CorsRules: rules}
+	change := &entry.BucketSettings{CorsOrigins: &entry.Texts{Items: origins}, CorsRules: rules, DropsCorsRules: len(rules) == 0}
 	if err := cors.CheckRules(change); err != nil {
 		return err
 	}

@@ -88,8 +88,11 @@ func (l lifecycleRule) prefix() (string, error) {
 			return "", filter.Unknown.refuse()
 		case slices.ContainsFunc(filter.Tag, func(tag unread) bool { return len(tag.Content) > 0 }):
 			return "", notImplemented("a filter by tags")
-		case size != nil && (*size != 0 || len(l.Expiration) > 0): // Even zero would keep empty objects from expiring.
+		case orZero(size) != 0:
 			return "", notImplemented("a filter by size")
+		case size != nil && len(l.Expiration) > 0:
+			return "", notImplemented("a filter by size, and even one of 0 would keep empty objects from expiring. " +
+				"Terraform and OpenTofu add that to an and block: put the prefix directly in the filter")
 		case prefix != "" && orZero(filter.Prefix) != "":
 			return "", malformedXML("a rule has at most one Prefix")
 		}

@@ -1,13 +1,21 @@
 package s3api
 
 import (
+	"encoding/xml"
 	"net/http"
+	"slices"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/problem"
 )
 
-type publicAccessBlock struct{ BlockPublicAcls, IgnorePublicAcls, BlockPublicPolicy, RestrictPublicBuckets bool }
+type publicAccessBlock struct {
+	// XMLName keeps another document from passing for one with every switch off.
+	XMLName xml.Name `xml:"PublicAccessBlockConfiguration"`
+
+	BlockPublicAcls, IgnorePublicAcls, BlockPublicPolicy, RestrictPublicBuckets bool
+}
 
 func (x *exchange) putBlock() error {
 	var block *publicAccessBlock
@@ -31,8 +39,10 @@ func (x *exchange) getBlock() error {
 	if block.SizeVT() == 0 {
 		return problem.New(http.StatusNotFound, "NoSuchPublicAccessBlockConfiguration", "the bucket has no block on public access")
 	}
-	return x.answerDocument("PublicAccessBlockConfiguration",
-		publicAccessBlock{block.GetBlockPublicAcls(), block.GetIgnorePublicAcls(), block.GetBlockPublicPolicy(), block.GetRestrictPublicBuckets()})
+	return x.answerDocument("PublicAccessBlockConfiguration", publicAccessBlock{
+		BlockPublicAcls: block.GetBlockPublicAcls(), IgnorePublicAcls: block.GetIgnorePublicAcls(),
+		BlockPublicPolicy: block.GetBlockPublicPolicy(), RestrictPublicBuckets: block.GetRestrictPublicBuckets(),
+	})
 }
 
 func (x *exchange) deleteBlock() error {
@@ -56,10 +66,17 @@ func (x *exchange) getPolicyStatus() error {
 }
 
 // checkNotPublic is for a request by which a user means to end public access to the path's bucket or object. It must not pass for having done so.
-func (x *exchange) checkNotPublic() error {
-	_, settings, err := x.Buckets.Describe(x.ctx, x.bucket)
-	if err == nil && (settings.IsPublic(x.key) || x.key == "" && len(settings.GetPublicPrefixes().GetItems()) > 0) {
-		return notImplemented(`ending public access in this way: close the prefix with "quarry bucket settings %s --public-prefix"`, x.bucket)
+func (x *exchange) checkNotPublic() (err error) {
+	bucket, names := x.bucket, []string(nil)
+	if x.key != "" { // Any name in the file's own bucket can open it, and none in another.
+		if bucket, names, err = x.Files.OwnNames(x.ctx, x.name()); err != nil {
+			return err
+		}
+	}
+	_, settings, err := x.Buckets.Describe(x.ctx, bucket)
+	isPublic := func(name string) bool { return settings.IsPublic(strings.TrimPrefix(name, bucket+"/")) }
+	if err == nil && (slices.ContainsFunc(names, isPublic) || x.key == "" && len(settings.GetPublicPrefixes().GetItems()) > 0) {
+		return notImplemented(`ending public access in this way: close the prefix with "quarry bucket settings %s --public-prefix"`, bucket)
 	}
 	return err
 }
