@@ -22,6 +22,8 @@ type attempt struct {
 var attempts = []attempt{
 	{"get", "GET /v1/files/{A}/file", "", "", "read", "{A}"},
 	{"head", "HEAD /v1/files/{A}/file", "", "", "read", "{A}"},
+	{"get", "GET /v1/files/{A}/file?download", "", "", "read", "{A}"},
+	{"head", "HEAD /v1/files/{A}/file?download", "", "", "read", "{A}"},
 	{"follow", "GET /v1/files/{A}/file?follow&from=0", "", "", "read", "{A}"},
 	{"get", "GET /v1/files/{A}/file?since=2020-01-01T00:00:00Z", "", "", "read", "{A}"},
 	{"head", "HEAD /v1/files/{A}/file?since=2020-01-01T00:00:00Z", "", "", "read", "{A}"},
