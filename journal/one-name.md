@@ -13,7 +13,10 @@ What the cluster stores as a prefix (rules, keys, public prefixes) cannot mean o
 | A flag such as `--bare-prefix` | `--public-prefix` takes a list, whose members differ. And listings could not show a prefix as it is typed |
 | A final `*` | Chosen. It was refused there before, so no working script changes its meaning, and `--public-prefix '*'` already meant all |
 
-The price is that `share` and `restore` cannot name alone a file whose own name ends in `*`.
+At first `share` and `restore` could not name alone a file whose own name ends in `*`: `share 'm/a*'` opened `m/ab`, and `restore --overwrite` took it back.
+An escape would not help a script that passes names on. So a file of that very name wins, which only ever narrows. The price is that this one prefix cannot be typed while the file exists.
+
+**A playlist in the console** needs a link to its folder, so the console asks. Links for each segment would need a player of our own, as a live playlist names segments that are yet to come.
 
 **One file's URL** has the word `file` in its ticket in place of the prefix's length. It waits for no protocol version: nothing is stored, and an older gateway refuses the ticket.
 Waiting would have left the console without downloads until the upgrade's finish, or with the leak.

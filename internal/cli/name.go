@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // withFiles runs work on each named file in turn, and stops at the first failure.
@@ -71,6 +72,8 @@ func (a *app) giveName(cmd *cobra.Command, names []string, change func(from, to 
 func qualify(ctx context.Context, c *client.Client, name string) (string, error) {
 	if strings.Contains(name, "/") || name == "" {
 		return name, nil
+	} else if roster.CheckBucketName(name) != nil {
+		return client.DefaultBucket + "/" + name, nil
 	}
 	switch err := c.CheckBucket(ctx, name); {
 	case err == nil:

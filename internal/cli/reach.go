@@ -1,7 +1,13 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"strings"
+
+	"github.com/spf13/cobra"
+
+	"fernhill.example/quarry/client"
 )
 
 // A reach is the keys that a typed name stands for:
@@ -32,6 +38,28 @@ func cutReach(argument string) (bucket string, _ reach, _ error) {
 		err = usagef("%.80q: a * cannot stand for a part of a bucket's name", argument)
 	}
 	return bucket, reachOf(typed), err
+}
+
+// isStarredFile reports whether a name that reads as a prefix is a file's very name. It then stands for that file alone,
+// or a script that passes on names, such as those of uploads, could be led to a file's neighbours.
+func isStarredFile(cmd *cobra.Command, name string, isFile func(name string) (bool, error)) (bool, error) {
+	if !strings.HasSuffix(name, anyRest) {
+		return false, nil
+	}
+	found, err := isFile(name)
+	if found {
+		warnf(cmd, "%q is the name of a file, so it stands for that file alone", name)
+	}
+	return found, err
+}
+
+func clusterHasFile(ctx context.Context, c *client.Client, name string) (bool, error) {
+	bucket, key, _ := strings.Cut(name, "/")
+	_, err := c.File(bucket, key).Stat(ctx)
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrNoSuchBucket) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // prefix is for what the cluster keeps as a prefix, and so cannot limit to one file. The error quotes the name with what was typed before it.

@@ -77,11 +77,10 @@ func (r *restoreRun) run(cmd *cobra.Command, archive *backup.Archive) error {
 		warnf(cmd, "%v. Files that changed in it may be older, missing, or back from deletion", damage)
 		r.damaged = true
 	}
-	selection := point.SelectNames(r.wants)
-	if r.oneFile && len(selection.Buckets) == 0 && !slices.Contains(point.Unread, r.prefix) { // No file has the name, so it is a folder's.
-		r.prefix, r.oneFile = r.prefix+"/", false
-		selection = point.SelectNames(r.wants)
+	if err := r.settlePrefix(ctx, cmd, point); err != nil {
+		return err
 	}
+	selection := point.SelectNames(r.wants)
 	for _, name := range point.Unread {
 		if r.wants(name) {
 			warnf(cmd, "%q: the cluster had lost some of its bytes, so the backup has an older version or none", name)
@@ -105,6 +104,36 @@ func (r *restoreRun) readPrefix() error {
 	bucket, keys, err := cutReach(r.typed)
 	r.prefix, r.oneFile = bucket+"/"+keys.key, keys.oneFile
 	return err
+}
+
+// settlePrefix lets a name stand for more than one file only if no file has it.
+func (r *restoreRun) settlePrefix(ctx context.Context, cmd *cobra.Command, point *backup.Point) error {
+	isFile := func(name string) (bool, error) { return r.isFile(ctx, point, name) }
+	if r.oneFile {
+		found, err := isFile(r.prefix)
+		if !found {
+			r.prefix, r.oneFile = r.prefix+"/", false
+		}
+		return err
+	}
+	found, err := isStarredFile(cmd, r.typed, isFile)
+	if found {
+		r.prefix, r.oneFile = r.typed, true
+	}
+	return err
+}
+
+// isFile asks the cluster too before anything there is replaced, as a file that is to be mended may be younger than the point.
+func (r *restoreRun) isFile(ctx context.Context, point *backup.Point, name string) (found bool, _ error) {
+	found = slices.Contains(point.Unread, name) || len(point.SelectNames(func(other string) bool { return other == name }).Buckets) > 0
+	if found || !r.overwrite || r.folder != "" {
+		return found, nil
+	}
+	err := r.withClient(func(c *client.Client) (err error) {
+		found, err = clusterHasFile(ctx, c, name)
+		return err
+	})
+	return found, err
 }
 
 func (r *restoreRun) wants(name string) bool {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -36,7 +35,7 @@ The host may be replaced by that of any gateway or load balancer.`,
 			if err != nil {
 				return err
 			}
-			share, err := shareNamed(cmd.Context(), c, name, life)
+			share, err := shareNamed(cmd, c, name, life)
 			if err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
@@ -47,11 +46,18 @@ The host may be replaced by that of any gateway or load balancer.`,
 	return cmd
 }
 
-func shareNamed(ctx context.Context, c *client.Client, name string, life time.Duration) (client.Share, error) {
+func shareNamed(cmd *cobra.Command, c *client.Client, name string, life time.Duration) (client.Share, error) {
+	ctx := cmd.Context()
 	bucket, keys, err := cutReach(name)
 	if err != nil {
 		return client.Share{}, err
-	} else if !keys.oneFile {
+	}
+	switch starred, err := isStarredFile(cmd, name, func(name string) (bool, error) { return clusterHasFile(ctx, c, name) }); {
+	case err != nil:
+		return client.Share{}, err
+	case starred:
+		return c.File(bucket, keys.key+anyRest).Share(ctx, life)
+	case !keys.oneFile:
 		return c.Share(ctx, bucket, keys.key, life)
 	}
 	file := c.File(bucket, keys.key)

@@ -34,6 +34,6 @@ func listRulesThatWillSlide(cmd *cobra.Command, c *client.Client) error {
 func warnOfSlidingRules(cmd *cobra.Command, when string, prefixes []string) {
 	for _, prefix := range prefixes {
 		warnf(cmd, `%s, the lifetime of the rule for %s counts from a file's last write, and not from its creation; `+
-			`to change that back, give "quarry bucket rule" --anchor created`, when, prefix)
+			`to change that back, give "quarry bucket rule" --anchor created`, when, spellPrefix(prefix))
 	}
 }

@@ -16,7 +16,7 @@ import (
 func TestARestoreTakesOneFileOrFolderUnlessItIsGivenAStar(t *testing.T) {
 	t.Parallel()
 	cluster, place := testcluster.Start(t, small), t.TempDir()
-	keys := []string{"app", "app.1", "app/a", "cam1/a", "cam10/a"}
+	keys := []string{"app", "app.1", "app/a", "cam1/a", "cam10/a", "star*", "stars", "young/a"}
 	putAll := func(content string) {
 		for _, key := range keys {
 			cluster.File(t, key).Put([]byte(content))
@@ -25,7 +25,8 @@ func TestARestoreTakesOneFileOrFolderUnlessItIsGivenAStar(t *testing.T) {
 	putAll("old")
 	backUp(t, cluster, place)
 	for typed, taken := range map[string][]string{
-		"default/app": {"app"}, "default/app/": {"app/a"}, "default/app*": keys[:3], "default/cam1": {"cam1/a"}, "default/cam1*": keys[3:], "default": keys,
+		"default/app": {"app"}, "default/app/": {"app/a"}, "default/app*": keys[:3], "default/cam1": {"cam1/a"}, "default/cam1*": keys[3:5], "default": keys,
+		"default/star*": {"star*"},
 	} {
 		putAll("newer")
 		wantExit(t, cluster, 0, "restore", place, "--overwrite", "--prefix", typed)
@@ -34,6 +35,12 @@ func TestARestoreTakesOneFileOrFolderUnlessItIsGivenAStar(t *testing.T) {
 				t.Errorf("after --prefix %s, %s is %q", typed, key, got)
 			}
 		}
+	}
+	putAll("newer")
+	for _, younger := range []string{"young", "young*"} { // The backup lacks the file that is to be mended.
+		cluster.File(t, younger).Put([]byte("spoilt"))
+		wantExit(t, cluster, 3, "restore", place, "--overwrite", "--prefix", "default/"+younger)
+		cluster.File(t, "young/a").WantContent([]byte("newer"))
 	}
 	wantExit(t, cluster, 3, "restore", place, "--prefix", "default/ca")
 	wantExit(t, cluster, 2, "restore", place, "--prefix", "def*")

@@ -98,6 +98,25 @@ func TestPlayingAFileSharesNoOther(t *testing.T) {
 	v.await("Promise.all(['cam1.mp4', 'secret', 'cam1.mp4.draft'].map(async (key) => (await fetch(new URL(key, document.querySelector('#player video').src))).ok))", "^true,false,false$")
 }
 
+func TestAPlaylistOpensItsFolderOnlyIfTheUserAgrees(t *testing.T) {
+	t.Parallel()
+	v := newLogPage(t, "listed")
+	v.await("(window.trueFetch = fetch, window.shares = 0, fetch = (url, options) => (shares += url.includes('/shares/'), trueFetch(url, options)), 'set')", "set")
+	v.await("(confirm = (question) => (window.asked = question, window.agreed), 'set')", "set")
+	for _, c := range []struct{ key, opened string }{{"top.m3u8", "the whole bucket listed"}, {"cam/live.m3u8", "every file whose name begins with listed/cam/"}} {
+		v.post(c.key+"?append", "#EXTM3U\n")
+		v.await("location.hash = 'bucket=listed&key="+c.key+"'", ".")
+		v.awaitText("#file-name", c.key+"$")
+		v.click("#play")
+		v.await("window.asked", "opens "+c.opened+" for 12 hours")
+		v.await("[shares, document.querySelectorAll('#player video').length]", "^0,0$")
+	}
+	v.await("window.agreed = true", "true")
+	v.click("#play")
+	v.awaitCount("#player video", 1)
+	v.await("shares", "^1$")
+}
+
 func TestADownloadHasTheStoredBytes(t *testing.T) {
 	t.Parallel()
 	v, members := newLogPage(t, "encoded"), append(gzipped(t, "first\n"), gzipped(t, "second\n")...)

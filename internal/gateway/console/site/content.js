@@ -20,16 +20,20 @@ const report = (id, text) => (byId(id).textContent = legible(text));
 
 let offers = new AbortController();
 
-// A playlist's segments lie beside it. A key that reaches only part of that folder shares its part.
+// A playlist's segments lie beside it, so its link opens more than the file, and the user is asked. A key that reaches only part of that folder shares its part.
 async function sharePlaylist(bucket, key, seconds, signal) {
   const [{ prefix = '' }, folder] = [await gateway.access(), folderOf(key)];
   const scope = prefix.length > folder.length ? prefix : folder;
+  const opened = scope ? `every file whose name begins with ${bucket}/${scope}` : `the whole bucket ${bucket}`;
+  if (!confirm(legible(`To play a playlist, the console makes a link that opens ${opened} for ${seconds / 3600} hours, to anyone who has it. Make that link?`))) return undefined;
   return (await gateway.sharePrefix(bucket, scope, seconds, signal)) + encodeURIComponent(key.slice(scope.length));
 }
 
 async function play(bucket, key, type, tag, signal) {
   const share = /mpegurl/i.test(type) || /\.m3u8$/i.test(key) ? sharePlaylist : gateway.shareFile;
-  const player = html(tag, { src: await share(bucket, key, playSeconds, signal), controls: '', autoplay: '', alt: legible(key) });
+  const src = await share(bucket, key, playSeconds, signal);
+  if (!src) return;
+  const player = html(tag, { src, controls: '', autoplay: '', alt: legible(key) });
   player.onerror = () => signal.aborted || report('file-note', 'This browser cannot play it.');
   byId('player').replaceChildren(player);
 }
