@@ -19,9 +19,11 @@ The price: after such a restart no shard serves until the root group has had a l
 
 **Sources that cannot be followed.** 01c5657 and earlier have no census. `sync --from` listed them up to five more times, and a file that was renamed behind each listing was still missed, with exit code 0.
 No number of listings ends that, so they went. A run now needs the operator's word that the writers have stopped. It still lists once to find a file that it has met and lost.
+A script that demands exit code 0 from such a source without that word now fails, on purpose.
 
 **Naming the files that are kept in doubt.** The mending leaves no mark on a file that it makes permanent, and adding one would make old logs replay differently. So `quarry upgrade finish` reads all descriptions,
 and names the ruled files with a presumed rename, and the renamed ones that are permanent under a rule with a TTL. The second kind includes files that are merely older than their rule.
+50,000 files took 1.2 s on four cores that the cluster shared, so 300 million would take hours. A filter in the shards would be quicker, and was not built.
 
 **The gate of version 11** is held in two ways. The simulation looks at every call, answer and stored record before the finish. With real programs, 87df9c45 takes a snapshot from the new one, and refuses any field that it does not know.
 Only the first sees into the pages of receipts. Real replicas are compared only by their answers, as they flush their records at different entries.

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,9 +19,12 @@ type finishedUpgrade struct {
 }
 
 func (a *app) reportFinish(cmd *cobra.Command, c *client.Client, version client.VersionStatus) error {
-	bar := waitProgress(cmd, "the upgrade is finished; looking for files that it keeps in doubt, which you may interrupt")
+	const patience = 5 * time.Second // The walk takes hours in a large cluster, and a script's log should say why.
+	notice := time.AfterFunc(patience, func() {
+		warnf(cmd, "the upgrade is finished; now looking for files with an ambiguous record, which you may interrupt")
+	})
 	names, err := copying.KeptInDoubt(cmd.Context(), c)
-	bar.finish()
+	notice.Stop()
 	finished := finishedUpgrade{version, names}
 	if err != nil {
 		warnf(cmd, "the upgrade is finished, but not every file was checked for an ambiguous record; run this again for that: %v", err)

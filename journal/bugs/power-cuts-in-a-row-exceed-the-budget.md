@@ -24,3 +24,6 @@ On a draft of another fix, seed 27 of `TestReshaping` went over its budget too, 
 Neither ends it, and the second would let each ordinary failover hold up a request for 200 ms more.
 
 **Test.** `TestOnePowerCutAfterAnotherStaysWithinTheBudgets`, which is expected to fail. The seeds that fail break no other promise up to then.
+
+**Since `TestUpgrading` mixes versions 10 and 11,** its seeds have other histories, and some of the 40 default ones show this. On 1f1d1be5 those are 27, with five power cuts and four crashes in the window, and 33, with two cuts and three restarts of meta nodes.
+Of 160 further seeds on an earlier commit none did. The calls to the stores are again the largest part: about 11,000 in either window. The trash's clients now begin before the finish, as version 10 lets them. The budget, the seeds and the workload's code are unchanged, so **the long form of the test fails.**
