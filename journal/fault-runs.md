@@ -1538,3 +1538,20 @@ On 105cbe54, once each, on four cores of a busy machine. [The decision](no-order
 | `TestAbandoned…` and `TestPutsOverHTTPSOutliveTheirSenders`, on 2e7ac24a | Passed, unchanged |
 
 The other parts of the main job, and the strict history check, were not run.
+
+## S3's settings and long requests, by a second model
+
+Once each, on four cores of a busy machine. The gateway of the long requests had the race detector, which reported nothing.
+
+| check | result |
+|---|---|
+| copies, part copies and completions while the stores, the meta nodes or the gateway were paused; with boto3, directly and through nginx (HTTP/1.0) and HAProxy; a copy in a pipeline | Held. Copies of 63 s and completions of 13 s succeeded, and each late error reached the client. A copy whose client had left undid no later put |
+| `mv` of awscli, rclone and s3cmd under those pauses | Nothing was lost. The first two try again after a late error; s3cmd exits with 1 and keeps its source |
+| a gateway killed or stopped after the 200 | The client gets a broken answer or an `<Error>`, also in HTTP/1.0 and through nginx |
+| links from a bucket that blocks public access into a public one | They open nothing |
+| `--cors-origin` on a bucket with CORS rules; `PutObjectAcl` on a file with a public link; another document put as the block | **Failed:** the rules were dropped, the file stayed public after a 200, and the block was lifted. All three are fixed |
+| OpenTofu with `and { prefix }` | It adds `ObjectSizeGreaterThan` 0. A transition settles. An expiry is still refused, as that filter spares empty objects; the error now says what to write |
+| `TestPromisesHoldUnderFaults` and the drill of copies onto themselves, before and after those fixes | Passed |
+| `TestSeeds` and `TestUpgrading`, 100 seeds from 910000 | **Seed 910028 of the second failed:** the simulation's own wait had finished the upgrade, which f406acb6 mends. 60 seeds of it passed after that |
+
+Quarry's own S3 clients neither copy nor complete, so they meet no late error.

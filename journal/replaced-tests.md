@@ -1658,6 +1658,10 @@ Followers [no longer poll listings](prefix-feed.md), and four tests relied on th
 - `TestWhiteSpaceInMetadataIsSignedAndKept` compared raw bytes. It now decodes them by RFC 2047 first.
 - The fault tests' `retryInS3` took any 200 for a success. It now repeats a request whose 200 has an `<Error>`, as it does after a 503.
 
+A second model's verdict: the first two follow promises that changed on purpose, and are as strict. The other two were not. The test of white space would have passed an encoded ASCII value, and now demands exact bytes.
+`retryInS3`, like the judging of a completion, repeated a late refusal of any kind, which could hide a wrong 404 or 409. Both now judge it by its code.
+That model also changed `TestCORSRulesReadBackAndAreObeyed`, which demanded that new origins drop the rules. It now drops them with `"cors_rules": []`. Nobody else has read these three changes.
+
 ## The rebuilt mount
 
 [Its design](mount-rebuilt.md) withdraws some promises. Nobody else has checked these changes yet.

@@ -14,6 +14,14 @@ A CORS rule for `GET` let its origin `DELETE`. Lifecycles read back in other wor
 
 The price is that a public bucket cannot have a block of ACLs only. A restore and `sync --from` never lift a block, as it may be newer than their source. A recovery brings it back, like a closed prefix.
 
+A link under another bucket's public prefix opens nothing, as a file belongs to one bucket. A write's `x-amz-acl: private` under a public prefix is still accepted, as under a public policy in S3.
+rclone 1.60 sends it with every upload, so to refuse it would stop those, and to obey it would hide them. `PutObjectAcl` can mean only one thing, and is refused while any name of the file is public.
+
+## CORS rules
+
+At first new origins dropped the rules. So `--cors-origin`, or a program that knew only the origins, let a page that could only read delete too.
+Now rules stay until they are replaced. Carrying them over in the gateway would have raced with a `PutBucketCors`, so a change has a flag that drops them.
+
 ## Reading back
 
 A rule can be worded in many ways: `Prefix` alone, in a `Filter` or in an `And`, with or without actions on versions. A field for each in `Rule` would have reached every shard, the JSON and the Go client.
