@@ -13,6 +13,12 @@ const mostLingering = 4;
 // The name of a log that a rotation has compressed, with any number or date that it has got.
 const compressed = /^(.*?)([._-][\d._-]*)?\.(gz|gzip|zst|zstd)$/i;
 
+// namesCopyOf tells whether a key is what a rotation would call the compressed copy of a log with one of these names.
+function namesCopyOf(key, names) {
+  const [, stem, number = ''] = compressed.exec(key) ?? [];
+  return stem !== undefined && (names.has(stem) || names.has(stem + number));
+}
+
 const isOlder = (time, other) => Date.parse(time) < Date.parse(other);
 
 export class Tail {
@@ -73,18 +79,14 @@ export class Tail {
     if (!mark) {
       mark = { rewrite: file.rewrite_version, size: 0, shownBytes: 0, offset: -1, names: new Set() };
       this.#marks.set(file.file_id, mark);
-      if (this.#started && this.#isCopy(file.key)) this.#copies.add(mark);
+      if (this.#started && namesCopyOf(file.key, this.#names)) this.#copies.add(mark);
     }
     for (const name of names) mark.names.add(name);
+    if (file.size !== mark.file?.size) mark.written = file.modified; // That also counts renames.
     Object.assign(mark, { file, hasMoved: names.length > 1 });
     if (file.gone) this.#copies.delete(mark);
     mark.shown ||= key ? names.includes(key) : !this.#copies.has(mark) && !(file.gone && compressed.test(file.key));
-    if (mark.shown) this.#due.add(mark);
-  }
-
-  #isCopy(key) {
-    const [, stem, number = ''] = compressed.exec(key) ?? [];
-    return stem !== undefined && (this.#names.has(stem) || this.#names.has(stem + number));
+    if (mark.shown || file.gone) this.#due.add(mark);
   }
 
   // findDeparted looks for the files that have left the prefix. One that is nowhere to be found may have had more lines.
@@ -92,6 +94,11 @@ export class Tail {
     const { bucket, prefix, key } = this.#subject;
     for (const mark of this.#oldestFirst(new Set([...this.#lingering, ...this.#due].filter(({ file }) => file.gone)))) {
       const { file } = mark;
+      if (!mark.shown) {
+        this.#forget(mark);
+        this.#copies.delete(this.#copiesOf(mark)[0]); // It must not pass for the copy of a later log.
+        continue;
+      }
       const isIdle = !this.#since || isOlder(file.modified, mark.since ?? this.#since);
       const lacksLines = !isIdle && (mark.size !== file.size || mark.rewrite !== file.rewrite_version);
       const found = isIdle && !file.missing ? undefined : await gateway.findById(bucket, prefix, file.file_id, signal);
@@ -101,9 +108,7 @@ export class Tail {
         this.#due.add(mark);
         continue;
       }
-      this.#lingering = this.#lingering.filter((other) => other !== mark);
-      this.#due.delete(mark);
-      this.#marks.delete(file.file_id);
+      this.#forget(mark);
       const heir = this.#goOnInCopy(mark);
       if (heir && lacksLines) this.#warn(`${file.key} went before its last lines were shown. They are taken from ${heir.file.key}.`);
       else if (!heir && (lacksLines || (file.missing && key))) this.#warn(`${file.key} was deleted or is out of reach, so its last lines may be missing.`);
@@ -111,12 +116,24 @@ export class Tail {
     for (const mark of this.#copies) if (mark.shown) this.#copies.delete(mark);
   }
 
+  #forget(mark) {
+    this.#lingering = this.#lingering.filter((other) => other !== mark);
+    this.#due.delete(mark);
+    this.#marks.delete(mark.file.file_id);
+  }
+
+  // copiesOf leaves out those that were made before the log's last write, as they lack its end.
+  #copiesOf({ file, names: own }) {
+    if (compressed.test(file.key)) return [];
+    const unrotated = file.key.replace(/[._-][\d._-]*$/, ''); // It may have had that name before this page was opened.
+    const names = this.#names.has(unrotated) ? new Set([...own, unrotated]) : own;
+    return this.#oldestFirst(this.#copies).filter((copy) => !isOlder(copy.written, file.modified) && [...copy.names].some((key) => namesCopyOf(key, names)));
+  }
+
   // The oldest new compressed copy of a log that has vanished takes over where that was left.
   // Newer copies may be of logs that were never seen, and are shown whole.
   #goOnInCopy(original) {
-    if (compressed.test(original.file.key)) return undefined;
-    const isOfIt = ({ file }) => [...original.names].some((name) => name.startsWith(compressed.exec(file.key)?.[1] ?? file.key));
-    const copies = this.#oldestFirst(this.#copies).filter(isOfIt);
+    const copies = this.#copiesOf(original);
     for (const copy of copies) this.#due.add(Object.assign(copy, { shown: true }));
     const [heir] = copies;
     if (this.#copies.delete(heir)) Object.assign(heir, { offset: original.offset, element: original.element, shownBytes: original.size });
