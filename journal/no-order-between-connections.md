@@ -51,10 +51,17 @@ With a full quota, the playlist was replaced by one whose segments were all miss
 
 | option | verdict |
 |---|---|
-| Refuse every playlist that lists a refused segment | Right for a short window, and chosen for that. An `event` playlist lists it for ever, so one 503 would end the recording |
+| **Refuse every playlist that lists a refused segment** | Chosen. An `event` playlist lists it for ever, so it stands still until somebody puts a file of that name |
 | `#EXT-X-GAP` with the segment's own address | A player that ignores the tag may get an older recording's segment of that name |
 | `#EXT-X-GAP` with `gap` or `gap.mp4` as the address | Tried. ffmpeg 5.1 rejects the whole playlist, as the extension does not fit the other segments |
-| **Leave it out, with `#EXT-X-DISCONTINUITY`** | Chosen for all others. The stored playlist then differs from the one that was sent. In a long sliding window the later segments' numbers shift once, when the hole slides out |
+| Leave it out, with `#EXT-X-DISCONTINUITY` | Built for all but short windows (0d8b944f), and deleted again |
+
+The edited playlist played well, but its put was answered with 2xx for bytes that nobody had sent. Quarry must never store other bytes than it was sent: digests, ETags, backups and every check of a history
+rest on that, and a recorder is known only by a header that any program may send. A refusal costs time, and can be seen and mended. So its message and a line in the log name the segment.
+
+The mending put may come through another gateway, so a playlist that lists a refused name asks the shard for it. That is one lookup for each playlist, as it stops at the first that is missing and forgets those that it finds.
+That the name exists is not enough, since a recorder that is started again uses the names of its last run. The file must have changed since the refused put arrived, by the cluster's clock.
+That also covers a put that got 503 and took effect. A name beyond the recorder's key is not looked up, or the playlist's status would tell whether it has been written.
 
 Deletes wait while the playlist is refused, or they would take the last good one's segments. The price: after five minutes they are refused and their segments stay, a window's worth for each outage.
 And a quota that is too small for one window is no longer freed by the recorder's own deletes.

@@ -1744,6 +1744,12 @@ That promise was [withdrawn](no-order-between-connections.md), but for ffmpeg's 
 | `deep-pipeline-gets-no-answers` | `TestAClientThatKeepsItsPipelineFullIsAnswered` | its twin that waits for the first answer |
 | `waiting-client-loses-its-copy-to-a-later-write` | `TestAWaitingClientsCopyOutlastsALaterWrite` | `TestACopyToANewNameAndARenameOutlastALaterWrite` |
 | `pipelined-completion-is-refused-for-its-own-parts` | `TestACompletionIsNotRefusedForThePartsOfItsOwnPipeline` | `TestACompletionThatWasPipelinedIntoAPauseCanBeRepeated` |
+
+## A playlist is never edited
+
+[That mechanism was deleted](no-order-between-connections.md#a-refused-segment). `TestARecordingGoesOnWithoutItsRefusedSegments` demanded the edit, and is now `TestAPlaylistIsRefusedUntilEachOfItsRefusedSegmentsHasBeenPut`.
+`TestAPlaylistListsNoRefusedSegment` now demands the last good playlist of real ffmpeg. Only their author has checked these two.
+
 ## A finish that only an error message asked for
 
 While `TestUpgrading` waited for its upgrader, it called the finish to quote the refusal. In seed 26 that succeeded in the pause after the last node was replaced,

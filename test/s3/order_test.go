@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,4 +123,20 @@ func TestACopyThatNamesItsSourcesVersionKeepsItsPlaceAmongWritesToThatSource(t *
 			return nil
 		})
 	}
+}
+
+// The playlist is read before its signed digest is checked, and is longer than one step of that.
+func TestAPlaylistIsRefusedForItsSegmentAndThenStoredAsItWasSent(t *testing.T) {
+	const ffmpeg = "User-Agent: Lavf/59"
+	b, text := newBucket(t), "#EXTM3U\n"+strings.Repeat("#EXTINF:1,\n0.ts\n", 2000)+"#EXTINF:1,\n1.ts\n"
+	send := func(key, body string, headers ...string) testcluster.Answer {
+		return testcluster.SendAndHalfClose(t, b.address(0), b.wire("PUT", key, body, headers...))[0]
+	}
+	send("cam/1.ts", "x", ffmpeg, "Content-MD5: AAAAAAAAAAAAAAAAAAAAAA==").Want(t, 400)
+	if message := send("cam/v.m3u8", text, ffmpeg).Want(t, 503).Body; !strings.Contains(string(message), "cam/1.ts") {
+		t.Errorf("the refusal is %s", message)
+	}
+	b.native("PUT", "cam/1.ts", nil).Want(t, 200)
+	send("cam/v.m3u8", text, ffmpeg).Want(t, 200)
+	b.want("cam/v.m3u8", []byte(text))
 }

@@ -54,7 +54,7 @@ type handler struct {
 func New(c Config) http.Handler {
 	return &handler{
 		Config: c, statuses: flow.NewSemaphore(task.System(), statusesAtOnce), fscks: flow.NewSemaphore(task.System(), fscksAtOnce),
-		recorders: recording.New(),
+		recorders: recording.New(recording.Config{Stat: c.Files.Stat, ClusterTime: c.Keys.ClusterTime, Logger: c.Logger}),
 	}
 }
 
@@ -120,7 +120,7 @@ func (x *exchange) serve() (operation string, err error) {
 	if err != nil {
 		return "", err
 	}
-	upload := x.recorders.Enter(x.r, x.caller.FlowKey(), x.name)
+	upload := x.recorders.Enter(x.r, x.caller, x.name)
 	if err := route.allow(x.caller, x.name); err != nil {
 		return route.name, err
 	}

@@ -10,6 +10,7 @@ package recording
 import (
 	"context"
 	"hash/maphash"
+	"log/slog"
 	"net/http"
 	"path"
 	"strings"
@@ -21,10 +22,27 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
+
+// Config is what Recorders need to see whether a refused file has been put since.
+type Config struct {
+	Stat func(ctx context.Context, name string) (*catalog.Info, error)
+	// ClusterTime is the clock that dates the files.
+	ClusterTime func() time.Time
+	Logger      *slog.Logger
+}
+
+// Key is a request's API key.
+type Key interface {
+	FlowKey() flow.Key
+	Allow(needed keyring.Right, name string) error
+}
 
 // Recorders are those of one port.
 type Recorders struct {
+	config   Config
 	seed     maphash.Seed
 	patience patience
 
@@ -37,9 +55,9 @@ type Recorders struct {
 }
 
 // New returns Recorders that have seen no write.
-func New() *Recorders {
+func New(c Config) *Recorders {
 	outcomes, _ := simplelru.NewLRU[uint64, outcome](keptOutcomes, nil) // It fails only for a size of zero.
-	return &Recorders{seed: maphash.MakeSeed(), patience: defaultPatience, uploads: map[uint64]map[httpserver.Recorder]*Upload{}, outcomes: outcomes}
+	return &Recorders{config: c, seed: maphash.MakeSeed(), patience: defaultPatience, uploads: map[uint64]map[httpserver.Recorder]*Upload{}, outcomes: outcomes}
 }
 
 // role is what a write is to its recording.
@@ -67,6 +85,7 @@ type Upload struct {
 	all *Recorders
 	// request is only for the upload's own goroutine.
 	request *http.Request
+	key     Key
 	conn    httpserver.Recorder
 
 	recorder, place, number uint64
@@ -86,13 +105,13 @@ type Upload struct {
 }
 
 // Enter gives a request its place, if it is a recorder's. It comes before anything that may refuse the write to a name.
-func (all *Recorders) Enter(r *http.Request, key flow.Key, name string) *Upload {
+func (all *Recorders) Enter(r *http.Request, key Key, name string) *Upload {
 	conn, ok := httpserver.RecorderOf(r)
 	if !ok {
 		return nil
 	}
 	u := &Upload{
-		all: all, request: r, conn: conn, recorder: maphash.Comparable(all.seed, [2]flow.Key{conn.Address(), key}), place: conn.Place(),
+		all: all, request: r, key: key, conn: conn, recorder: maphash.Comparable(all.seed, [2]flow.Key{conn.Address(), key.FlowKey()}), place: conn.Place(),
 		name: name, role: roleOf(r.Method, name), folder: path.Dir(name), arrived: time.Now().Add(-sender.From(r.Context()).Ages().Least),
 		pipelined: !r.Close && r.Header["Connection"] != nil, started: make(chan struct{}), done: make(chan struct{}),
 	}
@@ -135,7 +154,7 @@ func (all *Recorders) remove(recorder uint64, conn httpserver.Recorder) {
 	}
 }
 
-// Await returns once an admitted write may be carried out, or fails if it must not be. It may replace the request's body.
+// Await returns once an admitted write may be carried out, or fails if it must not be. It may read the request's body, and put the same bytes in its place.
 func (u *Upload) Await() error {
 	if u == nil {
 		return nil

@@ -49,20 +49,42 @@ func TestAPlaylistThatEndsWithARefusedSegmentLeavesTheLastGoodOne(t *testing.T) 
 	}
 }
 
-func TestARecordingGoesOnWithoutItsRefusedSegments(t *testing.T) {
-	const event, entry = "#EXT-X-PLAYLIST-TYPE:EVENT\n", "#EXTINF:1,\n3.ts\n"
-	for story, more := range map[string]string{"an event": event, "its end": "#EXT-X-ENDLIST\n", "a long window": strings.Repeat(entry, shortWindow)} {
+func TestAPlaylistIsRefusedUntilEachOfItsRefusedSegmentsHasBeenPut(t *testing.T) {
+	long := strings.Repeat("#EXTINF:1,\n3.ts\n", 2000)
+	for story, more := range map[string]string{"a window": "", "an event": "#EXT-X-PLAYLIST-TYPE:EVENT\n", "its end": "#EXT-X-ENDLIST\n", "a long window": long} {
 		t.Run(story, func(t *testing.T) {
 			s := serve(t, patient, refuseFull)
-			s.leave(put("cam/0.ts"), put("cam/1.ts?full"), put("cam/2.ts?full"), put("cam/3.ts"))
-			window := listOf("0.ts", "1.ts", "2.ts", "3.ts")
-			s.await(list("cam/v.m3u8", window), http.StatusServiceUnavailable)
-			s.await(list("cam/v.m3u8", window+more), http.StatusOK)
-			if got := s.file("cam/v.m3u8"); got != listOf("0.ts")+discontinuity+entry+more {
-				t.Errorf("the playlist is %q", got)
+			s.putElsewhere("cam/at-12:00.ts") // It is of an earlier recording.
+			time.Sleep(time.Second)
+			s.leave(put("cam/0.ts"), put("cam/1.ts?full"), put("cam/at-12:00.ts?full"), put("cam/3.ts"))
+			s.awaitEnded(4)
+			slid, text := listOf("3.ts")+more, listOf("0.ts", "1.ts", "at-12:00.ts", "3.ts")+more
+			s.await(list("cam/v.m3u8", slid), http.StatusOK)
+			for _, name := range []string{"cam/1.ts", "cam/at-12:00.ts"} {
+				if s.await(list("cam/v.m3u8", text), http.StatusServiceUnavailable); s.file("cam/v.m3u8") != slid {
+					t.Fatalf("without %s, the playlist is %q", name, s.file("cam/v.m3u8"))
+				}
+				s.putElsewhere(name)
+			}
+			if s.await(list("cam/v.m3u8", text), http.StatusOK); s.file("cam/v.m3u8") != text {
+				t.Errorf("the playlist is %q", s.file("cam/v.m3u8"))
 			}
 		})
 	}
+}
+
+func TestAPlaylistTellsNothingAboutANameBeyondItsKey(t *testing.T) {
+	s := serve(t, patient, refuseFull)
+	s.await(put("private/1.ts?full"), http.StatusInsufficientStorage)
+	s.putElsewhere("private/1.ts")
+	s.await(list("cam/v.m3u8", listOf("../private/1.ts")), http.StatusServiceUnavailable)
+}
+
+func TestARefusedPlaylistHoldsBackNoDeleteOfARecordingInAFolderBelow(t *testing.T) {
+	s := serve(t, patient, refuseFull)
+	s.await(put("cams/v.m3u8?full"), http.StatusInsufficientStorage)
+	s.await(put("cams/door/v.m3u8"), http.StatusOK)
+	s.await(remove("cams/door/0.ts"), http.StatusOK)
 }
 
 func TestAManifestIsRefusedUntilASegmentIsStoredAgain(t *testing.T) {
@@ -73,7 +95,11 @@ func TestAManifestIsRefusedUntilASegmentIsStoredAgain(t *testing.T) {
 			s.await(put("cam/v.mpd"), http.StatusServiceUnavailable)
 			s.await(put("cam/v.mpd"), http.StatusServiceUnavailable)
 			s.await(put("other/v.mpd"), http.StatusOK)
-			s.leave(put(folder + "2.m4s"))
+			s.putElsewhere(folder + "1.m4s")
+			s.await(put("cam/v.mpd"), http.StatusOK)
+			s.leave(put(folder + "2.m4s?full"))
+			s.await(put("cam/v.mpd"), http.StatusServiceUnavailable)
+			s.leave(put(folder + "3.m4s"))
 			s.await(put("cam/v.mpd"), http.StatusOK)
 		})
 	}

@@ -3,6 +3,7 @@ package recording
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,6 +19,8 @@ import (
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/httpserver"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 const oneOff, persistent, lastChunk = "Connection: close\r\n", "Connection: keep-alive\r\n", "0\r\n\r\n"
@@ -52,6 +55,8 @@ type site struct {
 	mu     sync.Mutex
 	stamps map[string]time.Time
 	files  map[string]string
+	// changed has the times of their commits.
+	changed map[string]time.Time
 	// ended has the queries of the writes in the order of their ends, with the status of those that have failed.
 	ended []string
 }
@@ -72,7 +77,8 @@ func listen(t *testing.T, p patience, step func(step, query string) int) (_ *sit
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &site{t: t, address: l.Addr().String(), recorders: New(), step: step, stamps: map[string]time.Time{}, files: map[string]string{}}
+	s := &site{t: t, address: l.Addr().String(), changed: map[string]time.Time{}, step: step, stamps: map[string]time.Time{}, files: map[string]string{}}
+	s.recorders = New(Config{Stat: s.stat, ClusterTime: time.Now, Logger: slog.New(slog.DiscardHandler)})
 	s.recorders.patience = p
 	return s, func() {
 		ctx, stop := context.WithCancel(context.Background())
@@ -83,6 +89,34 @@ func listen(t *testing.T, p patience, step func(step, query string) int) (_ *sit
 			serving.Wait()
 		})
 	}
+}
+
+// siteKey reaches all names but those in the folder "private".
+type siteKey flow.Key
+
+func (k siteKey) FlowKey() flow.Key { return flow.Key(k) }
+
+func (siteKey) Allow(_ keyring.Right, name string) error {
+	if strings.HasPrefix(name, "private/") {
+		return keyring.ErrForbidden
+	}
+	return nil
+}
+
+func (s *site) stat(_ context.Context, name string) (*catalog.Info, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, found := s.files[name]; !found {
+		return nil, errors.New("no such file")
+	}
+	return &catalog.Info{ModifiedAt: s.changed[name].UnixNano()}, nil
+}
+
+// putElsewhere stores a file as another gateway does.
+func (s *site) putElsewhere(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files[name], s.changed[name] = "x", time.Now()
 }
 
 func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -106,7 +140,7 @@ func (s *site) write(r *http.Request) (status int) {
 		return s.step(step, query)
 	}
 	step("key")
-	upload := s.recorders.Enter(r, key, name)
+	upload := s.recorders.Enter(r, siteKey(key), name)
 	if httpserver.Admit(r, key, nil) != nil || upload.Await() != nil {
 		return http.StatusServiceUnavailable
 	}
@@ -131,6 +165,7 @@ func (s *site) write(r *http.Request) (status int) {
 	if status := step("answer"); status != 0 {
 		return status
 	}
+	s.changed[name] = time.Now()
 	if s.files[name], s.ended = string(body), append(s.ended, query); r.Method == http.MethodDelete {
 		delete(s.files, name)
 	}

@@ -64,7 +64,7 @@ func New(c Config) http.Handler {
 		decoding:  flow.NewSemaphore(rt, decodedAtOnce),
 
 		signingKeys: keys,
-		recorders:   recording.New(),
+		recorders:   recording.New(recording.Config{Stat: c.Files.Stat, ClusterTime: c.Keys.ClusterTime, Logger: c.Logger}),
 	}
 }
 
@@ -142,7 +142,7 @@ func (x *exchange) serve() (operation string, err error) {
 	if err != nil {
 		return "", err
 	}
-	upload := x.recorders.Enter(x.r, x.caller.FlowKey(), x.name())
+	upload := x.recorders.Enter(x.r, x.caller, x.name())
 	if err := route.allow(x.caller, x.bucket, x.key); err != nil {
 		return route.name, err
 	}
