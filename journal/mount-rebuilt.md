@@ -21,6 +21,7 @@ The two programs took turns on one cluster, on four cores of a busy machine:
 | creating 200 small files in a folder, s | 2.7, 2.6, 1.9 | 1.6, 1.6, 1.7 |
 | writing 128 MiB, s | 0.97, 0.87, 0.75 | 0.67, 0.77, 0.69 |
 
+Appends of 1,000 bytes were too noisy to tell, so four more pairs followed: 19,000, 54,100, 27,900 and 29,000, against 47,900, 67,800, 36,500 and 38,200.
 The listing's cache alone accounts for the first row. Appends no longer read the caller's system call.
 
 ## What a prototype got wrong
@@ -56,3 +57,9 @@ With `O_WRONLY` and `O_SYNC`, the page cache ended each call with an fsync, whic
   Drafts of downloads are always granted theirs: their names are one mount's alone, and without the lock two downloads would share one. FUSE is not asked about a `flock` of a folder.
 - Refusing a private mode at creation would break cp, rsync and tar, which begin every file so. The mount remembers those ids in memory instead, and shuts other users out. That ends with the mount; storing modes would be the real fix.
 - `statfs` never fails, as find and tail call it for the type. Only an admin could read a quota, so `?room` is new.
+
+## Under faults
+
+`TestPromisesHoldUnderFaults` holds with its two mounts. So did random calls that change their mount at each step while nodes are killed and paused, once the rename between two links was mended.
+A record of appends through two mounts held through 93 faults. In another, all five stores' disks were filled at once, and 13 appends got `ENOSPC`, which that check counts as a failure.
+It is the documented answer, and 87df9c45 gives it in the same run.
