@@ -40,9 +40,15 @@ A file that moves from behind the walk to ahead of it, as `log.1` does to `log.2
 It may have been linked there after the walk had passed. So the shard says whether the file's one name descends from the lost one, and in any other case it is searched again.
 If a listed file is gone, the one that has its name now is searched in its place, as a name that is replaced by uploads must not drop out. The model found that this can meet a file twice, once in 548 seeds. That was left.
 
+## Names from before a key
+
+A bucket's name can be used again, so a limited key must not read the feed from before its time. *Wrong guess:* to compare each departure's time with the key's, and answer `gap` in its place.
+Keys are dated by the second, so a script's new key read a deleted bucket's names. And any later key spelt them out, by asking which prefixes had a gap.
+A cursor now has a seal that only gateways can make, and from any but its own the key gets `gap`, whatever the prefix. The price is that a search cannot pass to another limited key and still end with `done`.
+
 ## What is still a guess
 
-The console takes a new `a.log.1.gz` for the copy of a vanished `a.log` by its name, and says so whenever it shows lines from it that it had lacked.
+The console takes a new `a.log.1.gz` for the copy of a vanished `a.log` by its name, if it is no older than that log's last write, and says so whenever it shows lines from it that it had lacked.
 It tells a truncation to above zero from a log that was begun anew by the first line. Both only decide what stays on the screen.
 
 ## Speed

@@ -119,9 +119,15 @@ func TestAKeyLearnsNoNameThatEndedBeforeItWasMade(t *testing.T) {
 	cursor := m.get("changes&prefix=team/", http.StatusOK).Next
 	m.post("$/team/secret?append", "1\n")
 	m.admin.Do(t, "DELETE", "/v1/files/feed-history/team/secret", nil).Want(t, http.StatusNoContent)
-	nextSecond()
 	m.reader = m.newReader()
-	if page := m.get("changes&prefix=team/&after="+cursor, http.StatusOK); !page.Gap || !page.List {
-		t.Errorf("the feed has %+v", page)
+	// Were the answers to differ, the key could spell the name out.
+	for _, prefix := range []string{"team/", "team/s", "team/x"} {
+		page := m.get("changes&prefix="+prefix+"&after="+cursor, http.StatusOK)
+		if !page.Gap || !page.List || len(page.Files) > 0 {
+			t.Errorf("the feed of %s has %+v", prefix, page)
+		}
+		if page = m.get("changes&prefix="+prefix+"&after="+page.Next, http.StatusOK); page.Gap {
+			t.Errorf("from the key's own cursor, the feed of %s has %+v", prefix, page)
+		}
 	}
 }

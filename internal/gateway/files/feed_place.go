@@ -12,6 +12,13 @@ type FeedPlace struct {
 	recoveries uint32
 	// These have a number for each shard. There are no indexes in a place that Departures has given.
 	departures, indexes []uint64
+	// seal is that of history, by the key that the place was given to.
+	seal uint64
+}
+
+// history is the part of a place that says which lost names lie behind it.
+func (p FeedPlace) history() []byte {
+	return AppendNumbers(binary.BigEndian.AppendUint32(nil, p.recoveries), p.departures)
 }
 
 // IsZero is true of the place before the first question.
@@ -29,7 +36,7 @@ func (p FeedPlace) String() string {
 	if p.IsZero() {
 		return ""
 	}
-	data := AppendNumbers(AppendNumbers(binary.BigEndian.AppendUint32(nil, p.recoveries), p.departures), p.indexes)
+	data := binary.AppendUvarint(AppendNumbers(p.history(), p.indexes), p.seal)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
@@ -38,7 +45,8 @@ func ParseFeedPlace(text string) (p FeedPlace, _ error) {
 	if data, _ := base64.RawURLEncoding.DecodeString(text); len(data) > crc32.Size { // The comparison below finds any fault.
 		p.recoveries = binary.BigEndian.Uint32(data)
 		p.departures, data = CutNumbers(data[crc32.Size:])
-		p.indexes, _ = CutNumbers(data)
+		p.indexes, data = CutNumbers(data)
+		p.seal, _ = binary.Uvarint(data)
 	}
 	if p.String() != text {
 		return FeedPlace{}, errOtherCursor

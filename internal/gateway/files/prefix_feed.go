@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
-	"time"
 
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -66,24 +65,27 @@ func (s *Service) readFeed(ctx context.Context, bucket, prefix string, after Fee
 			return page, cmp.Or(err, errOtherCursor)
 		}
 	}
+	// Names from before a key may be those of a deleted bucket of the same name. So it goes on only from places that it was given.
+	key := keyring.From(ctx)
+	foreign := key.Scoped() && !after.IsZero() && after.seal != key.Seal(after.history())
+	if foreign {
+		after.departures = nil
+	}
 	answers, err := s.askFeeds(ctx, bucket+"/"+prefix, after)
 	if err != nil || slices.ContainsFunc(answers, func(a *catalog.Answer) bool { return a.PrefixFeed == nil }) {
 		return page, err
 	}
-	key := keyring.From(ctx)
 	for _, answer := range answers {
 		feed := answer.PrefixFeed
 		page.Next.recoveries = crc32.Update(page.Next.recoveries, crc32.IEEETable, binary.AppendUvarint(nil, feed.RecoveredFloor))
 		if page.Next.departures = append(page.Next.departures, feed.NextDeparture); after.indexes != nil {
 			page.Next.indexes = append(page.Next.indexes, feed.Index)
 		}
-		if slices.ContainsFunc(feed.Departures, func(d *catalog.Departure) bool { return !key.Recalls(time.Unix(0, d.At)) }) {
-			feed.Departures, feed.DeparturesLost = nil, true
-		}
 		page.More, page.Partial, page.Gap = page.More || answer.More, page.Partial || feed.ChangesLost, page.Gap || feed.DeparturesLost
 		page.Files = append(page.Files, changedFiles(feed, key, len(bucket)+1)...)
 	}
-	page.Gap = page.Gap || !after.IsZero() && after.recoveries != page.Next.recoveries
+	page.Next.seal = key.Seal(page.Next.history())
+	page.Gap = page.Gap || foreign || !after.IsZero() && after.recoveries != page.Next.recoveries
 	page.Partial = page.Partial || page.Gap || after.IsZero()
 	return page, nil
 }

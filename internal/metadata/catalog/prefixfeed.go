@@ -23,7 +23,7 @@ func (s *Shard) noteDeparture(e *entry.Entry, link *entry.Link) {
 		return
 	}
 	info := &Info{File: e.Id, Size: e.Size, RewriteVersion: s.rewriteVersion(e), ModifiedAt: e.ModifiedAt, Guest: link.Guest}
-	save(s.w, departureSpace.key(s.summary.NextDeparture), &Departure{Name: link.Name, Info: info, At: s.latestTime(), Origin: link.Origin})
+	save(s.w, departureSpace.key(s.summary.NextDeparture), &Departure{Name: link.Name, Info: info, Origin: link.Origin})
 	if s.summary.NextDeparture++; s.summary.NextDeparture-s.summary.FirstDeparture > keptDepartures+keptDepartures/4 {
 		first := s.summary.NextDeparture - keptDepartures
 		s.w.DeleteRange(departureSpace.key(s.summary.FirstDeparture), departureSpace.key(first))

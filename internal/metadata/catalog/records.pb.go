@@ -831,8 +831,6 @@ type Departure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1160,opt,name=name,proto3" json:"name,omitempty"`
 	Info  *Info                  `protobuf:"bytes,1161,opt,name=info,proto3" json:"info,omitempty"`
-	// The latest that the time may have been.
-	At int64 `protobuf:"varint,1162,opt,name=at,proto3" json:"at,omitempty"`
 	// That of the link.
 	Origin uint64 `protobuf:"varint,1163,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Only in an answer: the file's one name now is what renames have made of this one.
@@ -883,13 +881,6 @@ func (x *Departure) GetInfo() *Info {
 		return x.Info
 	}
 	return nil
-}
-
-func (x *Departure) GetAt() int64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
 }
 
 func (x *Departure) GetOrigin() uint64 {
@@ -3448,11 +3439,10 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04Feed\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"\x99\x01\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\"\x88\x01\n" +
 	"\tDeparture\x12\x13\n" +
 	"\x04name\x18\x88\t \x01(\tR\x04name\x12)\n" +
-	"\x04info\x18\x89\t \x01(\v2\x14.quarry.catalog.InfoR\x04info\x12\x0f\n" +
-	"\x02at\x18\x8a\t \x01(\x03R\x02at\x12\x17\n" +
+	"\x04info\x18\x89\t \x01(\v2\x14.quarry.catalog.InfoR\x04info\x12\x17\n" +
 	"\x06origin\x18\x8b\t \x01(\x04R\x06origin\x12\"\n" +
 	"\fonly_renamed\x18\x8c\t \x01(\bR\vonlyRenamed\"o\n" +
 	"\x06Backup\x12\x0e\n" +

@@ -212,7 +212,6 @@ func (m *Departure) CloneVT() *Departure {
 	r := new(Departure)
 	r.Name = m.Name
 	r.Info = m.Info.CloneVT()
-	r.At = m.At
 	r.Origin = m.Origin
 	r.OnlyRenamed = m.OnlyRenamed
 	if len(m.unknownFields) > 0 {
@@ -1347,9 +1346,6 @@ func (this *Departure) EqualVT(that *Departure) bool {
 		return false
 	}
 	if !this.Info.EqualVT(that.Info) {
-		return false
-	}
-	if this.At != that.At {
 		return false
 	}
 	if this.Origin != that.Origin {
@@ -3222,13 +3218,6 @@ func (m *Departure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x48
 		i--
 		dAtA[i] = 0xd8
-	}
-	if m.At != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.At))
-		i--
-		dAtA[i] = 0x48
-		i--
-		dAtA[i] = 0xd0
 	}
 	if m.Info != nil {
 		size, err := m.Info.MarshalToSizedBufferVT(dAtA[:i])
@@ -5814,9 +5803,6 @@ func (m *Departure) SizeVT() (n int) {
 	if m.Info != nil {
 		l = m.Info.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.At != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.At))
 	}
 	if m.Origin != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
@@ -8469,25 +8455,6 @@ func (m *Departure) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 1162:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field At", wireType)
-			}
-			m.At = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.At |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 1163:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
@@ -16065,25 +16032,6 @@ func (m *Departure) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 1162:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field At", wireType)
-			}
-			m.At = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.At |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 1163:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)

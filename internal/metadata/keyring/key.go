@@ -37,8 +37,6 @@ type Key struct {
 	buckets []string
 	// prefix, if set, is what the keys of its files begin with, in each of its buckets.
 	prefix string
-	// createdAt is in seconds since 1970, or zero if that is not known.
-	createdAt int64
 	// expiry is zero if it has none.
 	expiry time.Time
 	// loan is set for the key of a public prefix or a shared URL.
@@ -128,9 +126,6 @@ func (k *Key) AllowAuthority() error {
 // Scoped reports whether the key is for some buckets or a prefix only.
 func (k *Key) Scoped() bool { return k != nil && (len(k.buckets) > 0 || k.prefix != "") }
 
-// Recalls reports whether the key may learn of a name that ended at a time. An earlier one than the key may be of a deleted bucket of the same name.
-func (k *Key) Recalls(ended time.Time) bool { return !k.Scoped() || ended.Unix() >= k.createdAt }
-
 // OnlyCreates reports whether the key's writes must find their names free.
 func (k *Key) OnlyCreates() bool { return k != nil && k.right == Create }
 
@@ -213,6 +208,6 @@ func (r *Ring) keyOf(record *roster.Key) *Key {
 	right := Right(record.Right)
 	return &Key{
 		id: record.Id, secret: new(deriveSecret(r.secrets.KeySeed, record.Id+record.Salt)), right: right, buckets: record.Buckets,
-		prefix: record.Prefix, createdAt: record.CreatedAt, expiry: ExpiryOf(record), cluster: right == Admin && len(record.Buckets) == 0, ring: r,
+		prefix: record.Prefix, expiry: ExpiryOf(record), cluster: right == Admin && len(record.Buckets) == 0, ring: r,
 	}
 }

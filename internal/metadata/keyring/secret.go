@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base32"
+	"encoding/binary"
 	"encoding/hex"
 	"strings"
 )
@@ -28,6 +29,17 @@ func deriveSecret(seed, saltedID string) string {
 	mac := hmac.New(sha256.New, []byte(seed))
 	mac.Write([]byte("quarry key " + saltedID))
 	return base32.StdEncoding.EncodeToString(mac.Sum(nil))[:secretLength]
+}
+
+// Seal shows any gateway that some data was given to this key, and not made up by its holder. It is zero for a key that is not Scoped.
+func (k *Key) Seal(data []byte) uint64 {
+	if !k.Scoped() {
+		return 0
+	}
+	mac := hmac.New(sha256.New, []byte(k.ring.secrets.KeySeed))
+	mac.Write([]byte("quarry seal " + k.Secret()))
+	mac.Write(data)
+	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 
 // proofOfEnd shows other gateways that the version with this secret has ended, and tells nothing of the secret.
