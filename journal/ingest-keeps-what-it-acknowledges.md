@@ -12,10 +12,12 @@ a bulk retry doubled documents with ids, and `?pipeline=redact` stored the card 
 | One limit of 8 MiB as stored, and a staged append for each long line | Chosen. A MiB of control characters becomes 6 MiB. Other lines still go in pieces of a MiB |
 
 A retry must make the same appends as its first attempt, through any gateway, or their idempotency keys conflict. Long lines and Loki's decoded escapes change those appends.
-So both wait for version 11, and the recorded routing says which form the first attempt made. Records that were rejected before and are taken now are not gated:
-a retry of such a batch from an old gateway to a new one can get 409, or 503 until its receipts end.
+So both wait for version 11, and the recorded routing says which form the first attempt made. So do the records that were rejected before and are taken now, such as one with `9.0`.
+At first those were not gated, and a retry of such a batch between an old gateway and a new one got 409, or 503 if it had several files.
 
 A request of which nothing was stored gets 400, in the bulk API too, where Elasticsearch answers 200. The price: a shipper that repeats any failed request, as Logstash does, repeats that one.
+The real syslog-ng did so too, and sent no line behind a full batch of rejected ones. It drops a batch after 422, so it gets that. Answering 200 with an error for each item would free Logstash and Filebeat, which were not run,
+but then a request of which nothing was stored would be a success again.
 
 ## Unknown fields
 

@@ -1625,6 +1625,9 @@ These lines of the scripts in `internal/cli/testdata` pinned behaviour that was 
 - `TestARecordCannotPublishItself` and `TestATemplateThatCannotReachItsKeysPrefixIsRefused` want 400, and no longer 200, where every record is rejected.
 - `TestRecordsKeepTheirOrderInAFileThatTheyReachByTwoNames` was marked, and demanded an order that is no longer promised. `TestRecordsKeepTheirOrderUnderEachNameOfAFile` pins what is.
 
+A second model read these. Each promise was withdrawn on purpose, but two replacements were too loose. The test of damaged bodies excused any OTLP record without a body, even a sound one;
+now it excuses only one whose own `body` or `stringValue` was damaged. The test of templates took any 400, even for a bad template; now it wants one rejected record. Both still pass.
+
 ## Tests of versions 8 and 9
 
 `protocol.Oldest` is 10, so no program serves beside one of those versions ([why](the-oldest-version.md)). The tests that mixed programs begin with 87df9c45.
@@ -1697,6 +1700,8 @@ Tests that relied on the former default name `created`.
 `TestShippersLoseNoLineWhileNodesAreKilled` wanted only that the acknowledged lines of rsyslog stand in the file in their order, with anything between them. Now the file must be exactly its requests:
 each acknowledged one once and in order, none that got a 4xx, and one without an answer at most once and whole. Its bucket has one file, so that an hour's change cannot reorder it.
 `TestRsyslogsLinesAreStoredExactlyAsItSendsThem` cuts two requests off in a row. In four runs of four, the real rsyslog then sent line 1 and those behind it before line 0, so the order of its input is none that a server can keep.
+
+A second model read this, and found it stricter than the check before: it also fails on a doubled acknowledged request, a torn one, and a stored refusal. The reordering itself is logged and not demanded, which is right for another program's quirk.
 
 
 ## The order between connections

@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"compress/gzip"
+	"compress/zlib"
 	"fmt"
 	"io"
 	"regexp"
@@ -70,7 +71,10 @@ func TestASearchKnowsACompressedFileUnderAnyName(t *testing.T) {
 	for _, limit := range []string{"", "&limit=37"} {
 		wantFound(under, "999 ", limit, want)
 	}
-	for _, content := range [][]byte{[]byte("\xfd7zXZ\x00\x00"), []byte("PK\x03\x04\x14"), packed(t, gzip.NewWriter, packed(t, gzip.NewWriter, text)), packed(t, lz4.NewWriter, text)[:500]} {
+	for _, content := range [][]byte{
+		[]byte("\xfd7zXZ\x00\x00"), []byte("PK\x03\x04\x14"), []byte("]\x00\x00\x80\x00"), []byte("Rar!\x1a\x07\x01"), packed(t, zlib.NewWriter, text),
+		packed(t, gzip.NewWriter, packed(t, gzip.NewWriter, text)), packed(t, lz4.NewWriter, text)[:500],
+	} {
 		under.Beside("/-").Put(content)
 		_, end := searchPage(under, "999 ", "")
 		if end.Error == nil || end.Error.Code != "unsupported_encoding" {

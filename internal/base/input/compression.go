@@ -8,11 +8,12 @@ import (
 // CompressionBytes is how much of a start Compression needs.
 const CompressionBytes = 10
 
-// No text begins like any of these.
+// No text in UTF-8 begins like any of these.
 var magicNumbers = []struct{ name, magic string }{
 	{"gzip", "\x1f\x8b\x08"}, {"zstd", "\x28\xb5\x2f\xfd"}, {"xz", "\xfd7zXZ\x00"}, {"lz4", "\x04\x22\x4d\x18"}, {"lz4", "\x02\x21\x4c\x18"},
 	{"snappy", "\xff\x06\x00\x00sNaPpY"}, {"Java's snappy", "\x82SNAPPY\x00"}, {"s2", "\xff\x06\x00\x00S2sTwO"}, {"zip", "PK\x03\x04"}, {"7z", "7z\xbc\xaf\x27\x1c"},
-	{"lzip", "LZIP\x01"}, {"lzop", "\x89LZO\x00"}, {"compress", "\x1f\x9d\x90"}, {"Parquet", "PAR1\x15"},
+	{"lzip", "LZIP\x01"}, {"lzop", "\x89LZO\x00"}, {"compress", "\x1f\x9d\x90"}, {"Parquet", "PAR1\x15"}, {"lzma", "]\x00\x00"}, {"rar", "Rar!\x1a\x07"},
+	{"zlib", "x\x9c"}, {"zlib", "x\xda"}, // Its faster levels begin with "x^" or "x\x01", as a text may.
 }
 
 // Compression names the compressed format that some bytes begin, or returns "".

@@ -70,7 +70,7 @@ const (
 	// RefusedPipelines refuses a bulk request that names a pipeline, unless its bucket ignores them.
 	RefusedPipelines = LiveArchive
 
-	// WholeLines has ingest stage lines of over a MiB, and store Loki's without the escapes of their senders.
+	// WholeLines has ingest stage lines of over a MiB, store Loki's without the escapes of their senders, and take more spellings of a record in JSON.
 	WholeLines = LiveArchive
 )
 

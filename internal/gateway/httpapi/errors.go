@@ -90,7 +90,7 @@ func (x *exchange) fail(err error) int {
 		x.w.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	if x.fromShipper {
-		x.answering = !x.refuseShipper(p)
+		x.answering = !x.refuseShipper(p, err)
 	} else {
 		x.answering = x.answerJSON(p.Status, p) != nil
 	}

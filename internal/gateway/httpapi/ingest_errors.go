@@ -30,12 +30,14 @@ func (x *exchange) shipperProblemOf(err error) *problem.Problem {
 		p.Status, p.Code = http.StatusServiceUnavailable, "unavailable"
 	} else if p.Status == http.StatusInsufficientStorage || p.Status == http.StatusTooManyRequests && (path == bulkPath || path == otlpPath) {
 		p.Status = http.StatusServiceUnavailable
+	} else if errors.Is(err, ingest.ErrAllRejected) && strings.HasPrefix(x.r.UserAgent(), "syslog-ng") {
+		p.Status = http.StatusUnprocessableEntity // After 400 it repeats its batch for ever, and sends no other.
 	}
 	return &p
 }
 
 // refuseShipper sends a problem in the form that the request's sender understands. It reports whether the answer is whole.
-func (x *exchange) refuseShipper(p *problem.Problem) bool {
+func (x *exchange) refuseShipper(p *problem.Problem, cause error) bool {
 	header := x.w.Header()
 	if p.Status == http.StatusUnauthorized { // libcurl sends no password until it is asked for one.
 		header.Set("WWW-Authenticate", `Basic realm="quarry"`)
@@ -53,7 +55,7 @@ func (x *exchange) refuseShipper(p *problem.Problem) bool {
 		x.w.WriteHeader(p.Status)
 		_, err := x.w.Write(ingest.OTLPStatus(strings.ToValidUTF8(p.Message, "?")))
 		return err == nil
-	case x.isFromRsyslog() && x.mayPass(p):
+	case x.isFromRsyslog() && (x.mayPass(p) || errors.Is(cause, ingest.ErrPipeline)):
 		// rsyslog takes any whole answer for a success. So this one lacks its last byte, which also shows through a proxy.
 		task.Sleep(httpserver.UntilClosed(x.r), task.System(), rsyslogPause)
 		text, _ := json.Marshal(p) // It is two strings.

@@ -28,6 +28,9 @@ func TestEachShipperGetsAnErrorThatItRetries(t *testing.T) {
 		{lokiPath, nil, files.ErrStalledBody, 503, "unavailable", false},
 		{bulkPath, nil, files.ErrOverloaded, 503, "overloaded", false},
 		{bulkPath, rsyslog, files.ErrOverloaded, 503, "overloaded", true},
+		{bulkPath, rsyslog, ingest.ErrPipeline, 400, "bad_request", true},
+		{bulkPath, rsyslog, ingest.ErrAllRejected, 400, "bad_request", false},
+		{"", http.Header{"User-Agent": {"syslog-ng 3.38.1/libcurl 7.88.1"}}, ingest.ErrAllRejected, 422, "bad_request", false},
 		{bulkPath, rsyslog, files.ErrTooLarge, 413, "too_large", false},
 		{bulkPath, rsyslog, keyring.ErrUnknown, 401, "unauthorized", false}, // It has yet to send its password.
 	} {

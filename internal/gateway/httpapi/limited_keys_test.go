@@ -72,7 +72,7 @@ func TestATemplateThatCannotReachItsKeysPrefixIsRefused(t *testing.T) {
 		"{to}/{date}": 400, "w{to}b/{to}": 400, "{to}{to}/{hour}{to}": 400, // Only the record is at fault.
 		"{date}/{to}": 403, "{to}.log": 403, "{to}-logs/{date}": 403, "web/{hour}-{to}": 403, "{to}/": 403,
 	} {
-		if answer := shipper.do("POST /v1/ingest/{A}?key="+template, `{"to":"out"}`); answer.Status != status {
+		if answer := shipper.do("POST /v1/ingest/{A}?key="+template, `{"to":"out"}`); answer.Status != status || status == 400 && answer.Int(t, "Quarry-Rejected") != 1 {
 			t.Errorf("%s: %v", template, answer)
 		}
 	}

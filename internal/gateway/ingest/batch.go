@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
@@ -95,16 +96,25 @@ func (b *batch) isUnique() bool {
 	return b.identified == b.report.Stored() || b.fineTimes.ruleOutChance() && !b.undated
 }
 
+func (b *batch) isTooLong(lineBytes int) bool {
+	return lineBytes >= maxLineBytes || lineBytes >= pieceBytes && b.beforeWholeLines
+}
+
+// asInteger spells a whole number as its digits, if it can.
+func (b *batch) asInteger(text []byte) []byte {
+	if b.beforeWholeLines {
+		return withoutExponent(text)
+	}
+	return asInteger(text)
+}
+
 // add copies a record's line, which has no line feed.
 func (b *batch) add(line []byte) {
 	if b.storedBytes += len(line) + 1; b.storedBytes > maxStoredBytes { // A line that is rejected has been work too.
 		b.err = errManyBytes
 	}
-	if len(line) >= maxLineBytes {
+	if b.isTooLong(len(line)) {
 		b.reject(errLongLine)
-		return
-	} else if len(line) >= pieceBytes && b.beforeWholeLines {
-		b.reject(errLongLineYet)
 		return
 	}
 	f := b.route()
@@ -118,6 +128,9 @@ func (b *batch) add(line []byte) {
 }
 
 func (b *batch) reject(reason error) {
+	if b.beforeWholeLines && errors.Is(reason, errLongLine) {
+		reason = errLongLineYet
+	}
 	if b.claim(rejectionBytes) {
 		b.report.Rejected = append(b.report.Rejected, Rejection{b.report.Records, reason})
 		b.count(-1)

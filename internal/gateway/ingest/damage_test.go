@@ -92,16 +92,19 @@ func (s sender) check(random *rand.Rand) (refused bool, _ error) {
 		return true, nil
 	}
 	// Damage to two neighbours can leave nothing between them. They then are one record, which needs one rejection.
-	missing, mayBeJoined := 0, false
+	missing, misspelt, mayBeJoined := 0, 0, false
 	for i, mark := range marks {
 		isMissing, isDamaged := !strings.Contains(got.files["log"], mark), records[i] != s.record(mark, nil)
 		if isMissing && (!isDamaged || !mayBeJoined) {
 			missing++
 		}
+		if isMissing && !strings.Contains(records[i], `"body":{"stringValue":`) {
+			misspelt++
+		}
 		mayBeJoined = isMissing && isDamaged
 	}
 	if s.protocol == OTLP && s.contentType == jsonType { // A damaged name is an unknown one, so its record is stored without that field.
-		missing -= len(recordWithoutText.FindAllString(got.files["log"], -1))
+		missing -= min(misspelt, len(recordWithoutText.FindAllString(got.files["log"], -1)))
 	}
 	if missing > len(got.Rejected) {
 		return false, fmt.Errorf("%d records of %q are missing in %q, with the rejections %v", missing, body, got.files["log"], got.Rejected)

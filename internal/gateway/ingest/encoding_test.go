@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/flate"
@@ -78,9 +80,21 @@ func TestNoPartOfAnEncodedBodyIsDropped(t *testing.T) {
 }
 
 func TestACompressedBodyThatDoesNotSaySoIsRefused(t *testing.T) {
-	for _, body := range [][]byte{packers[3].pack([]byte("a")), packers[6].pack([]byte("a")), []byte("BZh91AY&SY\x00"), []byte("\xfd7zXZ\x00\x00"), []byte("PK\x03\x04\x14")} {
+	for _, body := range [][]byte{
+		packers[2].pack([]byte("a")), packers[3].pack([]byte("a")), packers[6].pack([]byte("a")), []byte("BZh91AY&SY\x00"), []byte("\xfd7zXZ\x00\x00"), []byte("PK\x03\x04\x14"),
+	} {
 		if got, err := decode(Lines, "log", "", body); !errors.Is(err, files.ErrInvalid) {
 			t.Errorf("%q gave %v and %q", body, err, got.files)
 		}
+	}
+}
+
+// Snappy spells a length of 120 and a first literal of 40 bytes as zlib begins.
+func TestLokisProtobufMayBeginLikeZlib(t *testing.T) {
+	line := strings.Repeat("x", 114)
+	push := embedded(1, string(embedded(2, string(embedded(2, line)))))
+	body := slices.Concat([]byte("x\x9c"), push[:40], []byte{39 << 2}, push[40:80], []byte{39 << 2}, push[80:])
+	if got, err := decode(Loki, "log", protobufType, body); err != nil || !strings.Contains(got.files["log"], line) {
+		t.Errorf("it gave %v and %q", err, got.files)
 	}
 }

@@ -147,7 +147,7 @@ func onlyNests(inside []byte) bool {
 }
 
 func (b *batch) addJSON(record []byte) {
-	if len(record) >= maxLineBytes {
+	if b.isTooLong(len(record)) {
 		b.reject(errLongLine)
 	} else if err := b.offerRecord(record); err != nil {
 		b.reject(err)

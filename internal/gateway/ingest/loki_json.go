@@ -183,7 +183,7 @@ func (d *lokiDecoder) decodeJSONEntry(in *jsonReader) {
 		return
 	}
 	d.begin(d.stream.values)
-	at, flaw := parseLokiTime(textOf(parts[timePart]))
+	at, flaw := d.parseTime(textOf(parts[timePart]))
 	if d.metadata = append(d.metadata[:0], '{'); flaw == nil && parts[metadataPart] != nil {
 		d.metadata, flaw = d.appendJSONMetadata(d.metadata, parts[metadataPart])
 	}
@@ -203,8 +203,8 @@ func (d *lokiDecoder) respell(value []byte) []byte {
 	return value
 }
 
-func parseLokiTime(text []byte) (at time.Time, _ error) {
-	if count, err := strconv.ParseUint(string(asInteger(text)), 10, 63); err == nil {
+func (d *lokiDecoder) parseTime(text []byte) (at time.Time, _ error) {
+	if count, err := strconv.ParseUint(string(d.asInteger(text)), 10, 63); err == nil {
 		return fromNanoseconds(count), nil
 	} else if len(text) == 0 || string(text) == "null" || at.UnmarshalText(text) == nil {
 		return at, nil

@@ -38,7 +38,7 @@ func (b *batch) claim(bytes int) bool {
 
 // mayBuild reports whether a decoder may put a line, or a part of one, together in its buffers. It claims those first.
 func (b *batch) mayBuild(lineBytes int) bool {
-	if lineBytes >= maxLineBytes {
+	if b.isTooLong(lineBytes) {
 		return false
 	}
 	if claimed := b.memory.lineBytes; lineBytes > claimed {

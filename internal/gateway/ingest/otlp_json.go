@@ -91,10 +91,10 @@ func (t *transcoder) next() (more bool) {
 
 func (t *transcoder) member(m *openMessage) (more bool) {
 	name := t.in.name()
-	switch f := m.field(name); {
+	switch f := m.field(name, !t.batch.beforeWholeLines); {
 	case f == nil:
 		if value := t.in.value(); value != nil && !isEmptyList(value) {
-			if len(t.open) == 1 || bytes.ContainsAny(value[:1], "[{") && bytes.IndexByte(value, '[') >= 0 && bytes.IndexByte(value, '{') >= 0 {
+			if len(t.open) == 1 || t.batch.beforeWholeLines || bytes.ContainsAny(value[:1], "[{") && bytes.IndexByte(value, '[') >= 0 && bytes.IndexByte(value, '{') >= 0 {
 				m.unknownName = name
 			}
 			if t.flaw == nil && slices.Contains(recordLists, string(name)) {
@@ -161,8 +161,8 @@ func (t *transcoder) beginMessage(f *schemaField) (more bool) {
 
 func (t *transcoder) endMessage() (more bool) {
 	m := t.innermost()
-	if t.flaw == nil && m.holdsRecords {
-		if t.flaw = m.checkShape(); t.flaw != nil {
+	if t.flaw == nil && (m.holdsRecords || t.inRecord && t.batch.beforeWholeLines) {
+		if t.flaw = m.checkShape(); t.flaw != nil && m.holdsRecords {
 			const unknownField = 1000<<3 | asBytes
 			t.out = appendBytesField(t.out, unknownField, nil) // So the decoder too counts the message as one record.
 			t.endRecord()
@@ -209,9 +209,9 @@ func (t *transcoder) scalar(f *schemaField, value []byte) bool {
 		double, err = strconv.ParseFloat(string(text), 64)
 		number = math.Float64bits(double)
 	case protoreflect.Fixed64Kind, protoreflect.Fixed32Kind, protoreflect.Uint32Kind:
-		number, err = strconv.ParseUint(string(asInteger(text)), 10, 64)
+		number, err = strconv.ParseUint(string(t.batch.asInteger(text)), 10, 64)
 	default:
-		number, err = parseSigned(f, text)
+		number, err = t.parseSigned(f, text)
 	}
 	switch f.kind {
 	case protoreflect.DoubleKind, protoreflect.Fixed64Kind:
@@ -224,12 +224,12 @@ func (t *transcoder) scalar(f *schemaField, value []byte) bool {
 	return err == nil
 }
 
-func parseSigned(f *schemaField, text []byte) (uint64, error) {
-	number, err := strconv.ParseInt(string(asInteger(text)), 10, 64)
+func (t *transcoder) parseSigned(f *schemaField, text []byte) (uint64, error) {
+	number, err := strconv.ParseInt(string(t.batch.asInteger(text)), 10, 64)
 	if err != nil && f.enum != nil {
 		if named := f.enum.Values().ByName(protoreflect.Name(text)); named != nil {
 			return uint64(named.Number()), nil
-		} else if bytes.HasPrefix(text, []byte("SEVERITY_NUMBER_")) { // It is of a later version.
+		} else if bytes.HasPrefix(text, []byte("SEVERITY_NUMBER_")) && !t.batch.beforeWholeLines { // It is of a later version.
 			return 0, nil
 		}
 	}

@@ -52,15 +52,15 @@ func schemaOf(message protoreflect.MessageDescriptor, known map[protoreflect.Ful
 	return s
 }
 
-// field also knows a name in another case, since to ignore StringValue would cost a record its text.
-func (s *schema) field(name []byte) *schemaField {
+// field can also know a name in another case, since to ignore StringValue would cost a record its text.
+func (s *schema) field(name []byte, inAnyCase bool) *schemaField {
 	for i := range s.fields {
 		if f := &s.fields[i]; f.jsonName == string(name) || f.name == string(name) {
 			return f
 		}
 	}
 	for i := range s.fields {
-		if f := &s.fields[i]; bytes.EqualFold([]byte(f.jsonName), name) {
+		if f := &s.fields[i]; inAnyCase && bytes.EqualFold([]byte(f.jsonName), name) {
 			return f
 		}
 	}

@@ -19,6 +19,9 @@ const (
 	byteOrderMark          = "\ufeff"
 )
 
+// ErrAllRejected is the files.ErrInvalid of a request whose retry would store nothing either.
+var ErrAllRejected = fmt.Errorf("%w: no record was stored", files.ErrInvalid)
+
 // Protocol is a way in which shippers send records.
 type Protocol struct {
 	Name string
@@ -68,7 +71,7 @@ func (r *Report) Describe(header http.Header) error {
 	if r.Stored() > 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: no record was stored; %s", files.ErrInvalid, r.firstRejection())
+	return fmt.Errorf("%w; %s", ErrAllRejected, r.firstRejection())
 }
 
 // Answer tells a shipper of a success, in the way that it expects.
@@ -83,7 +86,9 @@ func (p *Protocol) fill(b *batch, body []byte, contentType, encoding string) err
 	body, err := b.decompress(body, encoding)
 	if err != nil {
 		return err
-	} else if name := input.Compression(body); name != "" { // Cut into lines, it would be lost.
+	}
+	// Cut into lines, a compressed body would be lost. Loki's own snappy can begin like zlib.
+	if name := input.Compression(body); name != "" && (p != Loki || name != "zlib") {
 		return fmt.Errorf("%w: the body is compressed with %s: send it plain, or with one of these as its Content-Encoding: %s", files.ErrInvalid, name, Encodings)
 	}
 	if err := p.decode(b, body, strings.TrimSpace(mediaType)); err != nil && b.err == nil {

@@ -42,7 +42,7 @@ func BenchmarkEnvelopes(b *testing.B) {
 		}
 		text = fmt.Appendf(text, `{"time":"2030-01-01T10:00:00Z","line":%q,"labels":{"app":"shop"}}`+"\n", "{"+string(own[1:])+"}")
 	}
-	for _, pattern := range []string{`c0ffee1234`, `"trace":"c0ffee`, `Köln`, `"service":"billing"`, `(?i)error|timeout`, `\d{5}\s\w+=\d$`} {
+	for _, pattern := range []string{`c0ffee1234`, `"trace":"c0ffee`, `Köln`, `"service":"billing"`, `(?i)error|timeout`, `\d{5}\s\w+=\d$`, `\d{5}\s\w+\W\d$`} {
 		p, _ := Compile(pattern)
 		b.Run(pattern, func(b *testing.B) {
 			b.SetBytes(int64(len(text)))
