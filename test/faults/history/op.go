@@ -36,6 +36,9 @@ type Op struct {
 	// Abandoned is when the client hung up on an attempt that waits in a paused gateway.
 	Abandoned Time `json:",omitzero"`
 
+	// BeforeFinish says that it began before an upgrade was finished, when no 412 bound yet.
+	BeforeFinish bool `json:"-"`
+
 	Answer Answer
 }
 
@@ -111,9 +114,10 @@ func (op *Op) Succeeded() bool {
 func (op *Op) Acknowledged() bool { return op.Kind.Writes() && op.Repeats == 0 && op.Succeeded() }
 
 // InDoubt reports whether this is a write whose fate the client never learned.
-// A refusal settles nothing: an earlier attempt may wake up after it.
+// A 412 binds the attempts with its key. Another refusal settles nothing: an earlier attempt may wake up after it.
 func (op *Op) InDoubt() bool {
-	return op.Kind.Writes() && op.Repeats == 0 && op.Doubts > 0 && !op.Succeeded()
+	bound := op.Answer.Status == http.StatusPreconditionFailed && !op.Keyless && !op.BeforeFinish
+	return op.Kind.Writes() && op.Repeats == 0 && op.Doubts > 0 && !op.Succeeded() && !bound
 }
 
 // Received reports whether the body is what the file holds from the request's

@@ -82,6 +82,11 @@ var forgeries = []forgery{
 	{"one attempt that was stored twice", func(s *story) { s.Shipments[1].Attempts = 1 }, []string{"lines once"}},
 	{"an unknown code", func(s *story) { s.op["failed condition"].Answer.Code = "oops" }, []string{"errors"}},
 	{"a refused write that happened", answersLike("overwrite", "failed condition"), []string{"linearizable"}},
+	{"an attempt that landed after its repeat's 412", func(s *story) {
+		late := s.op["overwrite"]
+		late.Answer, late.Doubts, late.Condition = s.op["failed condition"].Answer, 1, history.Condition{Size: 6 * cell}
+		late.Call, late.LastCall, late.Return = s.op["first append"].Return+1, s.op["first append"].Return+1, s.op["first append"].Return+2
+	}, []string{"linearizable"}},
 }
 
 func TestEachCheckerRejectsAForgery(t *testing.T) { requireRejection(t, tell, forgeries, promises) }

@@ -11,6 +11,10 @@ var upgradePromises = []promise{{"trash", trash}, {"all answered", allAnswered}}
 
 // CheckUpgrade judges the history of such a run.
 func CheckUpgrade(h *history.History) Report {
+	finish := slices.IndexFunc(h.Faults, func(f history.Fault) bool { return f.Kind == "finish" })
+	for _, op := range h.Ops {
+		op.BeforeFinish = finish < 0 || op.Call < h.Faults[finish].End
+	}
 	return check(h, slices.Concat(promises, upgradePromises))
 }
 
