@@ -24,7 +24,7 @@ type appender struct {
 }
 
 func (a appender) send(seam *Seam, data []byte) error {
-	_, err := seam.Join(data, func(place ...WriteOption) (Appended, error) {
+	_, err := seam.Join(a.ctx, a.file, data, func(place ...WriteOption) (Appended, error) {
 		return a.file.Append(a.ctx, data, slices.Concat(a.options, place)...)
 	})
 	return err

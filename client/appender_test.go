@@ -32,6 +32,7 @@ func TestACopyToAnAppenderKeepsItsLinesWholeOrFails(t *testing.T) {
 		"the first line": {"paid 10", write, "paid 10other\n", client.ErrPreconditionFailed},
 		"alone":          {"paid 10", func(client.File) {}, "paid 1000 EUR\n", nil},
 		"a rotation":     {"paid 10", rotate, "00 EUR\n", nil},
+		"both":           {"paid 10", func(f client.File) { write(f); rotate(f); must(f.Append(ctx, nil)) }, "", client.ErrPreconditionFailed},
 	} {
 		file := c.File(bucket, name)
 		source := io.MultiReader(strings.NewReader(test.start), between(func() { test.meanwhile(file) }), strings.NewReader("00 EUR\n"))

@@ -114,7 +114,7 @@ func (s *stream) appendTo(name string) error {
 		for len(data) > 0 || !sent {
 			piece := firstLines(data, mostBytes)
 			var result client.Shipped
-			_, err := seam.Join(piece, func(place ...client.WriteOption) (client.Appended, error) {
+			_, err := seam.Join(s.cmd.Context(), file, piece, func(place ...client.WriteOption) (client.Appended, error) {
 				result = s.shipOne(client.Append{File: file, Data: piece, Options: place})
 				return result.Appended, result.Err
 			})

@@ -169,3 +169,15 @@ func TestAStreamGoesOnAfterARotationWithinALine(t *testing.T) {
 	_ = s.Close()
 	(<-s.answered).Want(t, http.StatusOK)
 }
+
+func TestARotationDoesNotHideAWriterThatHasComeIntoALine(t *testing.T) {
+	file, _ := begin(t)
+	s := beginStream(file)
+	s.send("paid 10", "paid 10")
+	file.Append([]byte("other\n"))
+	file.Post("?rename=" + file.Beside(".1").Argument())
+	_, _ = io.WriteString(s, "00 EUR\n")
+	_ = s.Close()
+	(<-s.answered).WantError(t, http.StatusServiceUnavailable, "precondition_failed")
+	file.WantMissing()
+}

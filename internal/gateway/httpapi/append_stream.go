@@ -115,7 +115,7 @@ func (s *appendStream) ready(pending []byte) int {
 	return len(pending)
 }
 
-// commit appends a piece. The rest of a line goes directly behind its start, or into an empty file, as after a rotation.
+// commit appends a piece. The rest of a line goes directly behind its start, or into an empty file if nothing has followed that start, as after a rotation.
 func (s *appendStream) commit(piece []byte) error {
 	key, asked := rand.Text(), s.next.Conditions
 	if !s.midLine || asked != nil && asked.Size != nil {
@@ -129,7 +129,13 @@ func (s *appendStream) commit(piece []byte) error {
 	if asked != nil {
 		empty.File = asked.File
 	}
-	if err = s.commitIf(empty, key, piece); errors.Is(err, files.ErrConditionFailed) {
+	bucket, prefix, _ := strings.Cut(s.next.Name, "/")
+	if start, lookErr := s.files.FindByID(s.ctx, bucket, prefix, s.last.File); lookErr != nil && !errors.Is(lookErr, files.ErrNotFound) {
+		return lookErr
+	} else if start.Size <= s.last.Size {
+		err = s.commitIf(empty, key, piece)
+	}
+	if errors.Is(err, files.ErrConditionFailed) {
 		return fmt.Errorf("%w: the file has changed in the middle of one of the stream's lines", err)
 	}
 	return err
