@@ -185,7 +185,6 @@ func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *
 		return nil, err
 	}
 	r.rebuilds = r.prefix == "" && cluster.ID != selection.Cluster
-	warnOfSlidingRules(cmd, "as the backup is of an earlier version", selection.SlidRules)
 	buckets, err := restore.MakeBuckets(ctx, c, selection.Buckets, func(bucket string) restore.Existing {
 		switch whole := r.prefix == "" || r.prefix == bucket+"/"; {
 		case whole && r.overwrite:
@@ -195,6 +194,7 @@ func (r *restoreRun) restoreBuckets(ctx context.Context, cmd *cobra.Command, c *
 		}
 		return restore.KeepEvenIfBare
 	})
+	warnOfSlidingRules(cmd, "as the backup is of an earlier version", buckets.InForce(selection.SlidRules))
 	for _, bucket := range buckets.Sorted() {
 		switch document := selection.Buckets[bucket.Name]; {
 		case bucket.Result == restore.Failed:

@@ -103,9 +103,7 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 	if from.earlier == nil { // Those releases took no bulk requests.
 		restore.CarryPipelines(from.documents, from.version, own.Version)
 	}
-	for _, prefix := range restore.SlideRules(from.documents, from.version, own.Version) {
-		report.Omission(RuleAnchors, prefix)
-	}
+	slid := restore.SlideRules(from.documents, from.version, own.Version)
 	c.mends = copying.SkipsMending(from.version)
 	if c.account, err = from.openAccount(ctx); err != nil {
 		return err
@@ -116,6 +114,9 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 	// They all come first, as a file may have names in several.
 	if err := c.makeBuckets(ctx); err != nil {
 		return err
+	}
+	for _, prefix := range c.buckets.InForce(slid) {
+		report.Omission(RuleAnchors, prefix)
 	}
 	if err := c.copyListed(ctx); err != nil {
 		return err

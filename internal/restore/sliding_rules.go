@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
 )
 
@@ -30,4 +31,12 @@ func SlideRules(documents map[string]json.RawMessage, sourceVersion, targetVersi
 		}
 	}
 	return prefixes
+}
+
+// InForce returns those of the prefixes from [SlideRules] whose buckets have the source's rules.
+func (b Buckets) InForce(prefixes []string) []string {
+	return slices.DeleteFunc(slices.Clone(prefixes), func(prefix string) bool {
+		made := b[entry.BucketOf(prefix)]
+		return made == nil || made.Result != Restored && made.Result != Present
+	})
 }

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"net/http"
 	"path/filepath"
 	"testing"
@@ -34,6 +35,11 @@ func TestRulesOfAnEarlierVersionComeToCountFromTheLastWrite(t *testing.T) {
 	wantOutput(t, cluster, 0, "", "backup", place)
 	wantOutput(t, copied, 0, "logs/app/", "sync", "--from", cluster.Dir)
 	wantOutput(t, copied, 0, "Copied and verified 0 names", "sync", "--from", cluster.Dir, "--overwrite")
+	wantOutput(t, copied, 0, "", "bucket", "rule", "logs/app/", "--anchor", "created")
+	if stdout, stderr, _ := copied.Run(t, "sync", "--from", cluster.Dir); bytes.Contains(append(stdout, stderr...), []byte("last write")) {
+		t.Fatalf("a copy leaves the rule as it is, and says: %s%s", stdout, stderr)
+	}
+	wantOutput(t, copied, 0, "", "bucket", "rule", "logs/app/", "--anchor", "modified")
 	before := cluster.Gateway(0).Do(t, "HEAD", "/v1/files/logs/app/old", nil)
 	wantOutput(t, cluster, 0, "the rule for logs/app/ counts from a file's last write", "upgrade", "finish")
 	wantOutput(t, cluster, 0, "", "restore", place, "--overwrite")
@@ -49,6 +55,11 @@ func TestRulesOfAnEarlierVersionComeToCountFromTheLastWrite(t *testing.T) {
 	wantOutput(t, copied, 0, "", "restore", later, "--overwrite")
 	if upgraded, restored := slides(cluster, "app/new"), slides(copied, "app/new"); upgraded || restored {
 		t.Fatalf("under an anchor that was chosen, a log slides: %v; after a restore: %v", upgraded, restored)
+	}
+	for _, arguments := range [][]string{{"restore", place}, {"restore", place, "--overwrite", "--prefix", "logs/app/"}} {
+		if _, stderr, _ := copied.Run(t, arguments...); !bytes.Contains(stderr, []byte("keeps its rules")) || bytes.Contains(stderr, []byte("last write")) {
+			t.Fatalf("%v leaves the rule as it is, and says: %s", arguments, stderr)
+		}
 	}
 	wantOutput(t, copied, 0, "the rule for logs/app/ counts from a file's last write", "restore", place, "--overwrite")
 	if !slides(copied, "app/newer") {
