@@ -1607,6 +1607,10 @@ Two tests demanded that a request which got 412 succeed under the same key once 
 - `TestIdempotencyInABatchIgnoresARefusedAppend` is now `TestARefusedAppendInABatchBindsOnlyItsOwnConditions`. Its third append gets 412.
 
 The simulation no longer allows an attempt to land after a 412, except in runs with an upgrade.
+
+A second model **accepted both**, as that promise was withdrawn on purpose. But no test was left in which the very same request succeeds after another refusal, so it added `TestAMissingFileOrATakenNameDoesNotUseUpTheKey`,
+and a look at the batch's file. It also took the late attempt after a 412 out of the fault tests' model, except before an upgrade's finish. A forged history fails now, and passed before.
+
 ## Names on the command line
 
 These lines of the scripts in `internal/cli/testdata` pinned behaviour that was [changed on purpose](one-name.md).
@@ -1688,6 +1692,9 @@ That model also changed `TestCORSRulesReadBackAndAreObeyed`, which demanded that
 The one file under such a rule may expire up to a millisecond later, since a copy from those releases makes up the last digits of its time.
 `TestAnEarlierReleasesStateAndBackupOutliveAnUpgrade` demands that anchor too, and that the lives which rules have given slide.
 Tests that relied on the former default name `created`.
+
+A second model **accepted these**: the comparisons stay exact, and the one that has room lets a file go only later, by under a millisecond.
+
 | test | change | why |
 |---|---|---|
 | `TestOneStoreKeepsANodeOutOfARecoveryWithAnEarlierSalt` | loses its mark. It requires the question, and confirms it | [a recovery now asks](bugs/recover-cannot-open-later-seals.md) |

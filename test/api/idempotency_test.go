@@ -132,6 +132,19 @@ func TestAFailedConditionBindsItsRepeatsButDoesNotUseUpTheKey(t *testing.T) {
 	})
 }
 
+func TestAMissingFileOrATakenNameDoesNotUseUpTheKey(t *testing.T) {
+	file, _ := begin(t)
+	destination := file.Beside("-other")
+	link := "?link=" + destination.Argument()
+	file.Do("POST", link, nil, keyHeader).WantError(t, 404, "not_found")
+	file.Put(tenBytes)
+	destination.Put(nil)
+	file.Do("POST", link, nil, keyHeader).WantError(t, 409, "exists")
+	destination.Delete()
+	file.Post(link, keyHeader)
+	destination.WantContent(tenBytes)
+}
+
 func TestATakenDestinationBindsTheRepeats(t *testing.T) {
 	base, _ := begin(t)
 	for i := range spread {
