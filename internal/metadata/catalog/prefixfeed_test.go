@@ -60,6 +60,21 @@ func TestDeparturesAreBoundedAndALateReaderIsTold(t *testing.T) {
 	}
 }
 
+// Otherwise a reader with a long round trip could never catch up with a few busy logs.
+func TestABusyFileTakesOnePlaceInAPageOfChanges(t *testing.T) {
+	h := newHarness(time.Minute)
+	h.do(&Command_AdoptVersion{protocol.PrefixFeeds})
+	h.changeMany("b/", 2, Verb_VERB_PUT)
+	first, _ := h.prefixFeed(&PrefixFeed{Prefix: "b/", AfterIndex: new(uint64)})
+	for range MaxListPage {
+		h.changeMany("b/", 2, Verb_VERB_PUT)
+	}
+	h.changeMany("b/new", 1, Verb_VERB_PUT)
+	if page, more := h.prefixFeed(&PrefixFeed{Prefix: "b/", AfterIndex: &first.Index}); len(page.Present) != 3 || more || page.ChangesLost {
+		t.Errorf("the page has %d files; more: %v; lost: %v", len(page.Present), more, page.ChangesLost)
+	}
+}
+
 func TestRecentChangesAreKeptOnlyForSomeoneWhoAsks(t *testing.T) {
 	const atOnce = 2048
 	h := newHarness(time.Minute)

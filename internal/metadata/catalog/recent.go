@@ -46,7 +46,7 @@ func (r *recentChanges) note(index uint64, entries *entryTable) {
 	}
 }
 
-// under returns the files that have had a name under a prefix as they changed in (after, reached]. That is up to
+// under returns, each once, the files that have had a name under a prefix as they changed in (after, reached]. That is up to
 // the index of a view, or less if there are over most. If some are lost, it returns none, and an index to go on from.
 func (r *recentChanges) under(prefix string, after, view uint64, most int) (files []uint64, reached uint64, lost bool) {
 	changes, since := r.ask(view)
@@ -54,14 +54,15 @@ func (r *recentChanges) under(prefix string, after, view uint64, most int) (file
 		return nil, max(view, since), true
 	}
 	reached = after
+	taken := map[uint64]bool{}
 	for _, c := range changes[sort.Search(len(changes), func(i int) bool { return changes[i].index > after }):] {
 		if c.index > view {
 			break
 		} else if c.index > reached && len(files) >= most {
 			return files, reached, false
 		}
-		if reached = c.index; strings.HasPrefix(c.name, prefix) {
-			files = append(files, c.file)
+		if reached = c.index; strings.HasPrefix(c.name, prefix) && !taken[c.file] {
+			files, taken[c.file] = append(files, c.file), true
 		}
 	}
 	return files, view, false
