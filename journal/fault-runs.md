@@ -1555,3 +1555,19 @@ Once each, on four cores of a busy machine. The gateway of the long requests had
 | `TestSeeds` and `TestUpgrading`, 100 seeds from 910000 | **Seed 910028 of the second failed:** the simulation's own wait had finished the upgrade, which f406acb6 mends. 60 seeds of it passed after that |
 
 Quarry's own S3 clients neither copy nor complete, so they meet no late error.
+
+## The feed of a prefix, by a second model
+
+Once each, on four cores of a busy machine.
+
+| check | result |
+|---|---|
+| 400 random appends, puts, links, renames and deletions across two buckets, watched by three limited keys through the feed, `file=ID` and made-up search cursors | Held: 35,496 answers and records matched what plain reads showed those keys. Shared URLs and public prefixes get 401 or 403 |
+| a new key for a bucket that was deleted and made again | **Failed:** it [learnt the old names](prefix-feed.md#names-from-before-a-key). Fixed |
+| searches of 3,500 files beside constant renames, and with 200 to 1,500 renames between two cursors | None missed a file and ended with `done`. With 1,500 moved behind it, it said `search_incomplete`. Beyond 256 moved ahead, the rest came twice, as documented |
+| 90,000 deletions under another prefix, on one shard | A waiting cursor ended with `search_incomplete`, and a suspended `tail -F` warned and went on |
+| `tail -F` of eight rotating logs, while a meta node was killed, one paused, all nodes killed, and the gateway killed | Each of 9,209 lines came once, also to a follower that was suspended twice. A key with a prefix lacked only lines of logs that had left it, and got warnings |
+| a recovery from old folders | The follower warned and went on, and a search's cursor ended with `search_incomplete` |
+| the old and the new `tail -F` at version 10, on old and new nodes, and through the finish | No line was lost or repeated |
+| Live through compressing rotations | **Failed:** it repeated a log with `delaycompress`, lost lines beside a log of a similar name, and took a copy that was too old for the log's end. Fixed |
+| `tail -F` over a round trip of 100 ms, beside 25,000 appends a second to 200 files | **Failed:** a new file was silent for over 25 s, as each append took a place in the feed's page. Now 0.5 to 1.1 s. **With 3,000 busy files it still takes over 25 s** |

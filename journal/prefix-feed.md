@@ -62,7 +62,8 @@ On four cores of a busy machine, in the shape of `quarry up`. The follower's fig
 | a search of one small file, ms | 2.5 to 3.3 | **4.6 to 6.4** |
 | a search of 20,000 small files, s | 1.48 to 1.61 | 1.49 to **1.89** |
 
-A search asks all shards once more at its start, and once more for each page. The cost to appends while someone follows, and to deletions, was not measured.
+A search asks all shards once more at its start, and once more for each page. Two runs each on a busy machine showed no cost beyond their noise: the meta nodes took 2.3 and 2.9 s of CPU to delete 20,000 files, and 3.7 and 2.6 in 87df9c45.
+At 15,000 appends a second they used 1.56 and 1.64 cores while another prefix was followed, and 1.54 and 1.74 without.
 
 In one run of 46 s, six logs were rotated every few lines, half the time into another folder, while the follower was suspended for 5 s, one meta node for 8 s, and another was killed.
 Of 4,480 lines, `tail -F` printed each once, and the command of 87df9c45 beside it 2,590. Beside that, 123 searches of 1,540 files each found all of 40 files that were being renamed without pause, each once.

@@ -1656,6 +1656,9 @@ Followers [no longer poll listings](prefix-feed.md), and four tests relied on th
 - `TestAFileThatTheFirstListingMissesIsNotFollowedFromItsStart` blanked the first listing, though nothing was renamed. No real listing misses such a file. It now also renames the file at that moment,
   and demands the same line as before, once with the feed and once through a gateway that has none.
 - `TestLiveLosesNoLineToARotation`, `TestLiveTakesALogsLastLinesFromItsCompressedCopy` and `TestLiveTellsOfAPauseAndDoesNotProlongIt` paused the page by holding its listings. They hold its `?changes` instead, and demand the same.
+
+A second model agrees: all four relied on the polling, and the replacements demand the same lines. It made `TestAKeyLearnsNoNameThatEndedBeforeItWasMade` stricter, which had waited for the next second, and so hid a leak.
+
 ## S3's settings
 
 [These settings are now stored](s3-settings.md), and a long S3 request can fail after its 200.
