@@ -14,7 +14,7 @@ import (
 const longestFollowedLine, utf16MarkBytes = 16 << 20, 2
 
 // compressedName has the usual names of compressed files.
-var compressedName = regexp.MustCompile(`(?i)\.(t?gz|gzip|t?zst|zstd)([._-]\d+)*$`)
+var compressedName = regexp.MustCompile(`(?i)\.(t?gz|gzip|t?zst|zstd|t?bz2|t?xz|lz4|lzma|zip)([._-]\d+)*$`)
 
 var (
 	errCompressed = errors.New("it is compressed, and is not followed")

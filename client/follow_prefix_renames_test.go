@@ -137,3 +137,14 @@ func TestAFollowerTellsOfTheRewritingOfAnEmptyFile(t *testing.T) {
 	}
 	wantLine(t, next, "last")
 }
+
+func TestARotatedCopyIsLeftOutInEachUsualCompression(t *testing.T) {
+	c := connect(t, sharedCluster(t), client.Options{})
+	for _, key := range []string{"log.1.xz", "log.bz2.1", "log-20300101.lz4"} {
+		bucket := freshBucket(t, c)
+		must(c.File(bucket, key).Append(t.Context(), []byte("\xfd7zXZ\x00\n")))
+		if line, err, _ := followBucket(t, c, bucket)(); err == nil || !strings.Contains(err.Error(), "compressed") {
+			t.Errorf("%s began with %q and %v", key, line.Text, err)
+		}
+	}
+}

@@ -46,7 +46,7 @@ func (e *FileError) Error() string { return fmt.Sprintf("%q: %v", e.Key, e.Err) 
 func (e *FileError) Unwrap() error { return e.Err }
 
 // Search yields the matching lines of a bucket's files, by key and then by offset. Each file is searched in one
-// version, and decoded if it is in gzip or zstd. If a gateway fails, another goes on, and no line is lost or repeated.
+// version, and decoded if it is compressed. If a gateway fails, another goes on, and no line is lost or repeated.
 //
 // It misses no file that is under the prefix all along, or else ends with [ErrSearchIncomplete]. One that is renamed meanwhile may come out of order, or under both names.
 //

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/pierrec/lz4/v4"
 )
 
 // compress does what gzip does to a log that has this text.
@@ -96,5 +98,23 @@ func TestLiveTakesNoLinesFromACopyThatIsOlderThanThey(t *testing.T) {
 		})
 		v.awaitText("#log-warning", `^web/a\.log was deleted or is out of reach, so its last lines may be missing\.$`)
 		v.awaitLines("one", "two")
+	})
+}
+
+func TestLiveShowsNoLineAgainFromACopyInAnotherCompression(t *testing.T) {
+	inBothViews(t, "lz4", func(v logPage) {
+		var packed strings.Builder
+		packer := lz4.NewWriter(&packed)
+		if _, err := packer.Write([]byte("one\ntwo\n")); err != nil || packer.Close() != nil {
+			t.Fatal(err)
+		}
+		v.away(func() {
+			v.post("web/a.log?append", "two\n")
+			v.post("web/a.log.1.lz4?append", packed.String())
+			v.remove("web/a.log")
+			v.post("web/a.log?append", "three\n")
+		})
+		v.awaitLines("one", "two", "three")
+		v.awaitText("#log-warning", `taken from web/a\.log\.1\.lz4`)
 	})
 }

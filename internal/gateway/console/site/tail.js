@@ -11,7 +11,7 @@ const mostLinesAtOnce = 100_000;
 const mostLingering = 4;
 
 // The name of a log that a rotation has compressed, with any number or date that it has got.
-const compressed = /^(.*?)([._-][\d._-]*)?\.(gz|gzip|zst|zstd)$/i;
+const compressed = /^(.*?)([._-][\d._-]*)?\.(gz|gzip|zst|zstd|bz2|xz|lz4|lzma|zip)$/i;
 
 // namesCopyOf tells whether a key is what a rotation would call the compressed copy of a log with one of these names.
 function namesCopyOf(key, names) {
