@@ -36,3 +36,8 @@ Three runs of `quarry bench search` on plain lines, each on a new cluster and mi
 
 The first bytes decide, and no name. To read them when a file is opened would double the reads of small files. So the scanner stops when it sees a magic number,
 and its segment starts again as the whole decoded file once it is first in the queue, where the search owns the memory for it. A name or type that suggests a compression only has that found out earlier.
+
+## Envelopes without a literal, again
+
+`BenchmarkEnvelopes` had no such pattern, as `=` served its last one for a literal. With one, a third of the time is the DFA, which reads the line and then its text, a quarter the unquoting, and a quarter the walk over strings.
+That walk now skips a message in which no name ends in `log` or `message`. Four alternating runs on a busy machine gave 81, 80, 80 and 89 MB/s before, and 98, 95, 100 and 89 after. Most of the loss remains.

@@ -36,7 +36,10 @@ func (d *Decoder) Texts(line []byte, yield func(text []byte) bool) {
 
 // yieldWrapped yields the message within a message. Fluent Bit and Vector push their own envelope as the line of Loki's.
 func (d *Decoder) yieldWrapped(message []byte, yield func([]byte) bool) bool {
-	for in := (stringReader{rest: message}); MayHaveTexts(message) && in.next(); {
+	if !MayHaveTexts(message) || !bytes.Contains(message, []byte(`log"`)) && !bytes.Contains(message, []byte(`message"`)) {
+		return true // To go through the strings takes several times as long.
+	}
+	for in := (stringReader{rest: message}); in.next(); {
 		if !in.isName && in.depth == 1 && namesShippersMessage(in.name) && !yieldLines(unquote(&d.inner, in.quoted), yield) {
 			return false
 		}
