@@ -1769,3 +1769,17 @@ That promise was [withdrawn](no-order-between-connections.md), but for ffmpeg's 
 
 While `TestUpgrading` waited for its upgrader, it called the finish to quote the refusal. In seed 26 that succeeded in the pause after the last node was replaced,
 and the check of the gate then blamed the product for a field of the new version. It now makes that call only once the upgrader may finish too. No limit or seed has changed.
+
+## The simulation's lost disks, when no client meets the stop
+
+Seed 91241 of `TestSeeds` on ce2fbdd9 failed with "the groups wait for two lost disks, although one loss had healed". A store of the panel was lost at 60 s, and at 75 s a meta node
+came back empty while another died. That is the documented stop. But the clients had ended at 74 s, so no request went unanswered, and the check dated the stop to its own look at 207 s.
+The two quiet minutes of the stop itself then counted as time in which the cluster had to heal.
+
+If no request has met the stop, the check now dates it by the last answer, or the last status that showed the cluster whole. In every other case it is unchanged.
+
+## A cell's copy, and a store outside its panel
+
+`TestNoCellStartsFromACopyWhileAnothersPanelIsAway` assumed that only the panel hears of its three writes. But each leader also tells three other stores once a second, and a change of
+timing put that round among the writes. No shard started, and the status rightly named an old copy, where the test demands that it name the absent panel.
+The other stores are now cut off during those writes, so the story is always the intended one. All of its checks are unchanged.

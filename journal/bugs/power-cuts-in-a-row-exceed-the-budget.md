@@ -23,6 +23,20 @@ On a draft of another fix, seed 27 of `TestReshaping` went over its budget too, 
 
 Neither ends it, and the second would let each ordinary failover hold up a request for 200 ms more.
 
+**Less work after a restart.** With the workloads of version 11, seeds 27 and 33 of `TestUpgrading` and 7 of `TestTrash` went over the budget in this way. Their queries were counted by caller.
+The clients' were under half. Each repair scan asked once for every store that differed from the records, and each store swept all shards a second after its start. The test's first 120 seeds:
+
+| | seeds over a budget | kept |
+|---|--:|---|
+| as it is | 21 | |
+| the scan takes its pages from the leader's own replica | 12 | no: the pages may be stale, and two tests could no longer hold a scan between its steps |
+| with that, all heartbeats are repeated up to 250 ms apart, not only routine ones | 9 | no: a founding of 320 stores then took twice the calls for each |
+| in place of that, 250 ms between attempts while no replica answers; and the restorer of reservations waits for its first roster | 13 | only the restorer, which saves 1 % of the steps |
+| the leader's own pages and the restorer; and a store's first sweep comes after 5 to 10 s | 6 | the sweep |
+| the restorer, the later sweep, and the first pages of six stores in one round | 4 | yes |
+
+Chance is about three seeds. The bug stays open: what is left is the price of each commit and read, which asks five stores.
+
 **Test.** `TestOnePowerCutAfterAnotherStaysWithinTheBudgets`, which is expected to fail. The seeds that fail break no other promise up to then.
 
 **Since `TestUpgrading` mixes versions 10 and 11,** its seeds have other histories, and some of the 40 default ones show this. On 1f1d1be5 those are 27, with five power cuts and four crashes in the window, and 33, with two cuts and three restarts of meta nodes.

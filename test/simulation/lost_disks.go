@@ -56,16 +56,23 @@ func (r *record) healedWithin(during interval) bool {
 }
 
 // unansweredSince returns when clients met the stop that lasts until now: with the first request for a name that has had no answer since.
+// If the clients had ended before it, that is the last time at which the cluster was seen to serve.
 func (r *record) unansweredSince(now time.Duration) time.Duration {
-	answered := map[string]bool{}
+	answered, served, met := map[string]bool{}, time.Duration(0), false
+	for _, at := range r.wholeAt {
+		served = max(served, at+1)
+	}
 	for _, o := range slices.Backward(r.operations) {
 		switch name := o.request.Name; {
 		case o.kind != kindChange && o.kind != kindRead:
 		case o.answered != 0 && o.conclusive():
-			answered[name] = true
+			answered[name], served = true, max(served, o.during.to)
 		case !answered[name]:
-			now = min(now, o.during.from)
+			now, met = min(now, o.during.from), true
 		}
+	}
+	if !met {
+		return served
 	}
 	return now
 }

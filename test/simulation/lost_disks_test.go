@@ -24,3 +24,15 @@ func TestOnlyLossesThatOverlapExcuseAStop(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopIsDatedByTheRequestThatMetItOrElseByTheLastAnswer(t *testing.T) {
+	const second = time.Second
+	r := &record{operations: []*operation{{kind: kindRead, during: interval{second, 2 * second}, answered: 1}}}
+	if at := r.unansweredSince(time.Minute); at != 2*second {
+		t.Errorf("with no request after the last answer, the stop began at %v", at)
+	}
+	r.operations = append(r.operations, &operation{kind: kindRead, during: interval{40 * second, never}})
+	if at := r.unansweredSince(time.Minute); at != 40*second {
+		t.Errorf("with an unanswered request, the stop began at %v", at)
+	}
+}

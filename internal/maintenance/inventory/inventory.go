@@ -5,6 +5,7 @@ package inventory
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -40,9 +41,42 @@ func (t Checker) EachPageAfter(ctx context.Context, shard uint32, slab uint64, v
 
 // EachPageOn is EachPage for the slabs that a shard has in some bins of one store.
 func (t Checker) EachPageOn(ctx context.Context, shard uint32, name string, bins entry.BinSet, visit func([]*catalog.Slab) error) error {
-	return t.eachPage(ctx, shard, 0, visit, func(after uint64) *catalog.Query {
-		return &catalog.Query{Kind: &catalog.Query_SlabsOn{SlabsOn: &catalog.SlabsOn{Store: name, Bins: bins[:], After: after}}}
-	})
+	return t.EachPageIn(ctx, shard, []StoreBins{{name, bins}}, func(_ StoreBins, slabs []*catalog.Slab) error { return visit(slabs) })
+}
+
+// StoreBins are some bins of one store.
+type StoreBins struct {
+	Store string
+	Bins  entry.BinSet
+}
+
+func (b StoreBins) pageAfter(slab uint64) *catalog.Query {
+	return &catalog.Query{Kind: &catalog.Query_SlabsOn{SlabsOn: &catalog.SlabsOn{Store: b.Store, Bins: b.Bins[:], After: slab}}}
+}
+
+// firstPagesAtOnce keeps an answer to a few megabytes.
+const firstPagesAtOnce = 6
+
+// EachPageIn is EachPageOn for several stores in turn. Their first pages share rounds, as after a
+// power cut every store differs from the records in a few slabs, and each round asks the panel.
+func (t Checker) EachPageIn(ctx context.Context, shard uint32, wanted []StoreBins, visit func(StoreBins, []*catalog.Slab) error) error {
+	for some := range slices.Chunk(wanted, firstPagesAtOnce) {
+		queries := make([]*catalog.Query, len(some))
+		for i, bins := range some {
+			queries[i] = bins.pageAfter(0)
+		}
+		reply := t.Meta.AskTogether(ctx, shard, queries...)
+		if reply.Err != nil {
+			return reply.Err
+		}
+		for i, first := range reply.Each {
+			visitStore := func(slabs []*catalog.Slab) error { return visit(some[i], slabs) }
+			if err := t.eachPageFrom(ctx, shard, first, visitStore, some[i].pageAfter); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // EachPageOfSuspects is EachPage for the slabs of which a copy was reported damaged or missing.
@@ -60,16 +94,23 @@ func (t Checker) EachPageOfKeeping(ctx context.Context, shard uint32, visit func
 }
 
 func (t Checker) eachPage(ctx context.Context, shard uint32, after uint64, visit func([]*catalog.Slab) error, page func(after uint64) *catalog.Query) error {
+	first, err := t.Meta.Ask(ctx, shard, page(after))
+	if err != nil {
+		return err
+	}
+	return t.eachPageFrom(ctx, shard, first, visit, page)
+}
+
+func (t Checker) eachPageFrom(ctx context.Context, shard uint32, answer *catalog.Answer, visit func([]*catalog.Slab) error, page func(after uint64) *catalog.Query) error {
 	for {
-		answer, err := t.Meta.Ask(ctx, shard, page(after))
-		if err != nil {
-			return err
-		}
-		if err := visit(answer.Slabs); errors.Is(err, ErrEnough) {
+		err := visit(answer.Slabs)
+		if errors.Is(err, ErrEnough) {
 			return nil
 		} else if err != nil || !answer.More {
 			return err
 		}
-		after = answer.LastId
+		if answer, err = t.Meta.Ask(ctx, shard, page(answer.LastId)); err != nil {
+			return err
+		}
 	}
 }

@@ -63,6 +63,8 @@ func (s StoreSweeper) Run(ctx context.Context) {
 	var checking atomic.Bool
 	checked := task.Start(s.Runtime, func() (struct{}, error) { return struct{}{}, nil })
 	defer func() { _, _ = checked.Result() }()
+	// After a power cut, the sweeps of all stores would come together, and just when the clients' retries do.
+	task.Sleep(ctx, s.Runtime, shortestOrphanPause/2-task.Jitter(s.Runtime, shortestOrphanPause/4))
 	for task.Sleep(ctx, s.Runtime, time.Second) {
 		// After a power cut, all stores would otherwise keep calling all shards until those are back.
 		if !s.Meta.InTouch() {

@@ -36,6 +36,7 @@ func (r ReservationRestorer) Run(ctx context.Context) {
 	for id := range r.Inventory.Copies() {
 		unbooked[entry.ShardOf(id.Slab)] = append(unbooked[entry.ShardOf(id.Slab)], id)
 	}
+	r.Runtime.Wait(ctx, r.Meta.Informed(), task.Forever) // Until then it would only use up its short pauses.
 	for pause := firstRestorePause; len(unbooked) > 0 && task.Sleep(ctx, r.Runtime, pause); pause = min(pause+pause/4, longestRestorePause) {
 		if r.Inventory.Usage().RoomBytes > mostBytes+restoreMargin || !r.Meta.InTouch() {
 			continue

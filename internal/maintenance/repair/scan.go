@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -51,10 +52,14 @@ func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64)
 		return nil, err
 	}
 	s := &scan{Repairer: r, shard: shard, examined: map[string]*entry.BinSet{}, plan: plan, restripes: r.planRestripes(ctx, plan.roster, comparisons)}
+	var differing []inventory.StoreBins
 	for i, node := range stores {
-		if err := s.examineBins(ctx, node.Name, comparisons[i].DifferingBins); err != nil {
-			return nil, err
+		if bins := comparisons[i].DifferingBins; !bins.Empty() {
+			differing = append(differing, inventory.StoreBins{Store: node.Name, Bins: bins})
 		}
+	}
+	if err := s.examineBins(ctx, differing); err != nil {
+		return nil, err
 	}
 	s.visitGathered(ctx)
 	for _, node := range stores {
@@ -69,19 +74,16 @@ func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64)
 	return s, err
 }
 
-func (s *scan) examineBins(ctx context.Context, store string, bins entry.BinSet) error {
-	if bins.Empty() {
-		return nil
-	}
-	err := s.EachPageOn(ctx, s.shard, store, bins, func(slabs []*catalog.Slab) error {
+// examineBins gathers each slab once, although it may differ on several stores.
+func (s *scan) examineBins(ctx context.Context, differing []inventory.StoreBins) error {
+	return s.EachPageIn(ctx, s.shard, differing, func(on inventory.StoreBins, slabs []*catalog.Slab) error {
+		delete(s.examined, on.Store) // Its own earlier pages do not cover this one.
 		if slabs = slices.DeleteFunc(slabs, s.wasExamined); len(s.gathered)+len(slabs) > slabsAtOnce {
 			s.visitGathered(ctx)
 		}
-		s.gathered = append(s.gathered, slabs...)
+		s.gathered, s.examined[on.Store] = append(s.gathered, slabs...), &on.Bins
 		return nil
 	})
-	s.examined[store] = &bins
-	return err
 }
 
 func (s *scan) visitGathered(ctx context.Context) {

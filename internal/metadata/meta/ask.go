@@ -77,7 +77,12 @@ func (c *Client) dispatchQueries(q *queryQueue) {
 }
 
 func (c *Client) askLong(ctx context.Context, shard uint32, query *catalog.Query) (*catalog.Answer, error) {
-	return c.sendQueries(ctx, &AskRequest{Shard: shard, Queries: []*catalog.Query{query}, Long: true}).One()
+	return c.AskTogether(ctx, shard, query).One()
+}
+
+// AskTogether answers a few long queries of one kind in one round. Their answers must fit one message.
+func (c *Client) AskTogether(ctx context.Context, shard uint32, queries ...*catalog.Query) Reply[*catalog.Answer] {
+	return c.sendQueries(ctx, &AskRequest{Shard: shard, Queries: queries, Long: true})
 }
 
 func (c *Client) sendQueries(ctx context.Context, request *AskRequest) Reply[*catalog.Answer] {

@@ -22,10 +22,16 @@ func TestNoCellStartsFromACopyWhileAnothersPanelIsAway(t *testing.T) {
 			known, metas := c.Meta.Roster(), metasOf(twoCells.Metas)
 			name, panel := c.NameIn(uint32(1+slices.Index(known.CellPlan.Homes[1:], cell))), known.PlannedPanel(cell)
 			backup := backUpMachines(c, metas)
+			for _, store := range known.Witnesses() { // Leaders tell a few other stores too, once a second.
+				if !slices.Contains(panel, store.Name) {
+					forEachNode(metas, func(meta string) { c.Cut(meta, store.Name) })
+				}
+			}
 			for range 3 {
 				c.Must(c.Write(catalog.Verb_VERB_PUT, name, 0, nil))
 			}
 			forEachNode(panel, c.CutPower)
+			c.Heal()
 			newest := restartMachines(c, metas, backup)
 			c.Check(putInEachShard(c) == nil, "a shard has taken a write on the copy")
 			c.Check(says(c, "no majority of the stores answers")(), "the status says %q", status(c).Problems)
