@@ -63,7 +63,8 @@ The mending put may come through another gateway, so a playlist that lists a ref
 That the name exists is not enough, since a recorder that is started again uses the names of its last run. The file must have changed since the refused put arrived, by the cluster's clock.
 That also covers a put that got 503 and took effect. A name beyond the recorder's key is not looked up, or the playlist's status would tell whether it has been written.
 
-Deletes wait while the playlist is refused, or they would take the last good one's segments. The price: after five minutes they are refused and their segments stay, a window's worth for each outage.
-And a quota that is too small for one window is no longer freed by the recorder's own deletes.
+Deletes wait while the playlist is refused, or they would take the last good one's segments. At first they were refused after five minutes, and their segments stayed for good.
+That could end a recording: with real ffmpeg, a window of 1.5 MB and a quota of 2.7 MB, the kept segments left no room for a whole new window, so no playlist was stored in the 80 s that it ran, and none could have been.
+And one refusal in a window of an hour would leave 55 minutes of segments behind. So a delete now goes ahead after five minutes. The price: a sliding playlist that is so stale may list segments that are gone.
 
 A DASH manifest names its segments by a pattern and a timeline. It is refused while segments are, and is not edited afterwards.

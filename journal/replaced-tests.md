@@ -1716,7 +1716,7 @@ A second model read this, and found it stricter than the check before: it also f
 
 ## The order between connections
 
-That promise was [withdrawn](no-order-between-connections.md), but for ffmpeg's uploads. Nobody but the author of the change has checked these yet.
+That promise was [withdrawn](no-order-between-connections.md), but for ffmpeg's uploads. The verdict of a second model is at the end of this section.
 
 **Removed with the promise.** Each demanded an order between the connections of a client without ffmpeg's headers, or tested the turns' own structures.
 
@@ -1760,10 +1760,14 @@ That promise was [withdrawn](no-order-between-connections.md), but for ffmpeg's 
 | `waiting-client-loses-its-copy-to-a-later-write` | `TestAWaitingClientsCopyOutlastsALaterWrite` | `TestACopyToANewNameAndARenameOutlastALaterWrite` |
 | `pipelined-completion-is-refused-for-its-own-parts` | `TestACompletionIsNotRefusedForThePartsOfItsOwnPipeline` | `TestACompletionThatWasPipelinedIntoAPauseCanBeRepeated` |
 
+**A second model: accepted, with two checks put back.** It read every removed, moved and narrowed test. The narrowed ones are as strict on one connection, and the two that ignore order still demand each write whole and once.
+Two tests also guarded a promise that stays. `TestQueuedAppendsOutlastAPausedShardInOrder` was about appends whose clients have left while their shard is paused: see `TestAppendsWhoseClientsHaveLeftOutlastAPausedShard`.
+`TestAPlaylistWaitsForASegmentThatTheGatewayIsSlowToRead` was folded into a test that runs with endless patience, and so could not show that the gateway's own slowness uses up none of it. It is back under its name.
+
 ## A playlist is never edited
 
 [That mechanism was deleted](no-order-between-connections.md#a-refused-segment). `TestARecordingGoesOnWithoutItsRefusedSegments` demanded the edit, and is now `TestAPlaylistIsRefusedUntilEachOfItsRefusedSegmentsHasBeenPut`.
-`TestAPlaylistListsNoRefusedSegment` now demands the last good playlist of real ffmpeg. Only their author has checked these two.
+`TestAPlaylistListsNoRefusedSegment` now demands the last good playlist of real ffmpeg. In `TestADeleteAndAMasterPlaylistWaitForAPlaylistThatCanBeStored`, a delete that has waited in vain is now carried out. Only their author has checked these three.
 
 ## A finish that only an error message asked for
 

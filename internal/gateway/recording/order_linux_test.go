@@ -144,6 +144,18 @@ func TestAPlaylistPassesAnUploadThatDoesNotEnd(t *testing.T) {
 	}
 }
 
+// Its patience with the client has long run out, but the delay is the gateway's own.
+func TestAPlaylistWaitsForASegmentThatTheGatewayIsSlowToRead(t *testing.T) {
+	for _, step := range []string{"key", "body", "commit"} {
+		t.Run(step, func(t *testing.T) {
+			s, start := listen(t, patience{write: time.Minute, own: 50 * time.Millisecond, silence: 50 * time.Millisecond}, slowAt(step))
+			s.leave(put("1.m4s?first"), put("v.mpd?second"))
+			start()
+			s.wantEnded("first", "second")
+		})
+	}
+}
+
 func TestAPlaylistWaitsForASegmentThatItListsThoughThatIsSilent(t *testing.T) {
 	s := serve(t, patient, nil)
 	slow := s.open(strings.TrimSuffix(put("cam/1.ts?segment"), lastChunk))

@@ -166,7 +166,7 @@ func (u *Upload) Await() error {
 	case playlist:
 		err = u.checkPlaylist(passed)
 	case deletion:
-		err = u.awaitPlaylist()
+		u.awaitPlaylist()
 	case segment:
 	}
 	if u.start(); err == nil && u.conn.Open().Err() != nil {

@@ -34,10 +34,7 @@ const (
 	anyName = "/"
 )
 
-var (
-	errCutShort        = fmt.Errorf("%w: the connection was closed while the write waited for earlier ones", meta.ErrUnavailable)
-	errPlaylistRefused = fmt.Errorf("%w: the stored playlist may list this file, as the upload of a newer one has failed", meta.ErrUnavailable)
-)
+var errCutShort = fmt.Errorf("%w: the connection was closed while the write waited for earlier ones", meta.ErrUnavailable)
 
 // outcome is that of a recorder's latest put to a name, or of its latest segment or playlist in a folder.
 type outcome struct {
@@ -167,23 +164,21 @@ func (u *Upload) readPlaylist() ([]byte, error) {
 }
 
 // awaitPlaylist holds a delete back while the playlist that has ceased to list its file could not be stored.
-func (u *Upload) awaitPlaylist() error {
+// In the end it goes ahead. Or nothing would ever delete the segment, and the quota that it fills could stop the recording for good.
+func (u *Upload) awaitPlaylist() {
 	if u.carried != deletion || u.hasFailed(u.name) { // No playlist could come, or none lists it.
-		return nil
+		return
 	}
 	folder := path.Dir(u.name)
 	isListed := func() bool { // If its own folder has a playlist, the one above is another recording's.
 		return cmp.Or(u.outcomeOf(playlist, folder), u.outcomeOf(playlist, path.Dir(folder))).failed
 	}
 	if !isListed() {
-		return nil
+		return
 	}
 	u.start()
 	u.finish() // A later put of the name goes on, and the shard then refuses this delete as late.
-	if !u.outlasts(isListed) {
-		return errPlaylistRefused
-	}
-	return nil
+	u.outlasts(isListed)
 }
 
 // outlasts reports whether a playlist's failure has ended in time.

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -120,8 +121,37 @@ func TestADeleteAndAMasterPlaylistWaitForAPlaylistThatCanBeStored(t *testing.T) 
 			p.playlist = 100 * time.Millisecond
 			s := serve(t, p, refuseFull)
 			s.leave(put("cam/v.m3u8?full"), held)
-			s.wantEnded("full:507", "held:503")
+			s.wantEnded("full:507", map[string]string{"delete": "held", "master": "held:503"}[story])
 		})
+	}
+}
+
+// The bucket has room for three segments, and the last good playlist's two must go before two new ones can be listed.
+func TestAWindowGoesOnThoughItsLastGoodSegmentsFillTheQuota(t *testing.T) {
+	p := patient
+	p.playlist = 300 * time.Millisecond
+	var s *site
+	s = serve(t, p, func(step, query string) int {
+		// That step has the site's lock.
+		if step == "answer" && (query == "fault" || query == "segment" && len(s.files) > 3) {
+			return http.StatusInsufficientStorage
+		}
+		return 0
+	})
+	name, sent := func(i int) string { return fmt.Sprint(i, ".ts") }, 0
+	send := func(request string) {
+		s.leave(request)
+		sent++
+		s.awaitEnded(sent)
+	}
+	const last = 8
+	for i := 1; i <= last; i++ {
+		send(put(name(i) + map[bool]string{true: "?fault", false: "?segment"}[i == 3]))
+		send(list("v.m3u8", listOf(name(i-1), name(i))))
+		send(remove(name(i - 2)))
+	}
+	if got := s.file("v.m3u8"); got != listOf(name(last-1), name(last)) {
+		t.Errorf("the playlist is %q", got)
 	}
 }
 
