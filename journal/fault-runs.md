@@ -1571,3 +1571,22 @@ Once each, on four cores of a busy machine.
 | the old and the new `tail -F` at version 10, on old and new nodes, and through the finish | No line was lost or repeated |
 | Live through compressing rotations | **Failed:** it repeated a log with `delaycompress`, lost lines beside a log of a similar name, and took a copy that was too old for the log's end. Fixed |
 | `tail -F` over a round trip of 100 ms, beside 25,000 appends a second to 200 files | **Failed:** a new file was silent for over 25 s, as each append took a place in the feed's page. Now 0.5 to 1.1 s. **With 3,000 busy files it still takes over 25 s** |
+
+## A second model's trial of recordings and pipelines
+
+With real ffmpeg 5.1 unless another is named, on four cores of a busy machine, once each.
+
+| trial | result |
+|---|---|
+| a saturated gateway with short pipelines, 40 s | The longest put of a waiting client took 340 ms |
+| 18 recorders at full speed from one address: HLS, fMP4 and DASH, half of them through a proxy of 1.5 MB/s for each connection | All ended with the files that they write to a folder, but for two playlists that hold the time of day. Two live recordings beside them had no playlist for over 16 s |
+| seven such recordings with ffmpeg 9.0 | The same files |
+| six recordings through four pauses of their gateway | The same files |
+| `-hls_flags single_file` | **An empty file,** as its bytes come in a plain `POST`. The manual now says so |
+| ten recordings through a stop or a kill of their gateway | No playlist listed a missing segment. One segment was not deleted after the kill |
+| 192 pipelines in a paused gateway, a third with a later put through another | Each kept its order, and none undid that put |
+| 24 waiting clients on three names and two gateways; 5,000 appends whose clients hang up | None of 5,909 writes was refused; each append is there once |
+| two `event` recordings through a full quota | Both stood still, and went on once empty files had the missing names. ffmpeg plays the result |
+| a window of 1.5 MB under a quota of 2.7 MB | **Failed:** it never went on, [as its deletes were held back and would have been refused](no-order-between-connections.md#a-refused-segment) |
+| four windows under 2.0 and 2.7 MB, after that fix | The two that were watched for long enough went on after five minutes. But **all four stood still again** while the machine was overloaded, so a quota still needs room for over two windows |
+| a window with `-http_persistent 1` and two segments a second, under a quota of 8 MB | **Stood still,** as each delete waits for 8 MiB more from a connection that is never silent. Not fixed |
