@@ -183,12 +183,17 @@ func (c *Client) AcceptLossWith(ctx context.Context, removals Removals) error {
 	r := c.adminRequest(http.MethodPost, "/v1/recover")
 	r.query = "accept-loss"
 	if len(removals.Confirmed) > 0 {
-		r.query += "&confirm-removal=" + url.QueryEscape(strings.Join(removals.Confirmed, ","))
+		r.query += "&confirm-removal=" + queryList(removals.Confirmed)
 	}
 	if len(removals.Denied) > 0 {
-		r.query += "&deny-removal=" + url.QueryEscape(strings.Join(removals.Denied, ","))
+		r.query += "&deny-removal=" + queryList(removals.Denied)
 	}
 	return c.confirm(ctx, r)
+}
+
+// queryList leaves out the spaces that people type after commas. No node's name has one.
+func queryList(names []string) string {
+	return url.QueryEscape(strings.ReplaceAll(strings.Join(names, ","), " ", ""))
 }
 
 // PauseRepacking stops background repacking. [File.Repack] still works.

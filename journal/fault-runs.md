@@ -1590,3 +1590,17 @@ With real ffmpeg 5.1 unless another is named, on four cores of a busy machine, o
 | a window of 1.5 MB under a quota of 2.7 MB | **Failed:** it never went on, [as its deletes were held back and would have been refused](no-order-between-connections.md#a-refused-segment) |
 | four windows under 2.0 and 2.7 MB, after that fix | The two that were watched for long enough went on after five minutes. But **all four stood still again** while the machine was overloaded, so a quota still needs room for over two windows |
 | a window with `-http_persistent 1` and two segments a second, under a quota of 8 MB | **Stood still,** as each delete waits for 8 MiB more from a connection that is never silent. Not fixed |
+
+## Typed names, and a recovery's questions, by a second model
+
+On real processes, once each unless a number is given.
+
+| check | result |
+|---|---|
+| `share` and `restore --overwrite` of a file whose name ends in `*` | **Failed:** both reached its neighbours. [Fixed](one-name.md) |
+| `restore --overwrite` of a file that is younger than the point, beside a folder of its name | **Failed:** the folder went back. Fixed |
+| a whole restore into another cluster whose bucket has a shorter rule | No file was left out |
+| one file's URL at a gateway of 87df9c45, also with a length in place of `file` | 401 for the file and its neighbours. That gateway refuses to sign one. At version 10 a follow outlasts a rename to `r.1` |
+| `up` with its first flags, with none and with wrong ones, after an upgrade and four changes of nodes | It started with the first two, and refused the third |
+| a recovery in which one store of four remembers two removals and a revocation: confirmed, partly denied, mistyped, repeated, and with that store restarted twice | Each answer was followed, and the key stayed out. A space after a comma gave an obscure error. Fixed |
+| the same, with that store paused or dead for some seconds (4 runs) | **Failed:** the old metadata started, as it must when nothing that answers knows better. Back again, the store stopped it but no longer named the removals, and the recovery let the key and the gateway in. Open as `last-witness-forgets-a-revocation`. The likely cause is that the store takes the running root group's roster (`meta/lostroster.go`) |

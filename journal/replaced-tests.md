@@ -1621,6 +1621,8 @@ These lines of the scripts in `internal/cli/testdata` pinned behaviour that was 
 | `buckets` | a key for two buckets appends to a bare name, in `default` | that is refused, and `default/NAME` works |
 | `trash` | `trash restore -r` exits with 0 though a name is taken | it exits with 4 |
 
+A second model agrees: each line pins the new behaviour as strictly. The refusal in `buckets` was wider than needed, and now spares names that no bucket can have.
+
 ## Ingest: unknown fields, and two links
 
 - `TestOTLPUnderOtherNamesIsRejected` lost its rows for a record, a body and an attribute, which OTLP's specification says must be read as if the unknown field were not there.
@@ -1704,6 +1706,8 @@ A second model **accepted these**: the comparisons stay exact, and the one that 
 | `TestOneStoreKeepsAKeyOutOfARecoveryWithAnEarlierSalt`, `TestOneStoreKeepsKeysAndPrefixesOutWhenAllOtherMachinesGoBack`, `TestOneStoreDecidesNothingAboutAccessInARecovery`, `TestOneStoreAndAnEndedMetaNodeEndNoKeyInARecovery`, and one case of `TestThievesGainNothingByBeingNamedInARecovery` | require the question, and deny it. Their checks are the same | likewise |
 | `TestABackupInAFullBucketCanBePruned` | is now `TestAPruneInAFullBucketSaysHowMuchRoomItNeeds`, without a mark | [the prune still fails](bugs/full-bucket-cannot-be-pruned.md), and the test pins that the room it names is enough |
 | `TestAnEncodedFileIsSavedUnderItsDecodedName` | is now `TestADownloadHasTheStoredBytes` | Chromium saved only the first member of a gzip file |
+
+A second model agrees. The recoveries keep their checks, and also require that nothing goes on before the answer. The prune's test pins a limit, and the download's is stricter.
 
 ## rsyslog's lines are held to exactly what it sent
 

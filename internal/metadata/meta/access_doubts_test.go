@@ -14,6 +14,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -75,5 +76,28 @@ func TestTheOperatorDecidesOnALoneLaterSeal(t *testing.T) {
 		restartMachines(c, allStores, stores)
 		current := recoverWith(c, meta.Verdicts{Confirmed: []string{"keys@store-4"}})
 		c.Check(current.HasKey("kept") && !current.HasKey("revoked") && !current.HasKey("revoked later"), "the keys are %v", current.Keys)
+	})
+}
+
+// Nothing can keep the old metadata from running while its one witness is away. But that store need not forget once it is back.
+func TestAStoreThatWasAwayStillKeepsAKeyOutOfARecovery(t *testing.T) {
+	knownbug.Open(t, "last-witness-forgets-a-revocation")
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
+		for _, n := range c.Meta.Roster().WithRole(config.Repacker) {
+			c.CutPower(n.Name)
+		}
+		addBareKey(c, "revoked")
+		quietBackup(c)
+		others := slices.Concat(allMetas, allStores)
+		backup := backUpMachines(c, others)
+		changeRosterTo(c, &roster.Command{Kind: &roster.Command_RevokeKey{RevokeKey: "revoked"}})
+		c.Must(c.Append("default/lost", []byte("lost")))
+		c.Sleep(witnessWindow)
+		c.CutPower("store-4")
+		restartMachines(c, others, backup)
+		c.Sleep(time.Minute)
+		c.Start("store-4")
+		c.Sleep(10 * time.Second)
+		c.Check(!recoverOnce(c).HasKey("revoked"), "the revoked key is back")
 	})
 }
