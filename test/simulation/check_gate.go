@@ -23,7 +23,7 @@ import (
 // firstNewField is where the numbers of the newest version's fields and enum values begin.
 const firstNewField = 100 * protocol.Version
 
-// gatekeeper holds that no call or answer has a field of the newest version while an old program may be running. The
+// gatekeeper holds that no call or answer has a field of the newest version while an old program may be running, or come back. The
 // simulation's old programs are this one under another number, so they would not refuse it as the real ones do.
 type gatekeeper struct {
 	rpc.Network
@@ -41,7 +41,7 @@ func (g gatekeeper) Call(ctx context.Context, address string, route rpc.Route, r
 
 func (g gatekeeper) check(route rpc.Route, sent rpc.Message) {
 	message, ok := sent.(protoreflect.ProtoMessage)
-	if !ok || g.cluster.mayBeUpgraded || len(g.cluster.old()) == 0 { // An early attempt to finish may then succeed.
+	if !ok || g.cluster.mayBeUpgraded {
 		return
 	}
 	if proposal, ok := sent.(*meta.ProposeRequest); ok {

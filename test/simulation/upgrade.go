@@ -43,6 +43,7 @@ func (u *upgrader) run() {
 			u.finishTooEarly()
 		}
 	}
+	u.checkStored()
 	u.mayBeUpgraded, u.record.finishing.from = true, u.world.Elapsed()
 	u.record.finishingEvent = u.record.nextEvent()
 	if u.world.Chance(0.7) {
