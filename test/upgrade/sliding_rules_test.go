@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -65,4 +66,20 @@ func TestRulesOfAnEarlierVersionComeToCountFromTheLastWrite(t *testing.T) {
 	if !slides(copied, "app/newer") {
 		t.Fatal("a rule from an earlier backup counts from the creation")
 	}
+}
+
+// 01c5657 records no version, and so looks like a cluster that is being founded.
+func TestTheFirstReleasesRulesWaitForTheFinishToo(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.Release(t, releases[0])})
+	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/logs", []byte(`{"rules": [{"prefix": "app/", "ttl_seconds": 9000}]}`)).Want(t, http.StatusOK)
+	cluster.KillAll(t)
+	cluster.UseProgram(testcluster.Binary(t))
+	cluster.Up(t)
+	if version := cluster.WaitHealthy(t).Version.Cluster; version != protocol.Oldest {
+		t.Errorf("the cluster has gone to version %d by itself", version)
+	}
+	wantOutput(t, cluster, 0, "created", "bucket", "rules", "logs")
+	wantOutput(t, cluster, 0, "the rule for logs/app/ counts from a file's last write", "upgrade", "finish")
+	wantOutput(t, cluster, 0, "modified", "bucket", "rules", "logs")
 }

@@ -71,6 +71,9 @@ func (s *Server) markSilentNodes(ctx context.Context) {
 
 func (s *Server) record(ctx context.Context, node *roster.Node) error {
 	command := &roster.Command{Kind: &roster.Command_Node{Node: node}, FoundingVersion: s.speaks.Newest, LeastVersion: s.speaks.Oldest}
+	if s.applied.Load().PredatesVersions() || s.client.Roster().PredatesVersions() { // The leader may not have applied its log yet.
+		command.FoundingVersion = s.speaks.Oldest // What later versions change waits for the operator's finish, as in any old cluster.
+	}
 	if node.RevivedAt > s.applied.Load().Node(node.Name).GetRevivedAt() {
 		command.SealSalt = roster.SealSaltFor(node, s.rt.Random)
 	}

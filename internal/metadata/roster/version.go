@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/protocol"
@@ -12,6 +13,11 @@ import (
 
 // Allows reports whether the cluster has reached a version, so that what is new in that may be used.
 func (r *Roster) Allows(version uint32) bool { return version <= max(r.ClusterVersion, protocol.First) }
+
+// PredatesVersions tells a cluster of a release that recorded no version from one that is being founded: its nodes have run.
+func (r *Roster) PredatesVersions() bool {
+	return r.ClusterVersion == 0 && slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.Incarnation != 0 })
+}
 
 // CheckRaise says why the cluster cannot move to a version.
 func (r *Roster) CheckRaise(version uint32) error {
