@@ -19,6 +19,7 @@ var recordSchemas = sync.OnceValue(func() map[space]*protocol.Schema {
 		entrySpace:           protocol.SchemaOf(&entry.Entry{}),
 		usageSpace:           protocol.SchemaOf(&Usage{}),
 		fullBucketsSpace:     protocol.SchemaOf(&FullBuckets{}),
+		departureSpace:       protocol.SchemaOf(&Departure{}),
 		pageSpace:            protocol.SchemaOf(&ExtentPage{}),
 		transactionSpace:     protocol.SchemaOf(&Transaction{}),
 		leaseSpace:           protocol.SchemaOf(&Lease{}),
