@@ -16,6 +16,7 @@ import (
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/backup"
 	"fernhill.example/quarry/internal/backup/store"
+	"fernhill.example/quarry/internal/copying"
 )
 
 const (
@@ -76,7 +77,7 @@ func (b *backupRun) run(cmd *cobra.Command, c *client.Client, args []string) err
 	if err != nil {
 		return err
 	}
-	if _, err := c.ClusterID(ctx); err != nil && !b.outlasts(ctx, err, s, key) { // A wrong token or address leaves nothing behind.
+	if _, err := copying.Identify(ctx, c); err != nil && !b.outlasts(ctx, err, s, key) { // A wrong token, address or version leaves nothing behind.
 		return err
 	}
 	if err := b.checkPlace(ctx, cmd, c, s, key); err != nil {

@@ -42,16 +42,16 @@ func (a *app) finishUpgrade(cmd *cobra.Command, c *client.Client, _ []string) er
 	if err := c.FinishUpgrade(cmd.Context()); err != nil {
 		return err
 	}
-	if before.Version < protocol.RefusedPipelines {
-		warnf(cmd, `every bucket now has ignore_pipelines, and so goes on storing bulk requests that name a pipeline, without running it; `+
-			`new buckets refuse those, and so do others after "quarry bucket settings BUCKET --ignore-pipelines=false"`)
-	}
 	status, err := poll(cmd, c.Status, func(status client.Status) (string, bool) {
 		// Another gateway may answer, and not have heard yet.
 		return adoption(status.Version), status.Version.Cluster == status.Version.Newest && isAdopted(status.Version)
 	})
 	if err != nil {
 		return err
+	}
+	if before.Version < protocol.RefusedPipelines && status.Version.Cluster >= protocol.RefusedPipelines {
+		warnf(cmd, `every bucket now has ignore_pipelines, and so goes on storing bulk requests that name a pipeline, without running it; `+
+			`new buckets refuse those, and so do others after "quarry bucket settings BUCKET --ignore-pipelines=false"`)
 	}
 	return a.reportFinish(cmd, c, status.Version)
 }

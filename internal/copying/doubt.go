@@ -62,7 +62,8 @@ func KeptInDoubt(ctx context.Context, c *client.Client) (names []string, _ error
 func mayBeKeptInDoubt(d *client.Description, rules *entry.RuleSet) bool {
 	expires := func(name string) bool { return rules.DefaultExpiry(name).GetTtl() > 0 }
 	madePermanent := d.Lifetime.TTL == 0 && !d.Named.IsZero()
-	return d.Lifetime.Ruled && (d.RulingPresumed || madePermanent) && slices.ContainsFunc(slices.Concat(d.Names, d.RulingNames), expires)
+	lostRule := d.Lifetime.LeastLife != 0 && d.Lifetime.RuledAs != "" && d.Lifetime.SlidesAs == "" // See [entry.Entry.HasLostRule].
+	return d.Lifetime.Ruled && (d.RulingPresumed || madePermanent || lostRule) && slices.ContainsFunc(slices.Concat(d.Names, d.RulingNames), expires)
 }
 
 func currentRules(ctx context.Context, c *client.Client) (*entry.RuleSet, error) {

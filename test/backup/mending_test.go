@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -247,6 +248,9 @@ func TestAClusterBeforeVersion10IsNeitherCopiedIntoNorBackedUp(t *testing.T) {
 		if buckets := target.Status(t).Buckets; len(buckets) != 1 {
 			t.Fatalf("the refused commands have left the buckets %v", buckets)
 		}
+		if left, err := os.ReadDir(commands[2][1]); err != nil || len(left) > 0 {
+			t.Errorf("the refused backup has left %v: %v", left, err)
+		}
 		wantExit(t, target, 0, "restore", place, "--to", t.TempDir())
 	}
 	target.WaitHealthy(t)
@@ -273,6 +277,12 @@ func TestTheFinishNamesTheFilesThatAreKeptInDoubt(t *testing.T) {
 	done(c.File("rotating", "log").Rename(ctx, c.File("rotating", "log.1")))
 	done(c.File("rotating", "log").Put(ctx, strings.NewReader("current")))
 	must(t, c.PutBucketDocument(ctx, "rotating", fmt.Appendf(nil, strings.Replace(rule, "5000", "3600", 1), "modified")))
+	// This one has lost the name of a rule, so the finish gives it the longest life in its bucket.
+	must(t, c.PutBucketDocument(ctx, "mixed", []byte(`{"rules": [{"prefix": "fixed/", "ttl_seconds": 7000},
+		{"prefix": "sliding/", "ttl_seconds": 4000, "ttl_anchor": "modified"}, {"prefix": "kept/", "ttl_seconds": 9000000}]}`)))
+	done(c.File("mixed", "fixed/moved").Put(ctx, strings.NewReader("moved")))
+	done(c.File("mixed", "fixed/moved").Rename(ctx, c.File("mixed", "sliding/moved")))
+	done(c.File("mixed", "fixed/stays").Put(ctx, strings.NewReader("stays")))
 	backUp(t, cluster, place)
 	wantNamed := func(cluster *testcluster.Cluster, want ...string) {
 		t.Helper()
@@ -285,10 +295,11 @@ func TestTheFinishNamesTheFilesThatAreKeptInDoubt(t *testing.T) {
 	}
 
 	cluster.RestartWith(t, testcluster.Binary(t))
-	wantNamed(cluster, "live/new/a", "rotating/log.1")
+	wantNamed(cluster, "live/new/a", "mixed/sliding/moved", "rotating/log.1")
+	wantExit(t, cluster, 0, "expire", "mixed/sliding/moved", "--ttl", "2h")
 	wantExit(t, cluster, 0, "expire", "rotating/log.1", "--ttl", "2h")
 	wantNamed(cluster, "live/new/a")
 	restored := cluster.Beside(t, small)
 	wantExit(t, restored, 0, "restore", place)
-	wantNamed(restored, "live/new/a", "live/new/b", "rotating/log.1")
+	wantNamed(restored, "live/new/a", "live/new/b", "mixed/sliding/moved", "rotating/log.1")
 }

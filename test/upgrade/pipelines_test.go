@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"net/http"
 	"path/filepath"
 	"testing"
@@ -38,4 +39,14 @@ func TestBucketsOfAnEarlierVersionGoOnIgnoringPipelines(t *testing.T) {
 	ship(cluster, "before", http.StatusBadRequest)
 	wantOutput(t, cluster, 0, "ignore_pipelines", "restore", place, "--overwrite")
 	ship(cluster, "before", http.StatusOK)
+}
+
+func TestAFinishThatStaysAtVersion10SaysNothingOfPipelines(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.LastRelease(t)})
+	cluster.UseProgram(testcluster.Binary(t)) // The nodes have not been restarted.
+	stdout, stderr, _ := cluster.Run(t, "upgrade", "finish")
+	if !bytes.Contains(stdout, []byte("has version 10")) || bytes.Contains(stderr, []byte("pipelines")) {
+		t.Fatalf("%s%s", stdout, stderr)
+	}
 }
