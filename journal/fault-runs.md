@@ -1604,3 +1604,23 @@ On real processes, once each unless a number is given.
 | `up` with its first flags, with none and with wrong ones, after an upgrade and four changes of nodes | It started with the first two, and refused the third |
 | a recovery in which one store of four remembers two removals and a revocation: confirmed, partly denied, mistyped, repeated, and with that store restarted twice | Each answer was followed, and the key stayed out. A space after a comma gave an obscure error. Fixed |
 | the same, with that store paused or dead for some seconds (4 runs) | **Failed:** the old metadata started, as it must when nothing that answers knows better. Back again, the store stopped it but no longer named the removals, and the recovery let the key and the gateway in. Open as `last-witness-forgets-a-revocation`. The likely cause is that the store takes the running root group's roster (`meta/lostroster.go`) |
+
+## Old versions, by a second model
+
+Once each, with the real programs, on four cores of a busy machine.
+
+| check | result |
+|---|---|
+| the folders of 01c5657, opened by this program | **Failed:** the cluster took itself for a new one and went to version 11, so its rules came to slide and nothing listed them. It now stops at 10 |
+| a file that version 9 renamed between rules of two anchors, through the finish | **Failed:** it got its bucket's longest life, and the finish did not name it. It does now |
+| the finish on nodes of 87df9c45; a backup of 2bcc5d75 and of 01c5657 | **Failed:** the first announced `ignore_pipelines`, and the second made its place before it refused, or spoke of a missing route. Both are fixed |
+| `quarry recover` on meta folders of versions 8, 9 and 10, before and after a finish | Held: every file of the copy was read, and the finish could be repeated |
+| rules, keys, ingest and backups at version 10, and then back to 87df9c45 | Held. A single file's URL gets 401 there. The old `backup` can still add to a place after the finish, though the changelog said that it cannot |
+| expiries of renamed and linked files through the finish, `restore`, `restore --at` and `sync --from` | None came earlier. A backup with settings of version 11 is refused, bucket by bucket, at version 10 |
+| new nodes that start before the old ones of a cluster at version 9, in five mixes | Their calls are refused, and nothing is changed under the old rules through them |
+| the mounts and the command line of 87df9c45, at versions 10 and 11 | Held |
+| `test/lifecycle` | 112 passed, and the two heavy ones were skipped |
+| `test/upgrade` | **One failed,** [as it expected the former anchor](replaced-tests.md#a-guessed-rule-that-comes-to-slide) |
+| `TestUpgrading`, seeds 20 to 89, with the strict check of the gate | **Seeds 27 and 33 exceeded the budget for messages.** The others passed |
+
+Real replicas were still compared only by their answers.

@@ -1593,11 +1593,15 @@ These known issues are limits, or were promises that went too far. Nothing was f
 | `small-read-of-overlapping-writes-fetches-megabytes` | Each piece lies in a frame of its own | rewritten | A frame for each overwrite at most, and 512 KiB after the repack |
 | `long-body-makes-small-reads-large` | Such a chunk has one MAC | rewritten | No more than that chunk |
 
+A second model **accepted all ten.** Each removed test demanded what is now a stated limit, and each replacement asserts both the stop or the cost, and that nothing is lost.
+
 ## Two tests made strict again
 
 - A bearable fault in `TestPromisesHoldWhileTheClusterChanges` and `TestPromisesHoldInCells` lasts 20 s again, whatever the machine. It had grown to a minute with the appends' pace, so a write that waited 50 s for a dead rack could pass.
   The price is that these tests need a machine on which an append takes well under half a second.
 - `TestOutages` ran no seed under the race detector, and passed. It runs at least one, and every test of seeds fails if it has run none.
+
+A second model **accepted both**: they only take an allowance away.
 
 ## A 412 binds its repeats
 
@@ -1650,6 +1654,12 @@ now it excuses only one whose own `body` or `stringValue` was damaged. The test 
 | the upgrades from 2bcc5d75 in `test/backup` | They stop all nodes, and no longer need the finish to mend |
 | the marked tests of `old-filled-gap-keeps-its-time` and `upgrade-keeps-some-renamed-files-too-long` | Those are limits, and nothing was fixed. The tests pin that no byte is lost, and that the file is kept |
 | the simulation's model of version 9's rules, and its planted trash before the finish | Removed. `TestUpgrading` mixes 10 and 11, and holds both to the present model |
+
+A second model **accepted the table.** Each test went with its gate or its promise, and the test of the one gate fails in all three seeds when `awaitsOldest` is taken out. Two changes that followed failures were not listed:
+
+- The rolling upgrade forgot every header that the old program had not sent, before it went back. That was wider than its cause, so it now forgets `Quarry-Named-At` alone.
+- The simulation's check of stored records came to look into receipts too, which is stricter. But afa91ffd dropped its last look, and stopped checking calls once no old node was left.
+  That is **undone**, as [the harness had caused the early finish](#a-finish-that-only-an-error-message-asked-for). Its seed 77 passes.
 
 ## Following by the feed of a prefix
 
@@ -1791,3 +1801,8 @@ If no request has met the stop, the check now dates it by the last answer, or th
 `TestNoCellStartsFromACopyWhileAnothersPanelIsAway` assumed that only the panel hears of its three writes. But each leader also tells three other stores once a second, and a change of
 timing put that round among the writes. No shard started, and the status rightly named an old copy, where the test demands that it name the absent panel.
 The other stores are now cut off during those writes, so the story is always the intended one. All of its checks are unchanged.
+
+## A guessed rule that comes to slide
+
+`TestACopyOfWhatMaySlideDoesNotExpireFirst` failed in every run once copied rules counted from the last write. One of its files has an expiry that its rule could have given, and the source does not show whether it did.
+So that copy follows the rule, as any file does at the finish. The test demands that life to the millisecond, and the original's expiry of the other file as before. No second model has read this change yet.

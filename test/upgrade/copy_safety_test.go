@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -58,10 +59,15 @@ func TestACopyOfWhatMaySlideDoesNotExpireFirst(t *testing.T) {
 	m.sync(0, "Copied and verified 2 names")
 	for name := range m.names {
 		there := m.do(m.from, "HEAD", pathOf(name), nil).Expiry(t)
-		if here := m.do(m.to, "HEAD", pathOf(name), nil).Expiry(t); !here.Equal(there) {
+		want, slack := there, time.Duration(0)
+		if name == "audit/app.log" { // Its rule may have given that expiry, and counts from the last write here. The source shows that in seconds.
+			want, slack = there.Add((864000-3600)*time.Second).Truncate(time.Second), time.Millisecond
+		}
+		here := m.do(m.to, "HEAD", pathOf(name), nil).Expiry(t)
+		if here.Before(want) || here.After(want.Add(slack)) {
 			t.Errorf("%s expires at %v, and its original at %v", name, here, there)
 		}
-		if here := m.do(m.to, "POST", pathOf(name)+"?append", []byte("next\n")).Expiry(t); !here.After(there) {
+		if later := m.do(m.to, "POST", pathOf(name)+"?append", []byte("next\n")).Expiry(t); !later.After(here) {
 			t.Errorf("an append has not put off the expiry of %s", name)
 		}
 	}

@@ -26,13 +26,13 @@ func TestTheLastReleaseUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	a.fillGuarded()
 	a.checkFiles()
 	wantOutput(t, a.Cluster, 0, "", "backup", place)
-	inBackup, oldHeaders := maps.Clone(a.files), a.keptHeaders()
+	inBackup := maps.Clone(a.files)
 
 	writers := a.underWritesOf([]int{0, 0, 0, 10, 100, 1000, 20_000}, 20*time.Millisecond, func(writers []*writer) {
 		a.roll(present, writers)
 		a.fill("new, before the finish/")
 		a.checkFiles()
-		a.forgetHeadersBeyond(oldHeaders)
+		a.forgetHeader("Quarry-Named-At")
 		a.showRecordsTo(old)
 		a.roll(old, writers)
 		a.checkReceipts()
@@ -63,27 +63,15 @@ func TestTheLastReleaseUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	a.wantRestored(place, inBackup)
 }
 
-// keptHeaders returns those of all first answers, which later ones must repeat.
-func (a *archive) keptHeaders() (all []http.Header) {
+// forgetHeader lets an old gateway leave one that it does not know out of its repeat of a first answer.
+func (a *archive) forgetHeader(name string) {
 	for _, file := range a.files {
 		if file != nil {
-			all = append(all, file.headers)
+			file.headers.Del(name)
 		}
 	}
 	for _, r := range a.receipts {
-		all = append(all, r.first.Header)
-	}
-	return all
-}
-
-// forgetHeadersBeyond lets an old gateway leave out the headers that it has never sent, though it has answered the same requests.
-func (a *archive) forgetHeadersBeyond(old []http.Header) {
-	known := http.Header{}
-	for _, headers := range old {
-		maps.Copy(known, headers)
-	}
-	for _, headers := range a.keptHeaders() {
-		maps.DeleteFunc(headers, func(name string, _ []string) bool { return known[name] == nil })
+		r.first.Header.Del(name)
 	}
 }
 
