@@ -1796,6 +1796,9 @@ The two quiet minutes of the stop itself then counted as time in which the clust
 
 If no request has met the stop, the check now dates it by the last answer, or the last status that showed the cluster whole. In every other case it is unchanged.
 
+A second model **accepted it,** by reading. The old date was the check's own look, which is no evidence. The new one is the earliest possible, so a stop that begins after healing and after the last request would pass.
+The faults end about when the clients do, so that gap is short, and the recovery is still allowed no loss.
+
 ## A cell's copy, and a store outside its panel
 
 `TestNoCellStartsFromACopyWhileAnothersPanelIsAway` assumed that only the panel hears of its three writes. But each leader also tells three other stores once a second, and a change of
