@@ -1624,3 +1624,18 @@ Once each, with the real programs, on four cores of a busy machine.
 | `TestUpgrading`, seeds 20 to 89, with the strict check of the gate | **Seeds 27 and 33 exceeded the budget for messages.** The others passed |
 
 Real replicas were still compared only by their answers.
+
+## Ingest and search, tried by a second model
+
+On real programs, on four cores of a busy machine: first before a47c4d7d, and the first four rows again on 8a6361f6.
+
+| check | result |
+|---|---|
+| syslog-ng, with 150 rejected lines before sound ones | **Failed:** it repeated the 400 and sent nothing more. With 422 it goes on. rsyslog went on in both builds |
+| rsyslog with `pipelineName`, until the bucket ignores pipelines | **Failed:** it dropped the lines before the setting. Now it keeps them |
+| retries between a gateway of 87df9c45 and a new one, both ways, and across the finish | **Failed** for OTLP with `9.0` or a name in another case: 409, or 503 with two files. Now they agree. An old gateway knows no retry by `_id`, so it doubles those |
+| lines of up to 8.3 MB by Loki's protocol and with ids, beside 35 s of kills and pauses, two seeds | Held: 474 and 403 lines, once each and in order, by `cat`, `tail -F` and after a repack. `grep` found as many. The console was not tried |
+| cursors through two gateways in misnamed gzip, zstd, bzip2 and lz4, each of two streams; such files cut short | Right, or an error. **But zlib and lzma gave "no match",** and are now named as errors |
+| the OpenTelemetry Collector 0.165, in eight compressions and both encodings, with two kills of the gateway | Held: 1,200 records once in each of 16 files, and found by their text |
+| `TestPromisesHoldUnderFaults` on a47c4d7d | Passed, with 19 faults |
+| `quarry bench search` on plain lines, 87df9c45, 8a6361f6 and 87df9c45 again | 329, 379 and 383 MB for each CPU second with a rare literal. A time limit ended it there, so it neither shows nor rules out a loss of a tenth |
