@@ -41,3 +41,22 @@ func TestDfShowsNoMoreRoomThanTheQuotaAndTheStoresLeave(t *testing.T) {
 		t.Errorf("a read-only mount has %d free blocks", shown.Bavail)
 	}
 }
+
+func TestDfShowsAKeyWithAPrefixNoLengthOfOthersFiles(t *testing.T) {
+	const quota, block = 100 << 20, 4096
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2})
+	created := host{t: t, dir: t.TempDir()}.shell(quarry(t, cluster) + " key create team --right write --bucket default --json --prefix " + t.Name() + "/")
+	var key struct{ Token string }
+	check(t, json.Unmarshal([]byte(created), &key))
+	cluster.File(t, "others").Put(make([]byte, 5<<20+3*block))
+	cluster.Admin(0).Do(t, http.MethodPut, "/v1/buckets/default", fmt.Appendf(nil, `{"quota_bytes": %d}`, quota)).Want(t, http.StatusOK)
+	t.Setenv("QUARRY_TOKEN", key.Token)
+	h := mount(t, cluster)
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
+		var shown syscall.Statfs_t
+		if check(t, syscall.Statfs(h.dir, &shown)); shown.Bavail*block != 88<<20 || shown.Blocks != shown.Bavail {
+			return fmt.Errorf("%d of %d bytes are free", shown.Bavail*block, shown.Blocks*block)
+		}
+		return nil
+	})
+}

@@ -1,6 +1,9 @@
 package httpapi
 
-import "net/http"
+import (
+	"math/bits"
+	"net/http"
+)
 
 type roomJSON struct {
 	FreeBytes int64 `json:"free_bytes"`
@@ -28,8 +31,17 @@ func (x *exchange) describeRoom() error {
 	} else if quota > 0 {
 		room.FreeBytes = min(room.FreeBytes, max(quota-usage.Charged(), 0))
 	}
-	if usage != nil && x.caller.Prefix() == "" {
+	if x.caller.Prefix() != "" {
+		room.FreeBytes = roughly(room.FreeBytes) // An exact count would show each write under the other prefixes, and its length.
+	} else if usage != nil {
 		room.UsedBytes = usage.Charged()
 	}
 	return x.answerJSON(http.StatusOK, room)
+}
+
+// roughly rounds down by less than an eighth.
+func roughly(count int64) int64 {
+	const keptBits = 4
+	dropped := max(bits.Len64(uint64(count))-keptBits, 0)
+	return count >> dropped << dropped
 }
