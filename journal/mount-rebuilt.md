@@ -55,7 +55,11 @@ With `O_WRONLY` and `O_SYNC`, the page cache ended each call with an fsync, whic
 
 - Locks are refused, since they would need leases in the cluster. `--local-locks` keeps them in the mount by the file's id, as the kernel's own go by inode.
   Drafts of downloads are always granted theirs: their names are one mount's alone, and without the lock two downloads would share one. FUSE is not asked about a `flock` of a folder.
-- Refusing a private mode at creation would break cp, rsync and tar, which begin every file so. The mount remembers those ids in memory instead, and shuts other users out. That ends with the mount; storing modes would be the real fix.
+- Refusing a private mode at creation would break cp, rsync and tar, which begin every file so. The mount shuts other users out instead.
+  At first it kept those ids in memory, so a second mount, or a restart, showed the files to all. Now the content type says so: a creation sets it, every open reads it anyway, and `?mtime` can clear it, all in version 10.
+  That costs cp, rsync and tar two requests a file under `--allow-other`. Listings lack the type, so `ls -l` can show 0644 for a file that no other user can open.
+- Refusing to take away the owner's right to write failed `cp -a`, rsync and tar of any 0444 file, and left it private. Those bits bind no root, so they now count only on another user's mount, and not for a private file.
+- An exact `free_bytes` under a quota showed a key with a prefix the length of each write outside it. It now keeps four bits. Such a key can still find the exact value by filling the bucket, as it always could.
 - `statfs` never fails, as find and tail call it for the type. Only an admin could read a quota, so `?room` is new.
 
 ## Under faults

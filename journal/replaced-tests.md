@@ -1686,7 +1686,7 @@ That model also changed `TestCORSRulesReadBackAndAreObeyed`, which demanded that
 
 ## The rebuilt mount
 
-[Its design](mount-rebuilt.md) withdraws some promises. Nobody else has checked these changes yet.
+[Its design](mount-rebuilt.md) withdraws some promises.
 
 | test | change and reason |
 |---|---|
@@ -1701,6 +1701,15 @@ That model also changed `TestCORSRulesReadBackAndAreObeyed`, which demanded that
 | `TestSendfileFindsAnotherHostsLineDuringAShortSyncedAppend`, `TestNoAppendFailsHoweverOftenItsLogIsRotated` | Stricter: the line must be found, and a rename gets five tries |
 | unit tests of hidden reads (two), of a call's length, of synced appends in the cache (two), and of the rest of a line | Their mechanisms have gone. The successors are `TestRandomPiecesOfThreadsGetTheirCallsVersionOrFail`, `TestRandomCallsThroughSeveralInodes…`, `TestOnlyAReadForThePageCacheHasTheStartOfACallSent`, `TestAnInodeTakesAnotherVersionOnlyBeforeItHasBeenRead` and `TestTheRestOfACallFailsIfAnotherHostHasComeBetween` |
 | `TestAKeyWithAPrefixHasItsRightThereAndNowhereElse` | Counts `?room` among the requests about no file, so that `df` works on a mount of a prefix |
+
+A second model read the changes in `test/mount`, but not the removed unit tests. It **accepted those that follow a withdrawn promise,** and the third mount that lists: every result is still compared. Three were less strict:
+
+- The seek after each append hides any wrong position, not only one that misses another inode. `TestAnAppendLeavesItsPositionAtTheEndOfThisHostsWrites` now pins the rest. The cause is the mount's, not the test's, and the manual now says so.
+- The hidden durable call was tested only within a line of text. Between lines and in binary data it is parted in silence, which two marked tests now show.
+- The exemption of `?room` let a key with a prefix watch others' writes. `TestDfShowsAKeyWithAPrefixNoLengthOfOthersFiles` covers that.
+
+That model changed one test itself, which nobody has checked: `TestNoModeSeemsToShutOutUsersWhoStillGetIn` wants `chmod 400` refused in place of `a-w`. On root's mount that takes no right from anyone, and its refusal broke copies of 0444 files.
+
 ## Rules that count from the last write
 
 `TestAClusterOfAnyReleaseIsCopied` demanded the very rules of its source. It now demands them with the anchor `modified`, [as an upgrade leaves them](sliding-rules.md).

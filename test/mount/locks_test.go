@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fernhill.example/quarry/internal/copying"
+	"fernhill.example/quarry/test/knownbug"
 )
 
 func TestALockHoldsAcrossAFilesInodes(t *testing.T) {
@@ -80,5 +81,15 @@ func TestRandomLocalLocksDoWhatTheyDoOnADisk(t *testing.T) {
 		if outcomes[0] != outcomes[1] {
 			t.Fatalf("step %d: got %s, want %s", step, outcomes[1], outcomes[0])
 		}
+	}
+}
+
+func TestTwoMountsDoNotBothLockAFolder(t *testing.T) {
+	knownbug.Open(t, "two-mounts-lock-one-folder")
+	lock := func() error {
+		return unix.Flock(int(mount(t, shared.Get(t)).open(".", os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	}
+	if first, second := lock(), lock(); first == nil && second == nil {
+		t.Error("both get the lock")
 	}
 }

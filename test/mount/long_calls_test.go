@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -59,11 +60,17 @@ func TestALongHiddenWriteIsWholeOrFails(t *testing.T) {
 // stalledCall begins a writev of 300 bytes and "end\n", which stalls before that end. finish lets it go on, and returns its outcome.
 func stalledCall(t *testing.T, log *os.File) (whole string, finish func() error) {
 	t.Helper()
+	return stalledCallOf(t, log, "x")
+}
+
+// stalledCallOf repeats a buffer in place of each of those bytes.
+func stalledCallOf(t *testing.T, log *os.File, buffer string) (whole string, finish func() error) {
+	t.Helper()
 	const buffers = 300 // More than the kernel hands over at once.
 	source, end := mappedEnd(t)
-	whole, resume, outcome := strings.Repeat("x", buffers)+"end\n", source.pause(), make(chan error, 1)
+	whole, resume, outcome := strings.Repeat(buffer, buffers)+"end\n", source.pause(), make(chan error, 1)
 	go func() {
-		n, err := unix.Writev(int(log.Fd()), append(slices.Repeat([][]byte{{'x'}}, buffers), end))
+		n, err := unix.Writev(int(log.Fd()), append(slices.Repeat([][]byte{[]byte(buffer)}, buffers), end))
 		if n < len(whole) {
 			err = errors.Join(err, io.ErrShortWrite)
 		}
@@ -101,6 +108,29 @@ func TestADurableWritevThatStallsIsWholeOrFails(t *testing.T) {
 	}{"written": {seen, os.O_WRONLY}, "also-read": {seen, os.O_RDWR}, "hidden": {hidden, os.O_WRONLY}} {
 		wantWholeOrFailure(t, call.on, name, call.flags|os.O_SYNC, func(line string) { cluster.File(t, t.Name()+"/"+name).Append([]byte(line)) })
 	}
+}
+
+func TestAHiddenSyncedWritevOfLinesOrBinaryDataIsWholeOrFails(t *testing.T) {
+	knownbug.Open(t, "mount-parts-a-hidden-synced-writev")
+	cluster := shared.Get(t)
+	h := mountHidden(t, cluster)
+	for name, buffer := range map[string]string{"lines": "line\n", "binary": "\x00\xff"} {
+		whole, finish := stalledCallOf(t, h.open(name, os.O_WRONLY|os.O_SYNC|os.O_CREATE|os.O_APPEND), buffer)
+		cluster.File(t, t.Name()+"/"+name).Append([]byte("other\n"))
+		if err := finish(); err == nil && !strings.Contains(h.shell("cat "+name), whole) {
+			t.Errorf("%s: the call succeeds, and another host's line lies within it", name)
+		}
+	}
+}
+
+func TestAHiddenSyncedWriteBehindAnUnfinishedLineLands(t *testing.T) {
+	knownbug.Open(t, "mount-parts-a-hidden-synced-writev")
+	cluster, record := shared.Get(t), strings.Repeat("x", 300)
+	log, stored := mountHidden(t, cluster).open("log", os.O_WRONLY|os.O_SYNC|os.O_CREATE|os.O_APPEND), cluster.File(t, t.Name()+"/log")
+	write(t, log, record)
+	stored.Append([]byte("other"))
+	write(t, log, record)
+	stored.WantContent([]byte(record + "other" + record))
 }
 
 // The kernel's lock keeps calls apart only on one inode, and each name of a file has its own.

@@ -189,3 +189,17 @@ func compareRandomCalls(t *testing.T, hosts int) {
 		})
 	}
 }
+
+// The random calls seek after each append, so they cannot show this.
+func TestAnAppendLeavesItsPositionAtTheEndOfThisHostsWrites(t *testing.T) {
+	t.Parallel()
+	h := mount(t, shared.Get(t))
+	log := h.appender("log")
+	for _, change := range []string{":", "echo other >>log", "cat log; ls -l", ": >log", "printf x | dd of=log seek=1 conv=notrunc", "truncate -s 3 log", "mv log old; mv old log; echo >>log"} {
+		h.shell(change)
+		write(t, log, "line\n")
+		position, err := log.Seek(0, io.SeekCurrent)
+		check(t, err)
+		h.want(": '"+change+"'; wc -c <log", fmt.Sprintln(position))
+	}
+}
