@@ -1565,6 +1565,7 @@ Once each, on four cores of a busy machine.
 | 400 random appends, puts, links, renames and deletions across two buckets, watched by three limited keys through the feed, `file=ID` and made-up search cursors | Held: 35,496 answers and records matched what plain reads showed those keys. Shared URLs and public prefixes get 401 or 403 |
 | a new key for a bucket that was deleted and made again | **Failed:** it [learnt the old names](prefix-feed.md#names-from-before-a-key). Fixed |
 | searches of 3,500 files beside constant renames, and with 200 to 1,500 renames between two cursors | None missed a file and ended with `done`. With 1,500 moved behind it, it said `search_incomplete`. Beyond 256 moved ahead, the rest came twice, as documented |
+| a log that is rotated, compressed and deleted during a search | **Failed:** no match, and `done`. Fixed. The copy that `copytruncate` makes can still be missed |
 | 90,000 deletions under another prefix, on one shard | A waiting cursor ended with `search_incomplete`, and a suspended `tail -F` warned and went on |
 | `tail -F` of eight rotating logs, while a meta node was killed, one paused, all nodes killed, and the gateway killed | Each of 9,209 lines came once, also to a follower that was suspended twice. A key with a prefix lacked only lines of logs that had left it, and got warnings |
 | a recovery from old folders | The follower warned and went on, and a search's cursor ended with `search_incomplete` |

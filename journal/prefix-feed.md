@@ -39,6 +39,7 @@ Doing this only at the end would have searched each rotated log twice, or needed
 A file that moves from behind the walk to ahead of it, as `log.1` does to `log.2`, stays in the cursor as met. *Wrong guess,* found before it ran: that any file which has lost a name behind the walk has been met.
 It may have been linked there after the walk had passed. So the shard says whether the file's one name descends from the lost one, and in any other case it is searched again.
 If a listed file is gone, the one that has its name now is searched in its place, as a name that is replaced by uploads must not drop out. The model found that this can meet a file twice, once in 548 seeds. That was left.
+A listed file that is gone also makes the search list the later names again, as it would from a cursor. Without that, a log that was compressed and deleted meanwhile gave no match, and `done`.
 
 ## Names from before a key
 

@@ -24,7 +24,7 @@ type sources struct {
 
 type opening struct {
 	*task.Future[*source]
-	size int64
+	at stop
 }
 
 func (s *sources) begin(r *search) error {
@@ -54,7 +54,7 @@ func (s *sources) turnPage() error {
 }
 
 func (s *sources) open(at stop) {
-	s.opening = append(s.opening, opening{task.Start(s.search.rt, func() (*source, error) { return s.search.open(at) }), at.size})
+	s.opening = append(s.opening, opening{task.Start(s.search.rt, func() (*source, error) { return s.search.open(at) }), at})
 	s.openingBytes += at.size
 }
 
@@ -66,13 +66,29 @@ func (s *sources) next(width int) (next *source) {
 			s.open(s.stops[0])
 			s.stops = s.stops[1:]
 		case len(s.opening) > 0:
+			at := s.opening[0].at
 			next, s.err = s.opening[0].Result()
-			s.opening, s.openingBytes = s.opening[1:], s.openingBytes-s.opening[0].size
+			s.opening, s.openingBytes = s.opening[1:], s.openingBytes-at.size
+			if s.err == nil && at.hasOwnName() && (next == nil || at.file != 0 && next.Info.File != at.file) {
+				s.err = s.listAgain(at.behind)
+			}
 		default:
 			s.err = s.turnPage()
 		}
 	}
 	return next
+}
+
+// listAgain goes on behind a listed file that is gone, as a new request would. A rotation may have left its lines in a copy, under a longer name.
+func (s *sources) listAgain(behind Cursor) error {
+	t, err := decodeTrail(behind.trail)
+	if err != nil {
+		return err
+	}
+	s.close()
+	s.stops, s.opening, s.openingBytes = nil, nil, 0
+	s.add(page{last: behind.key, more: true, trail: t})
+	return nil
 }
 
 func (s *sources) exhausted() bool {

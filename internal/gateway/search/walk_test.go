@@ -195,3 +195,27 @@ func TestACursorGoesOnInARenamedFileAndRepeatsNothing(t *testing.T) {
 		c.Check(slices.Equal(r.lines, []string{"one", "two"}), "found %q", r.lines)
 	})
 }
+
+// As logrotate's compress does, and a move through S3.
+func TestASearchFindsTheCopyOfAListedLogThatWasDeleted(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Shards: 2}, func(c *rig.Cluster) {
+		const before = 300 // More than are opened ahead.
+		for _, prefix := range []string{"gone/", "replaced/"} {
+			task.Each(c.Runtime, before, 64, func(i int) { c.Must(c.Append(fmt.Sprint("default/", prefix, i), []byte("other\n"))) })
+			c.Must(c.Append("default/"+prefix+"log", []byte("copied\n")))
+			c.Must(c.Append("default/"+prefix+"z", []byte("last\n")))
+			r, want := &reader{}, []string{"copied", "last"}
+			r.meanwhile = func() {
+				r.meanwhile = nil
+				c.Must(c.Append("default/"+prefix+"log.1", []byte("copied\n")))
+				if change(c, catalog.Verb_VERB_DELETE, prefix+"log", ""); prefix == "replaced/" {
+					c.Must(c.Append("default/"+prefix+"log", []byte("new\n")))
+					want = []string{"new", "copied", "last"}
+				}
+			}
+			c.Must(r.finish(c, prefix, math.MaxInt64))
+			c.Check(slices.Equal(r.lines[before:], want), "under %s it ends with %q", prefix, r.lines[before:])
+		}
+	})
+}
