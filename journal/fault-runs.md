@@ -1622,6 +1622,7 @@ Once each, with the real programs, on four cores of a busy machine.
 | the mounts and the command line of 87df9c45, at versions 10 and 11 | Held |
 | `test/lifecycle` | 112 passed, and the two heavy ones were skipped |
 | `test/upgrade` | **One failed,** [as it expected the former anchor](replaced-tests.md#a-guessed-rule-that-comes-to-slide) |
+| `test/backup`, short, after these fixes | **One failed:** a new cluster was not ready within three minutes, at a load of over 400 on 32 cores. Its nodes logged no fault, and the cause is not known. 165 further foundings, twelve at once on two cores, each took under 6 s and reached version 11 |
 | `TestUpgrading`, seeds 20 to 89, with the strict check of the gate | **Seeds 27 and 33 exceeded the budget for messages.** The others passed |
 
 Real replicas were still compared only by their answers.
