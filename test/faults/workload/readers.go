@@ -10,7 +10,9 @@ import (
 
 // slowRead dawdles over a file that is too large for any socket's buffer, while
 // it is repacked, overwritten and deleted. Many of these reads outlast a lease.
-func slowRead(ctx context.Context, c *client) {
+func slowRead(ctx context.Context, c *client) { readSlowly(ctx, c, func() {}) }
+
+func readSlowly(ctx context.Context, c *client, deleted func()) {
 	const pieces, pieceBytes = 64, 40_000 * content.CellBytes
 	for range pieces {
 		c.do(ctx, history.Request{Kind: history.Append, Name: "a", Length: pieceBytes})
@@ -23,7 +25,17 @@ func slowRead(ctx context.Context, c *client) {
 		c.ask(ctx, history.Repack)
 		c.do(ctx, history.Request{Kind: history.Overwrite, Name: "a", Offset: (pieces - 2) * pieceBytes, Length: pieceBytes})
 		c.ask(ctx, history.Delete)
+		deleted()
 	})
+}
+
+// lastSlowRead is for a run whose faults restart every gateway so often that they may break all other slow reads. It comes after them.
+func (w *Workload) lastSlowRead(ctx context.Context) {
+	ctx, hurry := context.WithCancel(context.WithoutCancel(ctx))
+	defer hurry()
+	c := w.newClient(6<<32, "slow-last")
+	readSlowly(ctx, c, hurry)
+	w.finish(c.family)
 }
 
 // revisit reads what earlier scenarios left. Half of the time it takes a recent

@@ -26,6 +26,7 @@ func (w *Workload) RunWithTrash(ctx context.Context) {
 		group.Go(func() { r.recycle(ctx) })
 	}
 	w.Run(ctx)
+	w.lastSlowRead(ctx)
 	group.Wait()
 }
 
