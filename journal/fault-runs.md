@@ -1641,3 +1641,18 @@ On real programs, on four cores of a busy machine: first before a47c4d7d, and th
 | the OpenTelemetry Collector 0.165, in eight compressions and both encodings, with two kills of the gateway | Held: 1,200 records once in each of 16 files, and found by their text |
 | `TestPromisesHoldUnderFaults` on a47c4d7d | Passed, with 19 faults |
 | `quarry bench search` on plain lines, 87df9c45, 8a6361f6 and 87df9c45 again | 329, 379 and 383 MB for each CPU second with a rare literal. A time limit ended it there, so it neither shows nor rules out a loss of a tenth |
+
+## A second model on refusals that bind, sliding rules, moves and streams
+
+On c46d60b3 and the fixes that followed, with real programs, once each unless it says otherwise.
+
+| tried | result |
+|---|---|
+| 21 keyed writes in a paused gateway, whose repeats are refused and whose causes then go | All five 412s bound. Ten 404s and two 409s were overtaken. **Four landed**: a link after 409 `exists` once that file had expired, a put and an append after `no_such_bucket`, and an append after `encoding_conflict`. Not fixed: binding those would break programs that repeat under one key. `docs/api.md` lists them |
+| a stream and `quarry append`, paused within a line, against 11 kinds of change | **FAILED**: with another writer and then a rotation, both succeeded and the line was cut. Fixed, also at version 10. `quarry append` through an old gateway still misses it |
+| five writers of 4 KiB blocks and 18,967 conditional batches, while each meta node and a store are killed | 25,891 lines, none torn or doubled, and no 412 |
+| 87df9c45 with rules, links and renames: upgraded node by node, restored, copied, and `--anchor created` said anew | No expiry came earlier, and the anchor held. **A restore and a copy called a rule converted that they had left alone.** Fixed |
+| a delete through another gateway after an earlier version was served: rotated, in a batch, after a restart of all meta nodes | Refused each time. So were `sync --delete` after a put over the object, and a move by AWS CLI 2.9 at rest, whose ranges name no ETag |
+| the tests of streams, with that fix undone | All four that have a second writer failed |
+| `TestPromisesHoldUnderFaults` and `TestPromisesHoldWhileTheClusterChanges`, with a 412 that binds | Passed, in 94,631 and 196,970 operations |
+| `TestPromisesHoldThroughAnUpgrade`, likewise | **FAILED** with nothing broken: restarts had cut every slow read. [With a last slow read](replaced-tests.md#a-slow-read-after-the-upgrade), one run was stopped unfinished after eight minutes, at a load average near 900, and the next passed |

@@ -1818,3 +1818,8 @@ The other stores are now cut off during those writes, so the story is always the
 
 `TestACopyOfWhatMaySlideDoesNotExpireFirst` failed in every run once copied rules counted from the last write. One of its files has an expiry that its rule could have given, and the source does not show whether it did.
 So that copy follows the rule, as any file does at the finish. The test demands that life to the millisecond, and the original's expiry of the other file as before. No second model has read this change yet.
+
+## A slow read after the upgrade
+
+`TestPromisesHoldThroughAnUpgrade` demands one whole slow read of a deleted file, and left that to chance: such a read takes 10 to 80 s, and each gateway restarts about every 30 s.
+Its load now ends with one more, after the last fault. Nothing else has changed, but `slow reader` can now be exercised by that read alone. No second model has checked this.
