@@ -29,7 +29,11 @@ var accessRoute = rpc.Route{Name: "node.access"}
 
 // GiveAccess lets the meta nodes ask who this node's roster lets in.
 func (c *Client) GiveAccess(mux rpc.Mux) {
-	rpc.Handle(mux, accessRoute, func(context.Context, *AccessRequest) (*roster.Roster, error) { return c.Roster().Access(), nil })
+	rpc.Handle(mux, accessRoute, func(context.Context, *AccessRequest) (*roster.Roster, error) {
+		access := c.Roster().Access()
+		access.FormerAccess = c.formerAccess()
+		return access, nil
+	})
 }
 
 // accessReport is one node's answer.
@@ -39,6 +43,7 @@ type accessReport struct {
 	access *roster.Roster
 	// keyIDs is set if the node has a seal with a salt that this one lacks.
 	keyIDs *roster.Roster
+	former *roster.FormerAccess
 }
 
 func (r accessReport) fromGateway() bool  { return r.role == config.Gateway }
@@ -121,13 +126,14 @@ func (s *Server) gatherEvidence(ctx context.Context, named, confirmed []string) 
 			if sealed[i].access == nil {
 				reports[i].keyIDs = openKeyIDs(s.sealSecret, access.SealedKeyIds)
 			}
-			access.SealedAccess, access.SealedKeyIds = nil, nil
+			reports[i].former = access.FormerAccess
+			access.SealedAccess, access.SealedKeyIds, access.FormerAccess = nil, nil, nil
 		}
 	})
 	reports = slices.DeleteFunc(reports, func(r accessReport) bool { return slices.Contains(confirmed, r.name) })
 	reports = withoutRemovedNodes(append(slices.Concat(oneForEachNode(reports), sealed), accessReport{role: config.Meta, access: known.Access()}))
 	e := &evidence{known: known, lost: credible(slices.Clone(reports)), seals: laterKeyIDs(reports, known)}
-	e.weigh(reports)
+	e.weigh(reports, s.sealSecret)
 	return e
 }
 

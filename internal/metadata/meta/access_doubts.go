@@ -25,12 +25,12 @@ var plainName = regexp.MustCompile(`^\w[\w.-]{0,63}$`)
 type doubt struct {
 	*Doubt
 	// One of these is set.
-	node   *roster.Node
-	keyIDs *roster.Roster
+	node           *roster.Node
+	keyIDs, access *roster.Roster
 }
 
 // weigh notes what stores and repackers say beyond the rosters and seals that count.
-func (e *evidence) weigh(reports []accessReport) {
+func (e *evidence) weigh(reports []accessReport, secret string) {
 	e.staysOut = map[string]bool{}
 	for _, later := range slices.Concat(e.lost.Rosters, e.lost.WithoutKeys, []*roster.Roster{e.known}) {
 		for _, gone := range later.Removed {
@@ -45,7 +45,8 @@ func (e *evidence) weigh(reports []accessReport) {
 		if r.keyIDs != nil && !slices.ContainsFunc(e.seals, func(seal *roster.Roster) bool { return supersedes(seal, r.keyIDs) }) {
 			e.doubts = append(e.doubts, doubt{Doubt: &Doubt{Subject: KeysOf + r.name, SaidBy: r.name}, keyIDs: r.keyIDs})
 		}
-		for _, gone := range r.access.Removed {
+		e.weighFormerKeys(r, secret)
+		for _, gone := range slices.Concat(r.access.Removed, r.former.GetRemoved()) {
 			if !e.staysOut[gone.GetName()] && plainName.MatchString(gone.GetName()) {
 				e.doubts = append(e.doubts, doubt{Doubt: &Doubt{Subject: gone.Name, SaidBy: r.name}, node: recordOf(gone, e.known)})
 			}
@@ -73,7 +74,7 @@ func recordOf(gone *roster.Node, known *roster.Roster) *roster.Node {
 func (e *evidence) questions(answered []string) (open []*Doubt) {
 	count := map[string]int{}
 	for _, d := range e.doubts {
-		if count[d.SaidBy] < maxDoubtsOfANode && !slices.Contains(answered, d.Subject) {
+		if count[d.SaidBy] < maxDoubtsOfANode && !slices.Contains(answered, d.Subject) && !slices.ContainsFunc(open, d.EqualVT) {
 			count[d.SaidBy]++
 			open = append(open, d.Doubt)
 		}
@@ -90,7 +91,7 @@ func (e *evidence) confirm(subjects []string) (unfounded string) {
 		case i >= 0 && e.doubts[i].node != nil:
 			confirmed.Removed = append(confirmed.Removed, e.doubts[i].node)
 		case i >= 0:
-			e.seals = append(e.seals, e.doubts[i].keyIDs)
+			e.confirmKeys(subject)
 		case !e.countsAnyway(subject):
 			return subject
 		}
@@ -99,6 +100,19 @@ func (e *evidence) confirm(subjects []string) (unfounded string) {
 		e.lost.WithoutKeys = append(e.lost.WithoutKeys, confirmed)
 	}
 	return ""
+}
+
+// confirmKeys takes both the present and the former seal of a node, if both are in doubt.
+func (e *evidence) confirmKeys(subject string) {
+	for _, d := range e.doubts {
+		switch {
+		case d.Subject != subject:
+		case d.access != nil:
+			e.lost.Rosters = append(e.lost.Rosters, d.access)
+		default:
+			e.seals = append(e.seals, d.keyIDs)
+		}
+	}
 }
 
 // countsAnyway holds once another node has come up that knows, or the root group has recovered.

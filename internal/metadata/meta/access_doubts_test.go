@@ -14,7 +14,6 @@ import (
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -81,23 +80,54 @@ func TestTheOperatorDecidesOnALoneLaterSeal(t *testing.T) {
 
 // Nothing can keep the old metadata from running while its one witness is away. But that store need not forget once it is back.
 func TestAStoreThatWasAwayStillKeepsAKeyOutOfARecovery(t *testing.T) {
-	knownbug.Open(t, "last-witness-forgets-a-revocation")
-	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
-		for _, n := range c.Meta.Roster().WithRole(config.Repacker) {
-			c.CutPower(n.Name)
-		}
-		addBareKey(c, "revoked")
-		quietBackup(c)
-		others := slices.Concat(allMetas, allStores)
-		backup := backUpMachines(c, others)
-		changeRosterTo(c, &roster.Command{Kind: &roster.Command_RevokeKey{RevokeKey: "revoked"}})
-		c.Must(c.Append("default/lost", []byte("lost")))
-		c.Sleep(witnessWindow)
-		c.CutPower("store-4")
-		restartMachines(c, others, backup)
-		c.Sleep(time.Minute)
-		c.Start("store-4")
-		c.Sleep(10 * time.Second)
-		c.Check(!recoverOnce(c).HasKey("revoked"), "the revoked key is back")
-	})
+	t.Parallel()
+	for story, v := range map[string]struct{ newSalt, restarts, denied bool }{
+		"confirmed": {}, "denied": {denied: true}, "away once more": {restarts: true}, "with a salt that was lost": {newSalt: true},
+	} {
+		t.Run(story, func(t *testing.T) {
+			rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Stores: 4}, func(c *rig.Cluster) {
+				for _, n := range c.Meta.Roster().WithRole(config.Repacker) {
+					c.CutPower(n.Name)
+				}
+				addBareKey(c, "kept")
+				addBareKey(c, "revoked")
+				quietBackup(c)
+				others, subjects := slices.Concat(allMetas, allStores), []string{"keys@store-4", "repacker-1"}
+				backup := backUpMachines(c, others)
+				if drainAndRemove(c, "repacker-1"); v.newSalt {
+					endKeyAndSalt(c)
+					subjects = append(subjects, "meta-9")
+				} else {
+					changeRosterTo(c, &roster.Command{Kind: &roster.Command_RevokeKey{RevokeKey: "revoked"}})
+				}
+				c.Must(c.Append("default/lost", []byte("lost")))
+				c.Sleep(witnessWindow)
+				c.CutPower("store-4")
+				restartMachines(c, others, backup)
+				c.Sleep(time.Minute)
+				c.Start("store-4")
+				if c.Sleep(10 * time.Second); v.restarts {
+					c.CutPower("store-4")
+					restartMachines(c, others, backup)
+					c.Sleep(time.Minute)
+					c.Start("store-4")
+					c.Sleep(10 * time.Second)
+				}
+				verdicts := meta.Verdicts{Confirmed: subjects}
+				if v.denied {
+					verdicts = meta.Verdicts{Denied: subjects}
+				}
+				current := recoverWith(c, verdicts)
+				c.Check(current.HasKey("kept") && current.HasKey("revoked") == v.denied, "the keys are %v", current.Keys)
+				c.Check(current.WasRemoved("repacker-1") != v.denied, "the removed nodes are %v", current.Removed)
+
+				addBareKey(c, "new") // The next recovery neither asks again, nor ends this key.
+				backup = backUpMachines(c, allMetas)
+				c.Must(c.Append("default/lost too", []byte("lost")))
+				c.Sleep(witnessWindow)
+				restartMachines(c, allMetas, backup)
+				c.Check(recoverOnce(c).HasKey("new"), "the new key is gone")
+			})
+		})
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -72,6 +73,9 @@ type Client struct {
 	adopted task.Signal
 	// kept is the roster that the process would start with, as its RosterCache has it.
 	kept atomic.Pointer[roster.Roster]
+	// witnessed is set on a store, and former may be. See access_former.go.
+	witnessed func() *timeline.Point
+	former    atomic.Pointer[roster.FormerAccess]
 	// informed is closed once the root group has answered.
 	informed     chan struct{}
 	informedOnce sync.Once
@@ -154,9 +158,15 @@ func (c *Client) adopt(newer *roster.Roster) {
 	c.adopting.Lock()
 	defer c.adopting.Unlock()
 	if known := c.Roster(); newer.GetVersion() > known.Version && newer.EditedAt >= known.EditedAt { // See lostroster.go.
-		c.roster.Store(newer.CloneVT())
-		c.adopted.Notify()
+		c.replaceRoster(newer)
 	}
+}
+
+// replaceRoster needs c.adopting.
+func (c *Client) replaceRoster(next *roster.Roster) {
+	c.keepFormerAccess(c.Roster(), next)
+	c.roster.Store(next.CloneVT())
+	c.adopted.Notify()
 }
 
 func (c *Client) address(node uint64) string { return c.Roster().NodeByID(node).Target() }

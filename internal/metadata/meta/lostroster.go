@@ -26,8 +26,9 @@ func (c *Client) giveUpIfLost(ctx context.Context, known *roster.Roster, heartbe
 	if err == nil && response.ReplacesLostRoster && response.wholeRoster() != nil { // Otherwise the next heartbeat tries again.
 		c.adopting.Lock()
 		defer c.adopting.Unlock()
-		c.roster.CompareAndSwap(known, response.Roster.CloneVT())
-		c.adopted.Notify()
+		if c.Roster() == known {
+			c.replaceRoster(response.Roster)
+		}
 	}
 }
 

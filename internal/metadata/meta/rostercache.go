@@ -29,6 +29,10 @@ type RosterCache struct {
 func (c *RosterCache) Load() error {
 	defer func() { c.Client.kept.Store(c.Client.Roster()) }()
 	kept, err := KeptRoster(c.Dir)
+	if kept != nil {
+		c.Client.former.Store(kept.FormerAccess)
+		kept.FormerAccess = nil
+	}
 	c.Client.adopt(kept)
 	return err
 }
@@ -62,7 +66,7 @@ func (c *RosterCache) Save(ctx context.Context) error {
 	if c.Lender != nil && !c.Lender.awaitLoan(ctx, current) {
 		return nil // The next call tries again.
 	}
-	encoded := rpc.Marshal(current)
+	encoded := append(rpc.Marshal(current), rpc.Marshal(&roster.Roster{FormerAccess: c.Client.formerAccess()})...) // They decode as one.
 	err := disk.Replace(c.Dir, rosterCacheFile, disk.WithChecksum(encoded))
 	if err == nil {
 		c.Client.kept.Store(current)

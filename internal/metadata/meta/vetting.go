@@ -311,8 +311,7 @@ func (v *vetting) learnFrom(ctx context.Context, heard voice, believed []voice) 
 	present := c.Roster()
 	knowing := slices.DeleteFunc(slices.Clone(believed), func(other voice) bool { return !other.hasNewsFor(present) })
 	if heard.hasNewsFor(present) && !heard.hasNewsFor(response.Roster) && (response.Roster.Version > present.Version || 2*names(knowing) > names(believed)) {
-		c.roster.Store(response.Roster.CloneVT())
-		c.adopted.Notify()
+		c.replaceRoster(response.Roster)
 	}
 	return !heard.hasNewsFor(c.Roster())
 }

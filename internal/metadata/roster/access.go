@@ -35,6 +35,14 @@ func (r *Roster) Access() *Roster {
 	return access
 }
 
+// MayEndMoreThan reports whether a recovery with this Access could take anything from a roster, apart from removing nodes.
+func (r *Roster) MayEndMoreThan(known *Roster) bool {
+	return slices.ContainsFunc(known.Keys, func(k *Key) bool { return !r.HasKey(k.Id) }) ||
+		slices.ContainsFunc(r.ClusterKeys, func(k *ClusterKey) bool { return k.GetChanges() > known.clusterKey(k.GetName()).GetChanges() }) ||
+		slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.GetRevivedAt() > known.Node(n.GetName()).GetRevivedAt() }) ||
+		!slices.EqualFunc(r.RuleSet.GetSettings(), known.Access().RuleSet.GetSettings(), (*entry.BucketSettings).EqualVT)
+}
+
 // keepClosed leaves only those prefixes public that a later roster's Access had public too, and brings back its blocks.
 func (r *Roster) keepClosed(command *Command, later *entry.RuleSet) {
 	for _, settings := range r.RuleSet.GetSettings() {

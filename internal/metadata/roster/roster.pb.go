@@ -244,8 +244,10 @@ type Roster struct {
 	SealedKeyIds []byte `protobuf:"bytes,92,opt,name=sealed_key_ids,json=sealedKeyIds,proto3" json:"sealed_key_ids,omitempty"`
 	// The version of the protocol that all nodes must speak. Zero until the first node has reported.
 	ClusterVersion uint32 `protobuf:"varint,200,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a store's identity, and in what it tells a recovery.
+	FormerAccess  *FormerAccess `protobuf:"bytes,1190,opt,name=former_access,json=formerAccess,proto3" json:"former_access,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -460,6 +462,84 @@ func (x *Roster) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Roster) GetFormerAccess() *FormerAccess {
+	if x != nil {
+		return x.FormerAccess
+	}
+	return nil
+}
+
+// FormerAccess is what a store knew of ended access before it took the roster of a timeline that it has not witnessed.
+type FormerAccess struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The root group's timeline that the store had witnessed then.
+	Timeline uint64 `protobuf:"varint,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// These are as in the Roster.
+	Removed       []*Node `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
+	SealedAccess  []byte  `protobuf:"bytes,3,opt,name=sealed_access,json=sealedAccess,proto3" json:"sealed_access,omitempty"`
+	SealedKeyIds  []byte  `protobuf:"bytes,4,opt,name=sealed_key_ids,json=sealedKeyIds,proto3" json:"sealed_key_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerAccess) Reset() {
+	*x = FormerAccess{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerAccess) ProtoMessage() {}
+
+func (x *FormerAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerAccess.ProtoReflect.Descriptor instead.
+func (*FormerAccess) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FormerAccess) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *FormerAccess) GetRemoved() []*Node {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *FormerAccess) GetSealedAccess() []byte {
+	if x != nil {
+		return x.SealedAccess
+	}
+	return nil
+}
+
+func (x *FormerAccess) GetSealedKeyIds() []byte {
+	if x != nil {
+		return x.SealedKeyIds
+	}
+	return nil
+}
+
 // DeleteIntent is the intent to delete a bucket, and the roster's version that first had it.
 type DeleteIntent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -473,7 +553,7 @@ type DeleteIntent struct {
 
 func (x *DeleteIntent) Reset() {
 	*x = DeleteIntent{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[1]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +565,7 @@ func (x *DeleteIntent) String() string {
 func (*DeleteIntent) ProtoMessage() {}
 
 func (x *DeleteIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[1]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +578,7 @@ func (x *DeleteIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteIntent.ProtoReflect.Descriptor instead.
 func (*DeleteIntent) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DeleteIntent) GetBucket() string {
@@ -540,7 +620,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[2]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +632,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[2]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +645,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Group) GetReplicas() []uint64 {
@@ -616,7 +696,7 @@ type Rebalance struct {
 
 func (x *Rebalance) Reset() {
 	*x = Rebalance{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[3]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +708,7 @@ func (x *Rebalance) String() string {
 func (*Rebalance) ProtoMessage() {}
 
 func (x *Rebalance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[3]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +721,7 @@ func (x *Rebalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
 func (*Rebalance) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rebalance) GetRound() uint64 {
@@ -671,7 +751,7 @@ type Imbalance struct {
 
 func (x *Imbalance) Reset() {
 	*x = Imbalance{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[4]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +763,7 @@ func (x *Imbalance) String() string {
 func (*Imbalance) ProtoMessage() {}
 
 func (x *Imbalance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[4]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +776,7 @@ func (x *Imbalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Imbalance.ProtoReflect.Descriptor instead.
 func (*Imbalance) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Imbalance) GetStore() string {
@@ -759,7 +839,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[5]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +851,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[5]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +864,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Node) GetId() uint64 {
@@ -942,7 +1022,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[6]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1034,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[6]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1047,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Key) GetId() string {
@@ -1040,7 +1120,7 @@ type AddKey struct {
 
 func (x *AddKey) Reset() {
 	*x = AddKey{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[7]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1132,7 @@ func (x *AddKey) String() string {
 func (*AddKey) ProtoMessage() {}
 
 func (x *AddKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[7]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1145,7 @@ func (x *AddKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddKey.ProtoReflect.Descriptor instead.
 func (*AddKey) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddKey) GetKey() *Key {
@@ -1104,7 +1184,7 @@ type ClusterKey struct {
 
 func (x *ClusterKey) Reset() {
 	*x = ClusterKey{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[8]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1196,7 @@ func (x *ClusterKey) String() string {
 func (*ClusterKey) ProtoMessage() {}
 
 func (x *ClusterKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[8]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1209,7 @@ func (x *ClusterKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterKey.ProtoReflect.Descriptor instead.
 func (*ClusterKey) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterKey) GetName() string {
@@ -1174,7 +1254,7 @@ type SetClusterKey struct {
 
 func (x *SetClusterKey) Reset() {
 	*x = SetClusterKey{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[9]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1266,7 @@ func (x *SetClusterKey) String() string {
 func (*SetClusterKey) ProtoMessage() {}
 
 func (x *SetClusterKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[9]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1279,7 @@ func (x *SetClusterKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterKey.ProtoReflect.Descriptor instead.
 func (*SetClusterKey) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetClusterKey) GetKey() *ClusterKey {
@@ -1290,7 +1370,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[10]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1382,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[10]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1395,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1848,7 +1928,7 @@ type CellPlan struct {
 
 func (x *CellPlan) Reset() {
 	*x = CellPlan{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1940,7 @@ func (x *CellPlan) String() string {
 func (*CellPlan) ProtoMessage() {}
 
 func (x *CellPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1953,7 @@ func (x *CellPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPlan.ProtoReflect.Descriptor instead.
 func (*CellPlan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CellPlan) GetRound() uint64 {
@@ -1907,7 +1987,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1999,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2012,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cell) GetNodes() []uint64 {
@@ -1954,7 +2034,7 @@ type PanelPlan struct {
 
 func (x *PanelPlan) Reset() {
 	*x = PanelPlan{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2046,7 @@ func (x *PanelPlan) String() string {
 func (*PanelPlan) ProtoMessage() {}
 
 func (x *PanelPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2059,7 @@ func (x *PanelPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelPlan.ProtoReflect.Descriptor instead.
 func (*PanelPlan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PanelPlan) GetCell() uint32 {
@@ -2008,7 +2088,7 @@ type ExcuseWitnesses struct {
 
 func (x *ExcuseWitnesses) Reset() {
 	*x = ExcuseWitnesses{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2100,7 @@ func (x *ExcuseWitnesses) String() string {
 func (*ExcuseWitnesses) ProtoMessage() {}
 
 func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2113,7 @@ func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcuseWitnesses.ProtoReflect.Descriptor instead.
 func (*ExcuseWitnesses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExcuseWitnesses) GetStores() []string {
@@ -2070,7 +2150,7 @@ type LostRosters struct {
 
 func (x *LostRosters) Reset() {
 	*x = LostRosters{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2162,7 @@ func (x *LostRosters) String() string {
 func (*LostRosters) ProtoMessage() {}
 
 func (x *LostRosters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2175,7 @@ func (x *LostRosters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRosters.ProtoReflect.Descriptor instead.
 func (*LostRosters) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostRosters) GetRosters() []*Roster {
@@ -2126,7 +2206,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2218,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2231,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipt) GetKey() []byte {
@@ -2196,7 +2276,7 @@ type PutBucket struct {
 
 func (x *PutBucket) Reset() {
 	*x = PutBucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2288,7 @@ func (x *PutBucket) String() string {
 func (*PutBucket) ProtoMessage() {}
 
 func (x *PutBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2301,7 @@ func (x *PutBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucket.ProtoReflect.Descriptor instead.
 func (*PutBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutBucket) GetBucket() string {
@@ -2284,7 +2364,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2376,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2389,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Remove) GetName() string {
@@ -2335,7 +2415,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2427,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2440,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Moves) GetMoves() []*Move {
@@ -2383,7 +2463,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2475,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2488,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Move) GetGroup() uint32 {
@@ -2446,7 +2526,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2538,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2551,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Progress) GetGroup() uint32 {
@@ -2512,7 +2592,7 @@ type Charges struct {
 
 func (x *Charges) Reset() {
 	*x = Charges{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2604,7 @@ func (x *Charges) String() string {
 func (*Charges) ProtoMessage() {}
 
 func (x *Charges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2617,7 @@ func (x *Charges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charges.ProtoReflect.Descriptor instead.
 func (*Charges) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Charges) GetShards() []*Charges_Shard {
@@ -2557,7 +2637,7 @@ type Charges_Bucket struct {
 
 func (x *Charges_Bucket) Reset() {
 	*x = Charges_Bucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2649,7 @@ func (x *Charges_Bucket) String() string {
 func (*Charges_Bucket) ProtoMessage() {}
 
 func (x *Charges_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2662,7 @@ func (x *Charges_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charges_Bucket.ProtoReflect.Descriptor instead.
 func (*Charges_Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Charges_Bucket) GetName() string {
@@ -2610,7 +2690,7 @@ type Charges_Shard struct {
 
 func (x *Charges_Shard) Reset() {
 	*x = Charges_Shard{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2702,7 @@ func (x *Charges_Shard) String() string {
 func (*Charges_Shard) ProtoMessage() {}
 
 func (x *Charges_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2715,7 @@ func (x *Charges_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charges_Shard.ProtoReflect.Descriptor instead.
 func (*Charges_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22, 1}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{23, 1}
 }
 
 func (x *Charges_Shard) GetNumber() uint32 {
@@ -2656,7 +2736,7 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xc1\b\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\x84\t\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
@@ -2687,7 +2767,13 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\tseal_salt\x18Z \x01(\tR\bsealSalt\x12#\n" +
 	"\rsealed_access\x18[ \x01(\fR\fsealedAccess\x12$\n" +
 	"\x0esealed_key_ids\x18\\ \x01(\fR\fsealedKeyIds\x12(\n" +
-	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\"a\n" +
+	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\x12A\n" +
+	"\rformer_access\x18\xa6\t \x01(\v2\x1b.quarry.roster.FormerAccessR\fformerAccess\"\xa4\x01\n" +
+	"\fFormerAccess\x12\x1a\n" +
+	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12-\n" +
+	"\aremoved\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\aremoved\x12#\n" +
+	"\rsealed_access\x18\x03 \x01(\fR\fsealedAccess\x12$\n" +
+	"\x0esealed_key_ids\x18\x04 \x01(\fR\fsealedKeyIds\"a\n" +
 	"\fDeleteIntent\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -2909,87 +2995,90 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(Disk)(0),                    // 0: quarry.roster.Disk
 	(Right)(0),                   // 1: quarry.roster.Right
 	(Expected)(0),                // 2: quarry.roster.Expected
 	(*Roster)(nil),               // 3: quarry.roster.Roster
-	(*DeleteIntent)(nil),         // 4: quarry.roster.DeleteIntent
-	(*Group)(nil),                // 5: quarry.roster.Group
-	(*Rebalance)(nil),            // 6: quarry.roster.Rebalance
-	(*Imbalance)(nil),            // 7: quarry.roster.Imbalance
-	(*Node)(nil),                 // 8: quarry.roster.Node
-	(*Key)(nil),                  // 9: quarry.roster.Key
-	(*AddKey)(nil),               // 10: quarry.roster.AddKey
-	(*ClusterKey)(nil),           // 11: quarry.roster.ClusterKey
-	(*SetClusterKey)(nil),        // 12: quarry.roster.SetClusterKey
-	(*Command)(nil),              // 13: quarry.roster.Command
-	(*CellPlan)(nil),             // 14: quarry.roster.CellPlan
-	(*Cell)(nil),                 // 15: quarry.roster.Cell
-	(*PanelPlan)(nil),            // 16: quarry.roster.PanelPlan
-	(*ExcuseWitnesses)(nil),      // 17: quarry.roster.ExcuseWitnesses
-	(*LostRosters)(nil),          // 18: quarry.roster.LostRosters
-	(*Receipt)(nil),              // 19: quarry.roster.Receipt
-	(*PutBucket)(nil),            // 20: quarry.roster.PutBucket
-	(*Remove)(nil),               // 21: quarry.roster.Remove
-	(*Moves)(nil),                // 22: quarry.roster.Moves
-	(*Move)(nil),                 // 23: quarry.roster.Move
-	(*Progress)(nil),             // 24: quarry.roster.Progress
-	(*Charges)(nil),              // 25: quarry.roster.Charges
-	(*Charges_Bucket)(nil),       // 26: quarry.roster.Charges.Bucket
-	(*Charges_Shard)(nil),        // 27: quarry.roster.Charges.Shard
-	(*entry.RuleSet)(nil),        // 28: quarry.entry.RuleSet
-	(*entry.BucketSettings)(nil), // 29: quarry.entry.BucketSettings
+	(*FormerAccess)(nil),         // 4: quarry.roster.FormerAccess
+	(*DeleteIntent)(nil),         // 5: quarry.roster.DeleteIntent
+	(*Group)(nil),                // 6: quarry.roster.Group
+	(*Rebalance)(nil),            // 7: quarry.roster.Rebalance
+	(*Imbalance)(nil),            // 8: quarry.roster.Imbalance
+	(*Node)(nil),                 // 9: quarry.roster.Node
+	(*Key)(nil),                  // 10: quarry.roster.Key
+	(*AddKey)(nil),               // 11: quarry.roster.AddKey
+	(*ClusterKey)(nil),           // 12: quarry.roster.ClusterKey
+	(*SetClusterKey)(nil),        // 13: quarry.roster.SetClusterKey
+	(*Command)(nil),              // 14: quarry.roster.Command
+	(*CellPlan)(nil),             // 15: quarry.roster.CellPlan
+	(*Cell)(nil),                 // 16: quarry.roster.Cell
+	(*PanelPlan)(nil),            // 17: quarry.roster.PanelPlan
+	(*ExcuseWitnesses)(nil),      // 18: quarry.roster.ExcuseWitnesses
+	(*LostRosters)(nil),          // 19: quarry.roster.LostRosters
+	(*Receipt)(nil),              // 20: quarry.roster.Receipt
+	(*PutBucket)(nil),            // 21: quarry.roster.PutBucket
+	(*Remove)(nil),               // 22: quarry.roster.Remove
+	(*Moves)(nil),                // 23: quarry.roster.Moves
+	(*Move)(nil),                 // 24: quarry.roster.Move
+	(*Progress)(nil),             // 25: quarry.roster.Progress
+	(*Charges)(nil),              // 26: quarry.roster.Charges
+	(*Charges_Bucket)(nil),       // 27: quarry.roster.Charges.Bucket
+	(*Charges_Shard)(nil),        // 28: quarry.roster.Charges.Shard
+	(*entry.RuleSet)(nil),        // 29: quarry.entry.RuleSet
+	(*entry.BucketSettings)(nil), // 30: quarry.entry.BucketSettings
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
-	8,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
-	5,  // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
-	8,  // 2: quarry.roster.Roster.removed:type_name -> quarry.roster.Node
-	6,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
-	9,  // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
-	4,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
-	28, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
-	11, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
-	14, // 8: quarry.roster.Roster.cell_plan:type_name -> quarry.roster.CellPlan
-	16, // 9: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
-	4,  // 10: quarry.roster.Roster.leftovers:type_name -> quarry.roster.DeleteIntent
-	7,  // 11: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
-	0,  // 12: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
-	1,  // 13: quarry.roster.Key.right:type_name -> quarry.roster.Right
-	9,  // 14: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
-	11, // 15: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
-	8,  // 16: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	20, // 17: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
-	4,  // 18: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
-	4,  // 19: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
-	25, // 20: quarry.roster.Command.note_charges:type_name -> quarry.roster.Charges
-	21, // 21: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	22, // 22: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
-	6,  // 23: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	24, // 24: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
-	10, // 25: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	12, // 26: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
-	18, // 27: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
-	17, // 28: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
-	16, // 29: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
-	14, // 30: quarry.roster.Command.plan_cells:type_name -> quarry.roster.CellPlan
-	8,  // 31: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
-	19, // 32: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	15, // 33: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
-	3,  // 34: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
-	3,  // 35: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
-	2,  // 36: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	28, // 37: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	29, // 38: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
-	23, // 39: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	27, // 40: quarry.roster.Charges.shards:type_name -> quarry.roster.Charges.Shard
-	26, // 41: quarry.roster.Charges.Shard.buckets:type_name -> quarry.roster.Charges.Bucket
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	9,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
+	6,  // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
+	9,  // 2: quarry.roster.Roster.removed:type_name -> quarry.roster.Node
+	7,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
+	10, // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
+	5,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
+	29, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
+	12, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
+	15, // 8: quarry.roster.Roster.cell_plan:type_name -> quarry.roster.CellPlan
+	17, // 9: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
+	5,  // 10: quarry.roster.Roster.leftovers:type_name -> quarry.roster.DeleteIntent
+	4,  // 11: quarry.roster.Roster.former_access:type_name -> quarry.roster.FormerAccess
+	9,  // 12: quarry.roster.FormerAccess.removed:type_name -> quarry.roster.Node
+	8,  // 13: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
+	0,  // 14: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
+	1,  // 15: quarry.roster.Key.right:type_name -> quarry.roster.Right
+	10, // 16: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	12, // 17: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
+	9,  // 18: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	21, // 19: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
+	5,  // 20: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
+	5,  // 21: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
+	26, // 22: quarry.roster.Command.note_charges:type_name -> quarry.roster.Charges
+	22, // 23: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	23, // 24: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	7,  // 25: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
+	25, // 26: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	11, // 27: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	13, // 28: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
+	19, // 29: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
+	18, // 30: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
+	17, // 31: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
+	15, // 32: quarry.roster.Command.plan_cells:type_name -> quarry.roster.CellPlan
+	9,  // 33: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
+	20, // 34: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	16, // 35: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
+	3,  // 36: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 37: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 38: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	29, // 39: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	30, // 40: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
+	24, // 41: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	28, // 42: quarry.roster.Charges.shards:type_name -> quarry.roster.Charges.Shard
+	27, // 43: quarry.roster.Charges.Shard.buckets:type_name -> quarry.roster.Charges.Bucket
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -2997,7 +3086,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 	if File_internal_metadata_roster_roster_proto != nil {
 		return
 	}
-	file_internal_metadata_roster_roster_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_metadata_roster_roster_proto_msgTypes[11].OneofWrappers = []any{
 		(*Command_Node)(nil),
 		(*Command_PutBucket)(nil),
 		(*Command_BeginDeleteBucket)(nil),
@@ -3029,7 +3118,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_roster_roster_proto_rawDesc), len(file_internal_metadata_roster_roster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
