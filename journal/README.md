@@ -65,6 +65,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [searching shipped lines and compressed files](searching-envelopes.md)
 - [syncing folders](sync.md)
 - [a typed name is one file or one folder](one-name.md)
+- [a store keeps the access of the timeline that it has witnessed](former-access.md)
 - [the rules of copying](copying-rules.md)
 - [the mount](mount.md)
 - [the mount, rebuilt](mount-rebuilt.md)

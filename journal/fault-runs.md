@@ -1604,7 +1604,7 @@ On real processes, once each unless a number is given.
 | one file's URL at a gateway of 87df9c45, also with a length in place of `file` | 401 for the file and its neighbours. That gateway refuses to sign one. At version 10 a follow outlasts a rename to `r.1` |
 | `up` with its first flags, with none and with wrong ones, after an upgrade and four changes of nodes | It started with the first two, and refused the third |
 | a recovery in which one store of four remembers two removals and a revocation: confirmed, partly denied, mistyped, repeated, and with that store restarted twice | Each answer was followed, and the key stayed out. A space after a comma gave an obscure error. Fixed |
-| the same, with that store paused or dead for some seconds (4 runs) | **Failed:** the old metadata started, as it must when nothing that answers knows better. Back again, the store stopped it but no longer named the removals, and the recovery let the key and the gateway in. Open as `last-witness-forgets-a-revocation`. The likely cause is that the store takes the running root group's roster (`meta/lostroster.go`) |
+| the same, with that store paused or dead for some seconds (4 runs) | **Failed:** the old metadata started, as it must when nothing that answers knows better. Back again, the store stopped it but no longer named the removals, and the recovery let the key and the gateway in. [Fixed](former-access.md), which only the simulated cluster has shown |
 
 ## Old versions, by a second model
 

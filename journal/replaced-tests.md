@@ -1682,7 +1682,10 @@ A second model agrees: all four relied on the polling, and the replacements dema
 
 A second model's verdict: the first two follow promises that changed on purpose, and are as strict. The other two were not. The test of white space would have passed an encoded ASCII value, and now demands exact bytes.
 `retryInS3`, like the judging of a completion, repeated a late refusal of any kind, which could hide a wrong 404 or 409. Both now judge it by its code.
-That model also changed `TestCORSRulesReadBackAndAreObeyed`, which demanded that new origins drop the rules. It now drops them with `"cors_rules": []`. Nobody else has read these three changes.
+That model also changed `TestCORSRulesReadBackAndAreObeyed`, which demanded that new origins drop the rules. It now drops them with `"cors_rules": []`.
+
+A further second model **accepted these three,** by reading. Each code that is repeated is one that the gateway sends with 503 or 507, and an unknown code counts as a definite refusal. The two encoded values are the exact bytes that were sent.
+The CORS test follows a promise that changed on purpose, and `TestAnOriginKeepsItsRulesWhenAnotherIsAdded` pins the new one.
 
 ## The rebuilt mount
 
@@ -1790,7 +1793,10 @@ Two tests also guarded a promise that stays. `TestQueuedAppendsOutlastAPausedSha
 ## A playlist is never edited
 
 [That mechanism was deleted](no-order-between-connections.md#a-refused-segment). `TestARecordingGoesOnWithoutItsRefusedSegments` demanded the edit, and is now `TestAPlaylistIsRefusedUntilEachOfItsRefusedSegmentsHasBeenPut`.
-`TestAPlaylistListsNoRefusedSegment` now demands the last good playlist of real ffmpeg. In `TestADeleteAndAMasterPlaylistWaitForAPlaylistThatCanBeStored`, a delete that has waited in vain is now carried out. Only their author has checked these three.
+`TestAPlaylistListsNoRefusedSegment` now demands the last good playlist of real ffmpeg. In `TestADeleteAndAMasterPlaylistWaitForAPlaylistThatCanBeStored`, a delete that has waited in vain is now carried out.
+
+A second model **accepted them:** each old test demanded what was given up on purpose. The first now compares exact bytes before and after each put, and the delete's wait is still pinned by the case beside it.
+The test of real ffmpeg no longer looked for an inserted discontinuity, and now demands that there is none. Only the first test still has a gap in the middle of a recording.
 
 ## A finish that only an error message asked for
 
@@ -1814,6 +1820,8 @@ The faults end about when the clients do, so that gap is short, and the recovery
 timing put that round among the writes. No shard started, and the status rightly named an old copy, where the test demands that it name the absent panel.
 The other stores are now cut off during those writes, so the story is always the intended one. All of its checks are unchanged.
 
+A second model **accepted it,** by reading. The test was at fault, as a store that has heard of the writes is right to object. The cut ends before the copy starts, and leaves the panel as the only witness, which is the harder case.
+
 ## A guessed rule that comes to slide
 
 `TestACopyOfWhatMaySlideDoesNotExpireFirst` failed in every run once copied rules counted from the last write. One of its files has an expiry that its rule could have given, and the source does not show whether it did.
@@ -1823,3 +1831,8 @@ So that copy follows the rule, as any file does at the finish. The test demands 
 
 `TestPromisesHoldThroughAnUpgrade` demands one whole slow read of a deleted file, and left that to chance: such a read takes 10 to 80 s, and each gateway restarts about every 30 s.
 Its load now ends with one more, after the last fault. Nothing else has changed, but `slow reader` can now be exercised by that read alone. No second model has checked this.
+
+## A store that was away, and a recovery's question
+
+While it was marked, `TestAStoreThatWasAwayStillKeepsAKeyOutOfARecovery` demanded that the key stay out with no question. [One store's former seal may be a lie](former-access.md), so it now demands the question, that nothing happens before the answer, and that each answer is followed.
+It also has a removed node, a second absence, a lost salt and a later recovery. Only the author of the fix has read this change.

@@ -28,7 +28,7 @@ func TestAPlaylistListsNoRefusedSegment(t *testing.T) {
 			send(t, "-i "+source+" -c copy "+all+" -hls_time 1 -hls_playlist_type event"+segments+options, key.Token, address)
 			testcluster.Eventually(t, testcluster.Timeout, func() error {
 				text := string(playlist.Do("GET", "", nil).Body)
-				if fmt.Sprint(segmentName.FindAllString(text, -1)) != fmt.Sprint(want) || strings.Contains(text, "#EXT-X-ENDLIST") {
+				if fmt.Sprint(segmentName.FindAllString(text, -1)) != fmt.Sprint(want) || strings.Contains(text, "#EXT-X-ENDLIST") || strings.Contains(text, "#EXT-X-DISCONTINUITY") {
 					return fmt.Errorf("the playlist is %q", text)
 				}
 				return nil
