@@ -1656,3 +1656,24 @@ On c46d60b3 and the fixes that followed, with real programs, once each unless it
 | the tests of streams, with that fix undone | All four that have a second writer failed |
 | `TestPromisesHoldUnderFaults` and `TestPromisesHoldWhileTheClusterChanges`, with a 412 that binds | Passed, in 94,631 and 196,970 operations |
 | `TestPromisesHoldThroughAnUpgrade`, likewise | **FAILED** with nothing broken: restarts had cut every slow read. [With a last slow read](replaced-tests.md#a-slow-read-after-the-upgrade), one run was stopped unfinished after eight minutes, at a load average near 900, and the next passed |
+
+## All the outside checks, after the known losses were ended
+
+By a model that wrote none of the code, on twelve cores of a machine whose load reached 1,500. Once each, unless it says otherwise.
+
+| commit | run | result |
+|---|---|---|
+| 47a601da | the main job, seed 748053, all eleven parts | Held. With three replicas: 82 faults, 1,164,366 appends saved and none lost, at 4,523 a second of the 11,000 offered |
+| 47a601da | the strict history check, seed 215203, all five parts | Held: 215 faults, 2,446,418 cases |
+| 9cc6673e | the main job, seed 71680 | **Failed** with three replicas: not healthy four minutes after a storm, below. Eight parts held. Those with five replicas and with disks in turn were not reached |
+| 47a601da | the 45 outside cases | 44 right. **In that of `quarry up`'s flags, the first cluster did not start.** The runner kept no cause. It was right three times afterwards |
+| 9cc6673e | the 45 outside cases | All right |
+| 47a601da | the 95 reproductions of the bugs of 2bcc5d75 | 92 right. The other three follow |
+| | a copy from 01c5657 with a link in another bucket | **Did not run:** a starting meta node got SIGKILL from a sender that was not found. The kernel had killed nothing for memory. Right when run again |
+| | a copy from 01c5657 with a sliding expiry | **Did not run:** it demands exit code 0, which now takes `--writers-stopped`. Right with that flag |
+| | meta folders that lack two appends | **Wrong,** as it demands that they go on, which is no longer promised. Right in a copy that takes a 503, if the status names an old copy and the newest folders then give every byte. With one append it is right unchanged |
+
+**The stop of seed 71680.** Within two seconds of one storm, meta-3 and store-3 came back on empty disks, store-5 on an old one, and meta-1 was killed and restarted, as it was again shortly after. Meta-2 ran throughout.
+All 17 groups then waited, and the status said that store-3 might be the only node to know of a write. The documents describe that stop, and end it with `quarry recover --accept-loss`.
+The check takes this storm for one that heals by itself, and runs no recovery. It went on waiting until it was stopped, 38 minutes after its start, so **its history was never judged.**
+Neither the program nor the check was changed. Whether 87df9c45 stops there too was not tried.
