@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -63,4 +65,25 @@ func TestAStatIsCurrentASecondAfterAListingAndAtOnceForThisMountsChanges(t *test
 	h.want("ln f twin; stat -c %h f; rm twin; ls -l >/dev/null", "2\n")
 	cluster.File(t, t.Name()+"/f").Append([]byte("3\n"))
 	h.want("sleep 1; stat -c %s f", "6\n")
+}
+
+// The kernel discards the size of a lookup that has crossed a write, and goes on appending at that of the listing.
+func TestAnAppendToAFileThatWasOnlyListedOverwritesNoOtherHost(t *testing.T) {
+	t.Parallel()
+	cluster, theirs := shared.Get(t), strings.Repeat("other\n", 100_000)
+	h := mount(t, cluster)
+	for round := range 3 {
+		name := fmt.Sprint(round)
+		stored := cluster.File(t, t.Name()+"/"+name)
+		stored.Put([]byte("first\n"))
+		_, err := os.ReadDir(h.dir)
+		check(t, err)
+		log := h.open(name, os.O_WRONLY|os.O_APPEND)
+		stored.Append([]byte(theirs))
+		time.Sleep(600 * time.Millisecond) // The listing's names have expired.
+		repeatDuring(t, func() { h.shell("stat " + name) }, func() error { _, err := log.WriteString("."); return err })
+		write(t, log, ".")
+		check(t, log.Close())
+		h.want("tr -d . <"+name, "first\n"+theirs)
+	}
 }
