@@ -1677,3 +1677,15 @@ By a model that wrote none of the code, on twelve cores of a machine whose load 
 All 17 groups then waited, and the status said that store-3 might be the only node to know of a write. The documents describe that stop, and end it with `quarry recover --accept-loss`.
 The check takes this storm for one that heals by itself, and runs no recovery. It went on waiting until it was stopped, 38 minutes after its start, so **its history was never judged.**
 Neither the program nor the check was changed. Whether 87df9c45 stops there too was not tried.
+
+## The rebuilt mount, by a second model
+
+On four cores of a very busy machine, with two mounts.
+
+| check | result |
+|---|---|
+| git, tar, rsync, cp, vim, sed and gzip under `--allow-other` | **Failed** for files of mode 0444, and a private file was open to all on the second mount. Both are fixed |
+| a listing, then appends beside `stat` and another host's append | **Failed:** the other host's bytes were overwritten in silence, in five runs of five. Fixed. A random mix of such calls passed even without the fix, and was not kept |
+| nginx with `sendfile`, with and without `open_file_cache`, cp, rsync and `tail -F`, beside four appenders and a hard link | No error or wrong byte in 227 reads and 7,695 appends. Two runs on a stalled disk were right too, but made only seven reads each. The third had its cluster in memory |
+| `copytruncate` beside appends under two names, and nginx | No torn or misplaced line. 16 of 4,759 were missing, as that method allows; they were not traced |
+| the outside record of logs and mounts, seed 748053, 92 faults | **Reported as broken:** four appends got `ENOSPC` within 1.5 s of all five disks being filled. That check demands that every append through a mount succeeds, but `ENOSPC` is the promised answer. Nothing else broke |
