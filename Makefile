@@ -126,7 +126,7 @@ compile:
 
 compile-race:
 	go list -race -test -export ./... >/dev/null
-	go build -race -o bin/quarry-race ./cmd/quarry
+	go build -race -o bin/race/quarry ./cmd/quarry
 
 lint:
 	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)

@@ -24,3 +24,22 @@ failed for that. So the race detector and the floods now run alone, and a run ta
 
 With the mount, the trash, cells and the package, a run of 82c908ce passed in 25 minutes. The outside check shared the machine for the first six.
 With quotas, limited keys, and mounts in the main fault run, one of f4d3a4d9 passed in 24 minutes.
+
+## From 30 minutes to 21
+
+The stages now overlap by what each needs. The long clusters start at once, and the cells follow them. The race detector starts when the other clusters have ended, beside the floods, which are kept to twelve cores.
+The program is linked once for all packages, the test programs are no longer linked twice, and the backup's tests run twice, not three times. Packages with real clusters start first. No check or timeout has changed.
+
+A run of 4e2bed81 on 32 idle cores took 21 min 5 s, and 18,000 s of CPU. One test failed, for the name of the program that is built for the race detector, which has been mended. **The aim of 15 minutes is missed.**
+
+| stage | began, s | ended, s |
+|---|--:|--:|
+| `test` | 43 | 258 |
+| the long clusters, and then the cells | 43 | 882 |
+| the floods | 466 | 744 |
+| the race detector | 466 | 1,264 |
+
+All but the race detector ends within 15 minutes. In it, `test/simulation` takes 789 s, and the next two packages 560 and 503. The simulation only computes, so the next step is to run it from the start at a low priority,
+and then to start the rest a little sooner. Shorter leases as a cluster's setting were not built: dozens of constants depend on each other, and the waiting no longer bounds the run.
+
+An earlier run, beside other work at a load of over 900, was stopped after ten minutes. About twenty tests on real clusters had failed by then, and their causes were not traced. All passed in the run above.

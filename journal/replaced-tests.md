@@ -1836,3 +1836,12 @@ Its load now ends with one more, after the last fault. Nothing else has changed,
 
 While it was marked, `TestAStoreThatWasAwayStillKeepsAKeyOutOfARecovery` demanded that the key stay out with no question. [One store's former seal may be a lie](former-access.md), so it now demands the question, that nothing happens before the answer, and that each answer is followed.
 It also has a removed node, a second absence, a lost salt and a later recovery. Only the author of the fix has read this change.
+
+## Four late changes, read by a second model
+
+None was run again for this reading.
+
+- `TestACopyOfWhatMaySlideDoesNotExpireFirst`: **accepted.** It demands an exact expiry, which is later than the original's.
+- The slow read after the upgrade: **accepted for what it checks, but weaker in what it must exercise.** Every slow read is judged as before, but a run may now pass in which none outlasted a fault.
+- `TestAStoreThatWasAwayStillKeepsAKeyOutOfARecovery`: **accepted.** A removal that one store names is a question for the operator, and the test follows both answers.
+- `TestNoModeSeemsToShutOutUsersWhoStillGetIn`: **accepted.** It still demands that each mode which would shut a reader out is refused.
