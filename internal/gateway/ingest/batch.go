@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"fernhill.example/quarry/internal/base/jsonscan"
 	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -33,7 +34,7 @@ var buffers rpc.BufferPool
 // batch sorts the records of one request into files. A decoder shows each record's fields
 // to the picker, and then adds its line or rejects it.
 type batch struct {
-	picker
+	logline.Picker
 	template *template
 	// arrival is the time of records that have none, and undated says that there were such.
 	arrival time.Time
@@ -78,17 +79,17 @@ type file struct {
 
 func newBatch(t *template, protocol *Protocol, arrival time.Time, memory *allowance) *batch {
 	return &batch{
-		picker: newPicker(t, protocol), template: t, arrival: arrival, memory: memory,
+		Picker: t.picker(protocol), template: t, arrival: arrival, memory: memory,
 		byKey: map[string]*file{}, lastValues: make([][]byte, len(t.fields)),
 	}
 }
 
 // recordTime returns the time that the picker has found, or else the request's.
 func (b *batch) recordTime() time.Time {
-	if b.time.IsZero() {
+	if b.Time.IsZero() {
 		return b.arrival
 	}
-	return b.time
+	return b.Time
 }
 
 // isUnique reports whether no other events can have made an equal body, so that one is a retry.
@@ -103,7 +104,7 @@ func (b *batch) isTooLong(lineBytes int) bool {
 // asInteger spells a whole number as its digits, if it can.
 func (b *batch) asInteger(text []byte) []byte {
 	if b.beforeWholeLines {
-		return withoutExponent(text)
+		return jsonscan.WithoutExponent(text)
 	}
 	return asInteger(text)
 }
@@ -122,7 +123,7 @@ func (b *batch) add(line []byte) {
 		b.reject(errLongKey)
 	} else if piece := b.roomIn(f, len(line)+1); piece != nil {
 		*piece = append(append(*piece, line...), '\n')
-		b.undated = b.undated || b.time.IsZero()
+		b.undated = b.undated || b.Time.IsZero()
 		b.count(f.number)
 	}
 }
@@ -149,16 +150,16 @@ func (b *batch) count(file int16) {
 func (b *batch) route() *file {
 	hour := b.recordTime().Truncate(time.Hour)
 	same := b.last != nil && hour.Equal(b.lastHour)
-	for i, value := range b.values {
-		if len(value.json) > len(`\u0000`)*files.MaxKeyBytes {
+	for i, value := range b.Values {
+		if len(value.JSON) > len(`\u0000`)*files.MaxKeyBytes {
 			return nil
 		}
-		same = same && bytes.Equal(value.json, b.lastValues[i])
+		same = same && bytes.Equal(value.JSON, b.lastValues[i])
 	}
 	if same {
 		return b.last
 	}
-	if b.key = b.template.appendKey(b.key[:0], hour, b.values); len(b.key) > files.MaxKeyBytes {
+	if b.key = b.template.appendKey(b.key[:0], hour, b.Values); len(b.key) > files.MaxKeyBytes {
 		return nil
 	}
 	f := b.byKey[string(b.key)]
@@ -171,8 +172,8 @@ func (b *batch) route() *file {
 		b.byKey[f.key], b.files = f, append(b.files, f)
 	}
 	b.last, b.lastHour = f, hour
-	for i, value := range b.values {
-		b.lastValues[i] = append(b.lastValues[i][:0], value.json...)
+	for i, value := range b.Values {
+		b.lastValues[i] = append(b.lastValues[i][:0], value.JSON...)
 	}
 	return f
 }

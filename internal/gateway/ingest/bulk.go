@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+
+	"fernhill.example/quarry/internal/base/jsonscan"
+	"fernhill.example/quarry/internal/base/logline"
 )
 
 // Bulk returns Elasticsearch's bulk API, for a URL that names this index and this pipeline. Either may be empty.
 func Bulk(index, pipeline string) *Protocol {
 	return &Protocol{
-		Name: "bulk " + index, serviceNames: []string{"service", "service.name", "service_name", "_index"}, timeNames: usualTimeNames,
+		Name: "bulk " + index, serviceNames: []string{"service", "service.name", "service_name", "_index"}, timeNames: logline.TimeNames,
 		decode: func(b *batch, body []byte, _ string) error { return decodeBulk(b, b.text(body), index, pipeline) }, answer: answerBulk,
 	}
 }
@@ -41,14 +44,14 @@ type bulkAction struct {
 }
 
 func parseAction(line []byte) bulkAction {
-	action, in, members := bulkAction{line: line}, readJSON(line), 0
-	for kind := range in.members {
-		if members++; in.peek() != '{' || !slices.Contains(bulkActions, string(kind)) {
+	action, in, members := bulkAction{line: line}, jsonscan.Read(line), 0
+	for kind := range in.Members {
+		if members++; in.Peek() != '{' || !slices.Contains(bulkActions, string(kind)) {
 			return bulkAction{line: line}
 		}
 		action.kind = slices.Index(bulkActions, string(kind))
-		for name := range in.members {
-			switch value := in.value(); {
+		for name := range in.Members {
+			switch value := in.Value(); {
 			case string(value) == "null":
 			case string(name) == "_index":
 				action.index = value
@@ -59,14 +62,14 @@ func parseAction(line []byte) bulkAction {
 			}
 		}
 	}
-	action.valid = in.end() == nil && members == 1
+	action.valid = in.End() == nil && members == 1
 	return action
 }
 
 // pipelineOr returns the action's own pipeline, or else the request's.
 func (a *bulkAction) pipelineOr(usual string) string {
 	const mostBytes = 256
-	if own := textOf(a.pipeline); len(own) > 0 {
+	if own := jsonscan.TextOf(a.pipeline); len(own) > 0 {
 		return string(own[:min(len(own), mostBytes)])
 	}
 	return usual
@@ -74,12 +77,12 @@ func (a *bulkAction) pipelineOr(usual string) string {
 
 // isDocument reports whether a line is a JSON object that cannot be a misspelt action, whose only member is an object.
 func isDocument(line []byte) bool {
-	in, members, hasOthers := readJSON(line), 0, false
-	for name := range in.members {
-		members, hasOthers = members+1, hasOthers || in.peek() != '{' && !slices.Contains(bulkActions, string(name))
-		in.value()
+	in, members, hasOthers := jsonscan.Read(line), 0, false
+	for name := range in.Members {
+		members, hasOthers = members+1, hasOthers || in.Peek() != '{' && !slices.Contains(bulkActions, string(name))
+		in.Value()
 	}
-	return in.end() == nil && (members > 1 || hasOthers)
+	return in.End() == nil && (members > 1 || hasOthers)
 }
 
 func decodeBulk(b *batch, text []byte, index, pipeline string) error {
@@ -131,38 +134,38 @@ func decodeBulk(b *batch, text []byte, index, pipeline string) error {
 
 // addDocument stores a document with what it lacks at its end: its index, its id and a time. It returns the buffer that it was lent.
 func (b *batch) addDocument(line []byte, action *bulkAction, document []byte) []byte {
-	b.begin(nil)
+	b.Begin(nil)
 	added := [...]struct {
 		name  string
 		value []byte
 		isOwn bool
 	}{{name: "_index", value: action.index}, {name: "_id", value: action.id}, {name: "@timestamp"}}
-	in := readJSON(document)
-	for name := range in.members {
-		if value := in.value(); value != nil {
-			b.offer(name, value)
+	in := jsonscan.Read(document)
+	for name := range in.Members {
+		if value := in.Value(); value != nil {
+			b.Offer(name, value)
 		}
 		for i := range added {
 			added[i].isOwn = added[i].isOwn || added[i].name == string(name)
 		}
 	}
-	if err := in.end(); err != nil {
+	if err := in.End(); err != nil {
 		b.reject(err)
 		return line
 	}
-	if b.time.IsZero() {
+	if b.Time.IsZero() {
 		added[len(added)-1].value = appendTime(nil, b.arrival)
 	}
 	line = append(line, bytes.TrimSpace(document[:bytes.LastIndexByte(document, '}')])...)
 	for _, field := range added {
 		if field.value != nil && !field.isOwn {
-			b.offer([]byte(field.name), field.value)
+			b.Offer([]byte(field.name), field.value)
 			line = append(appendName(line, []byte(field.name)), field.value...)
 		}
 	}
 	line = append(line, '}')
 	before := b.report.Stored()
-	if b.add(line); len(textOf(action.id)) > 0 {
+	if b.add(line); len(jsonscan.TextOf(action.id)) > 0 {
 		b.identified += b.report.Stored() - before
 	}
 	return line

@@ -2,8 +2,9 @@ package ingest
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
+
+	"fernhill.example/quarry/internal/base/jsonscan"
 )
 
 // decodeValues takes each line as a record, unless it begins a JSON value that goes on in the next.
@@ -29,19 +30,16 @@ func spansLines(line, rest []byte) bool {
 		return false
 	}
 	next, _ := cutLine(rest)
-	return opens && indentOf(next) > indentOf(line) || readJSON(next).name() != nil && checkJSON(line) != nil
+	return opens && indentOf(next) > indentOf(line) || jsonscan.Read(next).Name() != nil && checkJSON(line) != nil
 }
 
 func indentOf(line []byte) int { return len(line) - len(trimSpace(line)) }
 
 // cutIndented returns the value with which a text begins, or nil if its end is uncertain.
 func cutIndented(text []byte) (value, rest []byte) {
-	in := readJSON(text)
-	value = in.value()
-	reached := in.at
-	if flaw, failed := errors.AsType[syntaxError](in.err); failed {
-		reached = flaw.at
-	}
+	in := jsonscan.Read(text)
+	value = in.Value()
+	reached := in.Reached()
 	behind, rest, _ := bytes.Cut(text[reached:], []byte("\n"))
 	// A value that has lost an opening bracket seems to end early, before lines that are indented further.
 	if next, _ := cutLine(rest); value != nil && len(trimSpace(behind)) == 0 && (indentOf(next) <= indentOf(text) || trimSpace(next)[0] == '{') {

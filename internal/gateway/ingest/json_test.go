@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+
+	"fernhill.example/quarry/internal/base/jsonscan"
 )
 
 func FuzzJSONAgreesWithTheStandardLibrary(f *testing.F) {
 	for _, seed := range []string{
 		otlpResource, lokiStream, `{"a\u00e9\n":[-0.5e+3,true,false,null,{}]} `, `"\ud800"`, "\"\xff\x7f 12345678\x1f\"", `"\x"`, `"\u12"`, `01`, `1.`, `-`, `[1,]`, `{"a"}`, `{,}`, "nul", "", "1\x00",
-		strings.Repeat("[", maxJSONDepth) + strings.Repeat("]", maxJSONDepth), strings.Repeat("[", maxJSONDepth+1) + strings.Repeat("]", maxJSONDepth+1),
+		strings.Repeat("[", jsonscan.MaxDepth) + strings.Repeat("]", jsonscan.MaxDepth), strings.Repeat("[", jsonscan.MaxDepth+1) + strings.Repeat("]", jsonscan.MaxDepth+1),
 	} {
 		f.Add([]byte(seed))
 	}

@@ -2,21 +2,18 @@ package ingest
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
 	"math/big"
-	"math/bits"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
-	"github.com/go-json-experiment/json/jsontext"
+	"fernhill.example/quarry/internal/base/jsonscan"
 )
-
-func isSpace(c byte) bool { return c <= ' ' && (c == ' ' || c == '\n' || c == '\r' || c == '\t') }
 
 // trimSpace removes JSON's white space from the start of text.
 func trimSpace(text []byte) []byte {
-	for len(text) > 0 && isSpace(text[0]) {
+	for len(text) > 0 && jsonscan.IsSpace(text[0]) {
 		text = text[1:]
 	}
 	return text
@@ -27,18 +24,6 @@ func isEmptyList(value []byte) bool {
 	return value[0] == 'n' || value[0] == '[' && trimSpace(value[1:])[0] == ']'
 }
 
-// textOf returns what a valid JSON string says, and any other value as it is.
-func textOf(value []byte) []byte {
-	if len(value) == 0 || value[0] != '"' {
-		return value
-	}
-	if bytes.IndexByte(value, '\\') < 0 {
-		return value[1 : len(value)-1]
-	}
-	text, _ := jsontext.AppendUnquote(nil, value) // It replaces what is not Unicode.
-	return text
-}
-
 // appendString appends text as a JSON string. Bytes that are not UTF-8 become U+FFFD.
 func appendString(line, text []byte) []byte {
 	if !utf8.Valid(text) {
@@ -47,7 +32,7 @@ func appendString(line, text []byte) []byte {
 	line = append(line, '"')
 	for from := 0; ; from++ {
 		const hex = "0123456789abcdef"
-		end := endOfPlain(text, from)
+		end := jsonscan.EndOfPlain(text, from)
 		if line, from = append(line, text[from:end]...), end; end == len(text) {
 			return append(line, '"')
 		}
@@ -69,7 +54,7 @@ func appendString(line, text []byte) []byte {
 // quotedLength is what appendString appends for a text in UTF-8. For any other it may append twice that.
 func quotedLength(text []byte) int {
 	length := len(text) + len(`""`)
-	for at := endOfPlain(text, 0); at < len(text); at = endOfPlain(text, at+1) {
+	for at := jsonscan.EndOfPlain(text, 0); at < len(text); at = jsonscan.EndOfPlain(text, at+1) {
 		switch text[at] {
 		case '"', '\\', '\n', '\r', '\t':
 			length += len(`\n`) - 1
@@ -78,22 +63,6 @@ func quotedLength(text []byte) int {
 		}
 	}
 	return length
-}
-
-// endOfPlain returns where the next quote, backslash or control character is, or else the text's length. It looks at eight bytes at a time:
-// subtracting from each byte sets its top bit if it was less, and a borrow falsifies only the bytes behind the first that was.
-func endOfPlain(text []byte, at int) int {
-	const each = 0x0101010101010101
-	for ; at+8 <= len(text); at += 8 {
-		word := binary.LittleEndian.Uint64(text[at:])
-		if found := ((word ^ each*'"' - each) | (word ^ each*'\\' - each) | (word - each*' ')) &^ word & (each * 0x80); found != 0 {
-			return at + bits.TrailingZeros64(found)/8
-		}
-	}
-	for at < len(text) && text[at] >= ' ' && text[at] != '"' && text[at] != '\\' {
-		at++
-	}
-	return at
 }
 
 // appendComma goes before a member or an element, and adds nothing before the first.
@@ -115,16 +84,6 @@ func appendOnOneLine(line, value []byte) []byte {
 	return line
 }
 
-// withoutExponent spells a number such as 1.5e9 out. It returns any other text as it is.
-func withoutExponent(text []byte) []byte {
-	if bytes.IndexByte(text, 'e') >= 0 || bytes.IndexByte(text, 'E') >= 0 {
-		if number, err := strconv.ParseFloat(string(text), 64); err == nil {
-			return strconv.AppendFloat(nil, number, 'f', -1, 64)
-		}
-	}
-	return text
-}
-
 // asInteger spells a whole number such as 9.0 or 1.5e18 as its exact digits. It returns any other text as it is.
 func asInteger(text []byte) []byte {
 	const longestBytes, largest = 64, 1 << 64
@@ -140,7 +99,7 @@ func asInteger(text []byte) []byte {
 	if exact, ok := new(big.Rat).SetString(string(text)); ok && exact.IsInt() {
 		return exact.Num().Append(nil, 10)
 	}
-	return withoutExponent(text)
+	return jsonscan.WithoutExponent(text)
 }
 
 // endOfElement returns where the comma or bracket is that ends an array's element, or -1. It heeds only
@@ -149,7 +108,7 @@ func endOfElement(text []byte) int {
 	for at, depth := 0, 0; at < len(text); at++ {
 		switch text[at] {
 		case '"':
-			for at = endOfPlain(text, at+1); at < len(text) && text[at] != '"'; at = endOfPlain(text, at+1) {
+			for at = jsonscan.EndOfPlain(text, at+1); at < len(text) && text[at] != '"'; at = jsonscan.EndOfPlain(text, at+1) {
 				if text[at] == '\\' {
 					at++
 				}
@@ -167,4 +126,9 @@ func endOfElement(text []byte) int {
 		}
 	}
 	return -1
+}
+
+// appendTime appends a JSON string.
+func appendTime(line []byte, at time.Time) []byte {
+	return append(at.UTC().AppendFormat(append(line, '"'), time.RFC3339Nano), '"')
 }

@@ -8,11 +8,14 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+
+	"fernhill.example/quarry/internal/base/jsonscan"
+	"fernhill.example/quarry/internal/base/logline"
 )
 
 // Lines is NDJSON, a JSON array, or plain lines.
 var Lines = &Protocol{
-	Name: "lines", serviceNames: []string{"service", "service.name", "service_name"}, timeNames: usualTimeNames,
+	Name: "lines", serviceNames: []string{"service", "service.name", "service_name"}, timeNames: logline.TimeNames,
 	decode: decodeLines, answer: answerLines,
 }
 
@@ -37,8 +40,8 @@ func decodeLines(b *batch, body []byte, mediaType string) error {
 	case start[0] == '[' && isArray(start, mediaType):
 		return decodeArray(b, start)
 	case mustBeJSON && checkJSON(first) != nil && isSequence(text): // The values are indented, as jq writes them.
-		for in := readJSON(text); in.peek() != 0 && b.err == nil; {
-			b.addJSON(in.value())
+		for in := jsonscan.Read(text); in.Peek() != 0 && b.err == nil; {
+			b.addJSON(in.Value())
 		}
 		return nil
 	case mustBeJSON && len(trimSpace(rest)) == 0 && checkJSON(first) != nil && joinsObjects(bytes.TrimSpace(first)):
@@ -48,8 +51,8 @@ func decodeLines(b *batch, body []byte, mediaType string) error {
 		return decodeValues(b, text)
 	}
 	for line := first; line != nil && b.err == nil; line, rest = cutLine(rest) {
-		if trimSpace(line)[0] != '{' || b.offerRecord(line) != nil {
-			b.begin(nil)
+		if trimSpace(line)[0] != '{' || b.OfferRecord(line) != nil {
+			b.Begin(nil)
 		}
 		b.add(line)
 	}
@@ -77,11 +80,11 @@ func joinsObjects(line []byte) bool { return objectsBorder.Match(line) && mayBeS
 
 // isSequence reports whether a text is nothing but JSON values.
 func isSequence(text []byte) bool {
-	in := readJSON(text)
-	for in.peek() != 0 {
-		in.value()
+	in := jsonscan.Read(text)
+	for in.Peek() != 0 {
+		in.Value()
 	}
-	return in.end() == nil
+	return in.End() == nil
 }
 
 var errArray = errors.New("the body is not one JSON array: its brackets or quotes do not match")
@@ -149,7 +152,7 @@ func onlyNests(inside []byte) bool {
 func (b *batch) addJSON(record []byte) {
 	if b.isTooLong(len(record)) {
 		b.reject(errLongLine)
-	} else if err := b.offerRecord(record); err != nil {
+	} else if err := b.OfferRecord(record); err != nil {
 		b.reject(err)
 	} else if bytes.IndexByte(record, '\n') < 0 {
 		b.add(record)

@@ -43,10 +43,10 @@ func decodeLoki(b *batch, body []byte, mediaType string) error {
 
 // beginStream takes the labels that a function appends to an object that is open.
 func (d *lokiDecoder) beginStream(labels []byte, appendLabels func(object, labels []byte) ([]byte, error)) {
-	d.begin(nil)
+	d.Begin(nil)
 	s := &d.stream
 	s.members, s.flaw = appendLabels(append(s.members[:0], `,"labels":{`...), labels)
-	s.members, s.values = append(s.members, '}'), append(s.values[:0], d.values...)
+	s.members, s.values = append(s.members, '}'), append(s.values[:0], d.Values...)
 }
 
 // appendLabel appends a member whose value is JSON.
@@ -57,7 +57,7 @@ func (d *lokiDecoder) appendLabel(object, name, value []byte) ([]byte, error) {
 	object = appendName(object, name)
 	start := len(object)
 	object = appendOnOneLine(object, value)
-	d.offer(name, object[start:])
+	d.Offer(name, object[start:])
 	return object, nil
 }
 
@@ -71,7 +71,7 @@ func (d *lokiDecoder) addEntry(at time.Time, text, metadata []byte, flaw error) 
 		return
 	}
 	if !at.Equal(time.Unix(0, 0)) {
-		d.time = at
+		d.Time = at
 		d.fineTimes.note(at)
 	}
 	line := appendTime(append(d.line[:0], `{"time":`...), d.recordTime())

@@ -10,40 +10,41 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"fernhill.example/quarry/internal/base/jsonscan"
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
 func (d *lokiDecoder) decodeJSON(text []byte) error {
-	in, hasOthers, hasStreams := readJSON(text), false, false
-	for name := range in.members {
+	in, hasOthers, hasStreams := jsonscan.Read(text), false, false
+	for name := range in.Members {
 		if string(name) != "streams" {
-			if mayHoldEntries(in.value()) {
+			if mayHoldEntries(in.Value()) {
 				return fmt.Errorf(`the list %.40q stands outside of "streams"`, name)
 			}
 			hasOthers = true
 			continue
 		}
-		for range in.elements {
+		for range in.Elements {
 			hasStreams = true
-			if stream := in.value(); stream != nil && d.err == nil {
-				d.respells = in.overEscaped && !d.beforeWholeLines
+			if stream := in.Value(); stream != nil && d.err == nil {
+				d.respells = in.OverEscaped && !d.beforeWholeLines
 				d.decodeJSONStream(stream)
 			}
 		}
 	}
 	if hasOthers && !hasStreams { // It is in some other format, and to answer 204 would lose it.
-		return cmp.Or(in.end(), errNoStreams)
+		return cmp.Or(in.End(), errNoStreams)
 	}
-	return in.end()
+	return in.End()
 }
 
 // decodeJSONStream also reads the older form, in which the labels are a string and the entries are objects.
 func (d *lokiDecoder) decodeJSONStream(stream []byte) {
-	labels, in := []byte("null"), readJSON(stream)
+	labels, in := []byte("null"), jsonscan.Read(stream)
 	var entries, labelsName []byte
 	lists, hasOthers, hasStrays, repeatsLabels := 0, false, false, false
-	for name := range in.members {
-		switch value := in.value(); string(name) {
+	for name := range in.Members {
+		switch value := in.Value(); string(name) {
 		case "stream", "labels":
 			repeatsLabels = repeatsLabels || bytes.Equal(name, labelsName)
 			labels, labelsName = value, name
@@ -60,7 +61,7 @@ func (d *lokiDecoder) decodeJSONStream(stream []byte) {
 	case lists > 1, repeatsLabels: // Streams have run together.
 		d.err = errLokiLists
 		return
-	case in.end() != nil, lists == 0 && (hasOthers || hidesEntries(labels)), lists == 1 && entries[0] != '[':
+	case in.End() != nil, lists == 0 && (hasOthers || hidesEntries(labels)), lists == 1 && entries[0] != '[':
 		d.reject(errLokiStream)
 		return
 	case lists == 0:
@@ -73,8 +74,8 @@ func (d *lokiDecoder) decodeJSONStream(stream []byte) {
 	} else {
 		d.beginStream(labels, d.appendJSONLabels)
 	}
-	list := readJSON(entries)
-	for range list.elements {
+	list := jsonscan.Read(entries)
+	for range list.Elements {
 		if d.decodeJSONEntry(list); d.err != nil {
 			return
 		}
@@ -89,9 +90,9 @@ func mayHoldEntries(value []byte) bool {
 
 // hidesEntries is true of labels whose closing brace has slipped behind the entries.
 func hidesEntries(labels []byte) (found bool) {
-	in := readJSON(labels)
-	for range in.members {
-		found = mayHoldEntries(in.value()) || found
+	in := jsonscan.Read(labels)
+	for range in.Members {
+		found = mayHoldEntries(in.Value()) || found
 	}
 	return found
 }
@@ -106,7 +107,7 @@ func (d *lokiDecoder) appendQuotedSelector(object, labels []byte) ([]byte, error
 	if !d.mayBuild(len(labels)) {
 		return object, errLongLine
 	}
-	return d.appendSelector(object, textOf(labels))
+	return d.appendSelector(object, jsonscan.TextOf(labels))
 }
 
 func (d *lokiDecoder) appendJSONLabels(object, labels []byte) ([]byte, error) {
@@ -115,10 +116,10 @@ func (d *lokiDecoder) appendJSONLabels(object, labels []byte) ([]byte, error) {
 	} else if !d.mayBuild(len(labels)) {
 		return object, errLongLine
 	}
-	in := readJSON(labels)
-	for name := range in.members {
+	in := jsonscan.Read(labels)
+	for name := range in.Members {
 		var flaw error
-		if object, flaw = d.appendLabel(object, name, d.respell(in.value())); flaw != nil {
+		if object, flaw = d.appendLabel(object, name, d.respell(in.Value())); flaw != nil {
 			return object, flaw
 		}
 	}
@@ -132,15 +133,15 @@ func (d *lokiDecoder) appendJSONMetadata(object, metadata []byte) (_ []byte, fla
 	} else if !d.mayBuild(len(metadata)) {
 		return object, errLongLine
 	}
-	in := readJSON(metadata)
-	for range in.elements {
+	in := jsonscan.Read(metadata)
+	for range in.Elements {
 		name, value := []byte(nil), []byte(`""`)
-		for member := range in.members {
+		for member := range in.Members {
 			switch string(member) {
 			case "name":
-				name = textOf(in.value())
+				name = jsonscan.TextOf(in.Value())
 			case "value":
-				value = in.value()
+				value = in.Value()
 			default:
 				return object, errLokiLabels
 			}
@@ -154,19 +155,19 @@ func (d *lokiDecoder) appendJSONMetadata(object, metadata []byte) (_ []byte, fla
 	return object, nil
 }
 
-func (d *lokiDecoder) decodeJSONEntry(in *jsonReader) {
+func (d *lokiDecoder) decodeJSONEntry(in *jsonscan.Reader) {
 	const timePart, linePart, metadataPart, surplusPart = 0, 1, 2, 3
 	var parts [surplusPart + 1][]byte
-	switch in.peek() {
+	switch in.Peek() {
 	case '[':
 		count := 0
-		for range in.elements {
-			parts[min(count, surplusPart)] = in.value()
+		for range in.Elements {
+			parts[min(count, surplusPart)] = in.Value()
 			count++
 		}
 	case '{':
-		for name := range in.members {
-			switch value := in.value(); string(name) {
+		for name := range in.Members {
+			switch value := in.Value(); string(name) {
 			case "ts", "timestamp":
 				parts[timePart] = value
 			case "line":
@@ -176,14 +177,14 @@ func (d *lokiDecoder) decodeJSONEntry(in *jsonReader) {
 			}
 		}
 	default:
-		in.value()
+		in.Value()
 	}
 	if parts[linePart] == nil || parts[linePart][0] != '"' || parts[surplusPart] != nil {
 		d.reject(errLokiEntry)
 		return
 	}
-	d.begin(d.stream.values)
-	at, flaw := d.parseTime(textOf(parts[timePart]))
+	d.Begin(d.stream.values)
+	at, flaw := d.parseTime(jsonscan.TextOf(parts[timePart]))
 	if d.metadata = append(d.metadata[:0], '{'); flaw == nil && parts[metadataPart] != nil {
 		d.metadata, flaw = d.appendJSONMetadata(d.metadata, parts[metadataPart])
 	}

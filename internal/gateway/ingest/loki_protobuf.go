@@ -45,7 +45,7 @@ func (d *lokiDecoder) decodeProtobuf(body []byte) error {
 }
 
 func (d *lokiDecoder) decodeProtobufEntry(entry []byte) {
-	d.begin(d.stream.values)
+	d.Begin(d.stream.values)
 	d.metadata = append(d.metadata[:0], '{')
 	var seconds, nanoseconds int64
 	var text []byte

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"fernhill.example/quarry/internal/base/jsonscan"
 )
 
 func TestAnArrayIsRefusedIfAMalformedElementMayHideOthers(t *testing.T) {
@@ -69,7 +71,7 @@ func TestOTLPUnderOtherNamesIsRejected(t *testing.T) {
 }
 
 func TestNestingDoesNotGrowTheStack(t *testing.T) {
-	text := []byte(strings.Repeat(`[{"a":`, maxJSONDepth/2) + "1" + strings.Repeat("}]", maxJSONDepth/2))
+	text := []byte(strings.Repeat(`[{"a":`, jsonscan.MaxDepth/2) + "1" + strings.Repeat("}]", jsonscan.MaxDepth/2))
 	var before, after runtime.MemStats
 	runtime.GC() // Its workers have stacks too.
 	runtime.ReadMemStats(&before)

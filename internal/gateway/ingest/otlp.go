@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"fernhill.example/quarry/internal/base/logline"
 )
 
 // OTLP is OpenTelemetry's protocol over HTTP, in protobuf or JSON.
@@ -49,7 +51,7 @@ type otlpDecoder struct {
 type origin struct {
 	// members end each of their lines.
 	members []byte
-	values  []fieldValue
+	values  []logline.Value
 	flaw    error
 }
 
@@ -99,10 +101,10 @@ func decodeOTLP(b *batch, body []byte, mediaType string) (err error) {
 
 // describe works out an origin, which lies within another, from its message.
 func (d *otlpDecoder) describe(o, within *origin, message []byte, appendMembers func(line, message []byte) []byte) {
-	d.begin(within.values)
+	d.Begin(within.values)
 	d.flaw = within.flaw
 	o.members = appendMembers(o.members[:0], message)
-	o.values, o.flaw = append(o.values[:0], d.values...), d.flaw
+	o.values, o.flaw = append(o.values[:0], d.Values...), d.flaw
 }
 
 func (d *otlpDecoder) appendResource(line, resource []byte) []byte {
@@ -147,10 +149,10 @@ func (d *otlpDecoder) addRecord(record []byte, resource, scope *origin) {
 		}
 	}
 	d.check(&in)
-	d.begin(scope.values)
+	d.Begin(scope.values)
 	if at = cmp.Or(at, observedAt); at != 0 {
-		d.time = fromNanoseconds(at)
-		d.fineTimes.note(d.time, fromNanoseconds(observedAt))
+		d.Time = fromNanoseconds(at)
+		d.fineTimes.note(d.Time, fromNanoseconds(observedAt))
 	}
 	line := appendTime(append(d.line[:0], `{"time":`...), d.recordTime())
 	line = d.appendText(line, "severity", "severity", severity)

@@ -12,6 +12,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"fernhill.example/quarry/internal/base/jsonscan"
 )
 
 // OTLP's JSON is turned into its protobuf, by the protocol's own definitions, so that both give the same lines.
@@ -19,7 +21,7 @@ import (
 
 type transcoder struct {
 	batch *batch
-	in    *jsonReader
+	in    *jsonscan.Reader
 	out   []byte
 	// open has the messages that the reader is within. It stands in for recursion, whose stack no limit would count.
 	open []openMessage
@@ -54,15 +56,15 @@ const openMessageBytes = 64
 
 // transcodeOTLP appends a request's protobuf to a buffer, and returns the flaws of its records by their numbers.
 func transcodeOTLP(b *batch, buffer, text []byte) (message []byte, flaws map[int]error, err error) {
-	t := transcoder{batch: b, in: readJSON(text), out: buffer, flaws: map[int]error{}}
+	t := transcoder{batch: b, in: jsonscan.Read(text), out: buffer, flaws: map[int]error{}}
 	t.request()
-	return t.out, t.flaws, cmp.Or(t.in.end(), t.flaw, t.innermost().checkShape())
+	return t.out, t.flaws, cmp.Or(t.in.End(), t.flaw, t.innermost().checkShape())
 }
 
 // request reads the whole text. Each of its steps reports whether the innermost object or array has more in it.
 func (t *transcoder) request() {
 	t.open = append(t.open, openMessage{schema: requestSchema})
-	for more := t.in.enter('{', '}'); ; {
+	for more := t.in.Enter('{', '}'); ; {
 		switch m := t.innermost(); {
 		case m.list != nil && more:
 			more = t.field(m.list)
@@ -84,16 +86,16 @@ func (t *transcoder) innermost() *openMessage { return &t.open[len(t.open)-1] }
 // next follows a whole value.
 func (t *transcoder) next() (more bool) {
 	if t.innermost().list != nil {
-		return t.in.next(']')
+		return t.in.Next(']')
 	}
-	return t.in.next('}')
+	return t.in.Next('}')
 }
 
 func (t *transcoder) member(m *openMessage) (more bool) {
-	name := t.in.name()
+	name := t.in.Name()
 	switch f := m.field(name, !t.batch.beforeWholeLines); {
 	case f == nil:
-		if value := t.in.value(); value != nil && !isEmptyList(value) {
+		if value := t.in.Value(); value != nil && !isEmptyList(value) {
 			if len(t.open) == 1 || t.batch.beforeWholeLines || bytes.ContainsAny(value[:1], "[{") && bytes.IndexByte(value, '[') >= 0 && bytes.IndexByte(value, '{') >= 0 {
 				m.unknownName = name
 			}
@@ -101,25 +103,25 @@ func (t *transcoder) member(m *openMessage) (more bool) {
 				t.flaw = fmt.Errorf("%s stands at the wrong depth", name)
 			}
 		}
-	case t.in.peek() == 'n' || t.flaw != nil || t.batch.err != nil:
-		t.in.value()
+	case t.in.Peek() == 'n' || t.flaw != nil || t.batch.err != nil:
+		t.in.Value()
 	case !f.isList && f.isContent && m.hasContent && t.inRecord:
-		t.in.value()
+		t.in.Value()
 		t.flaw = fmt.Errorf("%s would replace an earlier value", f.jsonName)
 	case !f.isList:
 		return t.field(f)
-	case t.in.peek() == '[':
+	case t.in.Peek() == '[':
 		m.list = f
-		return t.in.enter('[', ']')
+		return t.in.Enter('[', ']')
 	default:
-		t.refuse(f, t.in.value())
+		t.refuse(f, t.in.Value())
 	}
 	return t.next()
 }
 
 func (t *transcoder) refuse(f *schemaField, value []byte) {
 	if t.flaw == nil {
-		t.flaw = fmt.Errorf("%s cannot be %.40q", f.jsonName, textOf(value))
+		t.flaw = fmt.Errorf("%s cannot be %.40q", f.jsonName, jsonscan.TextOf(value))
 	}
 }
 
@@ -130,7 +132,7 @@ func (t *transcoder) field(f *schemaField) (more bool) {
 	if f.message != nil && t.flaw == nil && t.batch.err == nil {
 		return t.beginMessage(f)
 	}
-	if value := t.in.value(); f.message == nil && value != nil && !t.scalar(f, value) {
+	if value := t.in.Value(); f.message == nil && value != nil && !t.scalar(f, value) {
 		t.refuse(f, value)
 	}
 	return t.next()
@@ -148,13 +150,13 @@ func (t *transcoder) beginMessage(f *schemaField) (more bool) {
 	t.open = append(t.open, openMessage{schema: f.message, start: len(t.out)})
 	t.inRecord = t.inRecord || f.message.isRecord
 	switch {
-	case t.in.peek() != '{':
-		t.refuse(f, t.in.value())
+	case t.in.Peek() != '{':
+		t.refuse(f, t.in.Value())
 	case len(t.open) > messagesPerLevel*maxValueDepth:
-		t.in.value()
+		t.in.Value()
 		t.flaw = errDeepValue
 	default:
-		return t.in.enter('{', '}')
+		return t.in.Enter('{', '}')
 	}
 	return t.endMessage()
 }
@@ -190,7 +192,7 @@ func (t *transcoder) endRecord() {
 
 // scalar reports whether the value suits the field.
 func (t *transcoder) scalar(f *schemaField, value []byte) bool {
-	text := textOf(value)
+	text := jsonscan.TextOf(value)
 	var number uint64
 	var err error
 	switch f.kind {

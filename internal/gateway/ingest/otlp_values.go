@@ -40,7 +40,7 @@ func (d *otlpDecoder) fitsQuoted(line, text []byte) bool {
 // offerSound offers a value unless the record has a flaw, which may have left it incomplete.
 func (d *otlpDecoder) offerSound(name, value []byte) {
 	if d.flaw == nil {
-		d.offer(name, value)
+		d.Offer(name, value)
 	}
 }
 
@@ -52,7 +52,7 @@ func (d *otlpDecoder) appendText(line []byte, name, field string, text []byte) [
 	line = appendName(line, []byte(name))
 	start := len(line)
 	line = appendString(line, text)
-	d.offer([]byte(field), line[start:])
+	d.Offer([]byte(field), line[start:])
 	return line
 }
 

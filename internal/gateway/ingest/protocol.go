@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"fernhill.example/quarry/internal/base/input"
+	"fernhill.example/quarry/internal/base/jsonscan"
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
@@ -114,7 +115,7 @@ func isJSON(body []byte, mediaType string) bool {
 }
 
 func checkJSON(text []byte) error {
-	in := readJSON(text)
-	in.value()
-	return in.end()
+	in := jsonscan.Read(text)
+	in.Value()
+	return in.End()
 }

@@ -8,6 +8,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"fernhill.example/quarry/internal/base/jsonscan"
+	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
@@ -80,8 +82,19 @@ func parseTemplate(text string) (*template, error) {
 	return t, nil
 }
 
+// picker picks out of a record what decides its file.
+func (t *template) picker(protocol *Protocol) logline.Picker {
+	names := make([][]string, len(t.fields))
+	for i, name := range t.fields {
+		if names[i] = []string{name}; name == "service" {
+			names[i] = protocol.serviceNames
+		}
+	}
+	return logline.NewPicker(protocol.timeNames, names...)
+}
+
 // appendKey appends the key for a record that has these values of the template's fields. It stops once that is too long.
-func (t *template) appendKey(key []byte, at time.Time, values []fieldValue) []byte {
+func (t *template) appendKey(key []byte, at time.Time, values []logline.Value) []byte {
 	for _, p := range t.parts {
 		if len(key) > files.MaxKeyBytes {
 			break
@@ -93,7 +106,7 @@ func (t *template) appendKey(key []byte, at time.Time, values []fieldValue) []by
 		case hourPlaceholder:
 			key = at.UTC().AppendFormat(key, "15")
 		default:
-			key = appendPathPart(key, textOf(values[p.placeholder].json))
+			key = appendPathPart(key, jsonscan.TextOf(values[p.placeholder].JSON))
 		}
 	}
 	return key

@@ -1,4 +1,4 @@
-package ingest
+package logline
 
 import (
 	"bytes"
@@ -6,15 +6,17 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"fernhill.example/quarry/internal/base/jsonscan"
 )
 
-// usualTimeNames are where JSON loggers and shippers put a record's time.
-var usualTimeNames = []string{"@timestamp", "time", "timestamp", "ts", "_time", "date"}
+// TimeNames are where JSON loggers and shippers put a record's time.
+var TimeNames = []string{"@timestamp", "time", "timestamp", "ts", "_time", "date"}
 
 // laxLayouts are what loggers write in place of RFC 3339. Each may have a fraction of a second.
 var laxLayouts = []string{"2006-01-02T15:04:05Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"}
 
-// parseTime returns zero for text that is no time. It may drop fractions of a second, as it serves only to choose a file.
+// parseTime returns zero for text that is no time.
 func parseTime(text []byte) (at time.Time) {
 	const dateBytes, longestBytes = len(time.DateOnly), 64
 	if len(text) > longestBytes {
@@ -45,18 +47,20 @@ func parseTime(text []byte) (at time.Time) {
 // not between 1973 and 2286 in any of these is something else, such as the time that a request took.
 func parseEpoch(text []byte) time.Time {
 	const earliest, latest = 1e8, 1e10
-	whole, _, _ := bytes.Cut(withoutExponent(text), []byte("."))
+	whole, fraction, _ := bytes.Cut(jsonscan.WithoutExponent(text), []byte("."))
 	count, err := strconv.ParseInt(string(whole), 10, 64)
-	for count >= latest {
-		count /= 1000
+	perSecond := int64(1)
+	for count/perSecond >= latest {
+		perSecond *= 1000
 	}
-	if err != nil || count < earliest {
+	if err != nil || count/perSecond < earliest {
 		return time.Time{}
 	}
-	return time.Unix(count, 0)
-}
-
-// appendTime appends a JSON string.
-func appendTime(line []byte, at time.Time) []byte {
-	return append(at.UTC().AppendFormat(append(line, '"'), time.RFC3339Nano), '"')
+	unit := int64(time.Second) / perSecond
+	nanoseconds := count % perSecond * unit
+	for ; len(fraction) > 0 && fraction[0]-'0' <= 9; fraction = fraction[1:] {
+		unit /= 10
+		nanoseconds += int64(fraction[0]-'0') * unit
+	}
+	return time.Unix(count/perSecond, nanoseconds)
 }
