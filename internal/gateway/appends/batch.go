@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 // runBatch sends a batch's bytes to three stores, and only then its commits to the shards. It returns how long the stores took.
-func (s *Stager) runBatch(slab *chunks.SlabWriter, requests []*request) (writeTime time.Duration) {
+func (s *Stager) runBatch(to *stage, requests []*request) (writeTime time.Duration) {
 	batch := make([]planned, 0, len(requests))
 	for _, r := range requests {
 		if r != nil {
@@ -26,7 +24,7 @@ func (s *Stager) runBatch(slab *chunks.SlabWriter, requests []*request) (writeTi
 		notice = s.meta.Announce(shardsOf(batch))
 		began := s.rt.Elapsed()
 		s.noteWrites(began, len(batch))
-		err := store(slab, batch)
+		err := to.store(batch)
 		if writeTime = s.rt.Elapsed() - began; err != nil {
 			refuse(batch, err)
 			batch = nil
@@ -51,22 +49,6 @@ func shardsOf(batch []planned) (shards []uint32) {
 		}
 	}
 	return shards
-}
-
-func store(slab *chunks.SlabWriter, batch []planned) error {
-	payloads := make([][]byte, len(batch))
-	for i, w := range batch {
-		payloads[i] = w.data
-	}
-	written, err := slab.Write(sender.WithSteps(context.Background(), func() {
-		for _, w := range batch {
-			w.Step()
-		}
-	}), payloads)
-	for i := range written {
-		batch[i].Stored(written[i : i+1 : i+1])
-	}
-	return err
 }
 
 // submit commits a batch on behalf of its requests. If each request were woken to

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
@@ -42,8 +44,7 @@ type Reply = meta.Reply[*catalog.Result]
 
 // Write is one change, whose methods are called in this order. After a failure, Answered comes next.
 type Write interface {
-	// Plan returns its shard and its bytes, and about how long its command is. Without bytes it is a note (notes.go).
-	Plan() (shard uint32, data []byte, commandBytes int)
+	Plan() Plan
 	// Stored gives it the one chunk that has its bytes, which it must release.
 	Stored(chunk []chunks.Written)
 	// Command may use the room for what it returns.
@@ -51,6 +52,19 @@ type Write interface {
 	Answered(Reply)
 	// Step may come at any time before Answered. It says that a round trip on the write's behalf has ended.
 	Step()
+}
+
+// Plan is what the Stager must know of a Write. Nothing in it is kept after the answer.
+type Plan struct {
+	Shard uint32
+	// Name is "bucket/key".
+	Name string
+	// Without Data the write is a note (notes.go).
+	Data []byte
+	// Appends says that the Data go to the end of the file, and so may be staged compressed.
+	Appends bool
+	// CommandBytes is about the length of its command.
+	CommandBytes int
 }
 
 // Room is the memory for a usual command. It is used again once that has been answered.
@@ -90,12 +104,12 @@ func (s *Stager) open(q *queue, data *chunks.Client, limits task.BatchLimits, pa
 	gateways := func() int { return s.meta.Roster().Count(config.Gateway) }
 	q.pacer = pacer{rt: s.rt, gateways: gateways, writeTime: task.NewQuantile(2, moderatePace), at: paceAt}
 	limits.Pace, limits.Enough = q.pacer.pace, q.pacer.enough
-	slabWriters := make([]*chunks.SlabWriter, limits.Workers)
-	for i := range slabWriters {
-		slabWriters[i] = data.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)
+	stages := make([]stage, limits.Workers)
+	for i := range stages {
+		stages[i].slab = data.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)
 	}
 	q.Batcher = task.NewBatcher(s.rt, limits, func(worker int, requests []*request) {
-		q.pacer.writeTime.Note(min(s.runBatch(slabWriters[worker], requests), longestPace))
+		q.pacer.writeTime.Note(min(s.runBatch(&stages[worker], requests), longestPace))
 	})
 }
 
@@ -186,6 +200,8 @@ type planned struct {
 	request *request
 	shard   uint32
 	data    []byte
+	// file is a hash of its name.
+	file uint32
 }
 
 var requests = sync.Pool{New: func() any { return &request{done: task.NewSignal()} }}
@@ -194,8 +210,9 @@ func newRequest(writes []Write) *request {
 	r := requests.Get().(*request)
 	r.writes = r.single[:0]
 	for _, w := range writes {
-		shard, data, commandBytes := w.Plan()
-		r.writes, r.bytes, r.commandBytes = append(r.writes, planned{w, r, shard, data}), r.bytes+len(data), r.commandBytes+commandBytes
+		plan := w.Plan()
+		r.writes = append(r.writes, planned{Write: w, request: r, shard: plan.Shard, data: plan.Data, file: uint32(xxhash.Sum64String(plan.Name))})
+		r.bytes, r.commandBytes = r.bytes+len(plan.Data), r.commandBytes+plan.CommandBytes
 	}
 	r.unanswered.Store(int32(len(writes)))
 	return r

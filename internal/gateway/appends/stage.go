@@ -1,0 +1,49 @@
+package appends
+
+import (
+	"context"
+	"slices"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/storage/chunks"
+)
+
+// stage is one worker's way to the stores. It keeps its memory from one batch to the next.
+type stage struct {
+	slab     *chunks.SlabWriter
+	order    []place
+	payloads [][]byte
+}
+
+// place sorts a write by its shard, then by its file, and then by its index in the batch.
+type place uint64
+
+const indexBits, fileBits = 24, 24
+
+const _ = place(entry.MaxShards) << (fileBits + indexBits) // Asserts that a shard fits.
+
+func (p place) index() int { return int(p & (1<<indexBits - 1)) }
+
+// store makes each write's bytes a chunk. Those of one file lie side by side in the slab, in their order, and
+// so do those of one shard. A store then reads them for a repack with one call. The batch itself keeps its order.
+func (s *stage) store(batch []planned) error {
+	s.order, s.payloads = s.order[:0], s.payloads[:0]
+	for i := range batch {
+		s.order = append(s.order, place(batch[i].shard)<<(fileBits+indexBits)|place(batch[i].file>>(32-fileBits))<<indexBits|place(i))
+	}
+	slices.Sort(s.order)
+	for _, p := range s.order {
+		s.payloads = append(s.payloads, batch[p.index()].data)
+	}
+	written, err := s.slab.Write(sender.WithSteps(context.Background(), func() {
+		for i := range batch {
+			batch[i].Step()
+		}
+	}), s.payloads)
+	clear(s.payloads)
+	for i := range written {
+		batch[s.order[i].index()].Stored(written[i : i+1 : i+1])
+	}
+	return err
+}
