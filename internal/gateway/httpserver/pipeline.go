@@ -42,8 +42,9 @@ func mayBePipelined(r *http.Request) bool {
 }
 
 // mayHold reports whether the answer to a request is held back if more input waits behind it.
+// A client that has left earlier answers untaken is not reading, and to wait for it would stop its writes.
 func (s *holdingSocket) mayHold(r *http.Request) bool {
-	return mayBePipelined(r) || !s.answered.Load() && isWrite(r) && !r.Close && !expectsContinue(r)
+	return mayBePipelined(r) || (!s.answered.Load() || s.holds()) && isWrite(r) && !r.Close && !expectsContinue(r)
 }
 
 func isWrite(r *http.Request) bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
