@@ -225,8 +225,10 @@ func TestAFolderThatHasExpiredWithItsMarkerIsStale(t *testing.T) {
 	a.shell("mkdir expired removed")
 	expire := fmt.Sprintf("%s expire default/%s/${PWD##*/}/ >/dev/null --ttl", quarry(t, cluster), t.Name())
 	a.shell(fmt.Sprintf("cd removed; %s 1h; ls; rmdir %s; ! touch log", expire, b.path("removed")))
-	a.want(fmt.Sprintf("cd expired; %s 1s; while test -e %s; do sleep 0.2; done; (! LC_ALL=C touch log 2>&1) | grep -o Stale; ls %s",
-		expire, b.path("expired"), b.dir), "Stale\n")
+	// A lifetime counts from the folder's creation, and one that has passed already is refused.
+	soon := fmt.Sprintf("%s 1s || %[1]s 4s || %[1]s 16s || %[1]s 64s", expire)
+	a.want(fmt.Sprintf("cd expired; { %s; } 2>/dev/null; while test -e %s; do sleep 0.2; done; (! LC_ALL=C touch log 2>&1) | grep -o Stale; ls %s",
+		soon, b.path("expired"), b.dir), "Stale\n")
 }
 
 func TestAProgramStaysInAFolderWhoseMarkerIsMadeAgain(t *testing.T) {
