@@ -31,6 +31,7 @@ type usage struct {
 	driverCPU   time.Duration
 	// stolenCores is the mean number that a virtual machine's host has withheld.
 	stolenCores float64
+	diskBytes   int64
 }
 
 func newUsage() *usage {
@@ -47,6 +48,7 @@ func (u *usage) samplePause() time.Duration {
 func (s *session) monitor(ctx context.Context) (stop func() *usage) {
 	used := newUsage()
 	start, driverBefore, stolenBefore := time.Now(), processCPU(), stolenCPU()
+	diskBefore := s.diskWrites()
 	sample := func() {
 		if now, err := s.status(); err == nil { // a fault leaves a gap
 			used.add(time.Since(start), now)
@@ -59,6 +61,7 @@ func (s *session) monitor(ctx context.Context) (stop func() *usage) {
 		}
 		sample()
 		used.driverCPU = processCPU() - driverBefore
+		used.diskBytes = s.diskWrites() - diskBefore
 		used.stolenCores = float64(stolenCPU()-stolenBefore) / float64(time.Since(start))
 	})
 	return func() *usage {
@@ -117,6 +120,10 @@ func (u *usage) publish(r *Report, unit string, count int64) {
 	}
 	r.figure("peak_memory_mb", megabytes(memory))
 	r.figure("peak_stored_mb", megabytes(stored))
+	if u.diskBytes > 0 {
+		r.figure("disk_writes_per_"+unit+"_kb", float64(u.diskBytes)/1e3/float64(count))
+	}
+	r.figure("stolen_cores", u.stolenCores)
 	if u.stolenCores >= 0.5 {
 		r.note("the host withheld %.1f cores from the driver's machine, on average, which counts against the cluster", u.stolenCores)
 	}
