@@ -43,6 +43,9 @@ const (
 	// RecoveryQuestions has a recovery ask the operator about the removals that only one store speaks of.
 	RecoveryQuestions = LiveArchive
 
+	// SingleRepacks lets a busy file gather a large extent's worth of appends, so that they are repacked only once.
+	SingleRepacks = LiveArchive
+
 	// ConfinedToAName ends a follow through one file's shared URL at any rename, also to a name that begins with the old one.
 	ConfinedToAName = LiveArchive
 

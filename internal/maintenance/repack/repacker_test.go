@@ -48,7 +48,7 @@ func TestABacklogOfLongLayoutsIsReadInBoundedAnswers(t *testing.T) {
 		const files = 48
 		c.Must(c.Repacker.Pause(context.Background()))
 		for i := range files {
-			c.Scatter(fmt.Sprint("default/", i), 600)
+			c.Scatter(fmt.Sprint("default/", i), catalog.MaxPage*3/4) // So many make it due at once.
 		}
 		c.Overhear = func(_ string, _, response rpc.Message) {
 			if r, ok := response.(*meta.Response); ok && len(r.Answers) > 0 && r.Answers[0].Entry != nil {

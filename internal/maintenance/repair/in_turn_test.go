@@ -144,7 +144,7 @@ func TestStagedBytesOutliveARollingRestartWithoutTheStoresDisks(t *testing.T) {
 
 // So many staged pieces make the file urgent, and they must stay. The repacker must neither spin on it, nor forget it.
 func TestAFileRestsWhileItsOldStagedBytesMustStay(t *testing.T) {
-	for _, pieces := range []int{600, 2*catalog.MaxPage + 1} {
+	for _, pieces := range []int{catalog.MaxPage - 100, 2*catalog.MaxPage + 1} {
 		t.Run(fmt.Sprint(pieces), func(t *testing.T) {
 			t.Parallel()
 			rig.Play(t, rig.Shape{Stores: 3, Shards: 1}, func(c *rig.Cluster) {

@@ -15,7 +15,7 @@ type decodedExtent struct {
 
 // extentMemory serves one swap after another. Each append's extent is decoded by some swap, on every replica.
 type extentMemory struct {
-	extents [2 * urgentExtents]decodedExtent
+	extents [MaxPage]decodedExtent
 	used    int
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 const (
@@ -19,8 +20,11 @@ const (
 
 	// A file that has gathered this much is repacked at once. Bytes enough for a large
 	// extent gain nothing by waiting: they are rewritten once in any case.
-	urgentExtents = 512
+	// The count leaves a page room for what comes until the repacker looks.
+	urgentExtents = MaxPage * 3 / 4
 	urgentBytes   = LargeExtent
+	// earlierUrgentExtents is the count before protocol.SingleRepacks.
+	earlierUrgentExtents = 512
 
 	firstRefusalPause = 250 * time.Millisecond
 	mostRefusals      = 6
@@ -40,12 +44,17 @@ func markDirty(e *entry.Entry, offset int64) {
 // want queues a file that has changed, or moves it up if it is urgent.
 func (q *repackScheduler) want(e *entry.Entry) {
 	p, due := e.Progress, q.summary.Now
-	if urgent := p.StagedExtents >= urgentExtents || p.StagedBytes >= urgentBytes; !urgent || p.Refusals > 0 {
+	if !q.isUrgent(p) || p.Refusals > 0 {
 		due += int64(RepackDelay)
 	}
 	if e.Extents > 0 && (p.Due == 0 || due < p.Due) {
 		q.schedule(e, due)
 	}
+}
+
+func (q *repackScheduler) isUrgent(p *entry.Progress) bool {
+	return p.StagedBytes >= urgentBytes || p.StagedExtents >= urgentExtents ||
+		p.StagedExtents >= earlierUrgentExtents && !q.summary.Allows(protocol.SingleRepacks)
 }
 
 // schedule moves a file in the queue; zero takes it out.
