@@ -61,7 +61,7 @@ func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
 			store:    store, buffer: kv.NewBuffer(store, 9), prefix: binary.BigEndian.AppendUint64([]byte{'d'}, uint64(shard)<<32),
 		}
 		r.machine = &shardMachine{
-			shard: catalog.NewShard(r.settings, kv.ReaderWithin(store, r.prefix)), watchers: &watchers{}, changedAt: &atomic.Uint64{},
+			shard: catalog.NewShard(r.settings, kv.ReaderWithin(store, r.prefix)), watchers: &watchers{}, changedAt: &atomic.Uint64{}, version: &atomic.Uint32{},
 		}
 		replicas = append(replicas, r)
 	}
