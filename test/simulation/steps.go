@@ -94,8 +94,8 @@ func (s stepCounter) Call(ctx context.Context, address string, route rpc.Route, 
 func (s stepCounter) count(request rpc.Message, told *meta.Response) {
 	var batch catalog.Batch
 	proposal, _ := request.(*meta.ProposeRequest)
-	if len(told.Results) > 0 && batch.Decode(proposal.GetCommand()) == nil && len(batch.Commands) == len(told.Results) {
-		for i, result := range told.Results {
+	if results := catalog.Results(told.Results).Unpack(); len(results) > 0 && batch.Decode(proposal.GetCommand()) == nil && len(batch.Commands) == len(results) {
+		for i, result := range results {
 			switch {
 			case result.Outcome == catalog.Outcome_OUTCOME_BUSY && batch.Commands[i].GetChange() != nil:
 				s.record.exercised["steps: no budget was left for a change"]++

@@ -78,6 +78,9 @@ const (
 
 	// FormerAccess has a store tell a recovery which keys and nodes had ended in the timeline that it has witnessed.
 	FormerAccess = LiveArchive
+
+	// ResultRows has a shard answer the appends that came as rows in rows.
+	ResultRows = LiveArchive
 )
 
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.

@@ -39,9 +39,6 @@ var (
 	mediumLimits = task.BatchLimits{Workers: 4, BatchWeight: 4 << 20, QueueWeight: 512 << 20}
 )
 
-// Reply is a shard's answer to some commands.
-type Reply = meta.Reply[*catalog.Result]
-
 // Write is one change, whose methods are called in this order. After a failure, Answered comes next.
 type Write interface {
 	Plan() Plan
@@ -65,14 +62,6 @@ type Plan struct {
 	Appends bool
 	// CommandBytes is about the length of its command.
 	CommandBytes int
-}
-
-// Room is the memory for a usual command. It is used again once that has been answered.
-type Room struct {
-	Command catalog.Command
-	Kind    catalog.Command_Change
-	Change  catalog.Change
-	Chunks  [1]*catalog.NewChunk
 }
 
 // Stager group-commits small writes.
@@ -178,20 +167,6 @@ type request struct {
 	leastNotice meta.Notice
 	// single spares most requests a slice of their own.
 	single [1]planned
-	// room is for the command of a single write, and rooms are those that several have not taken yet.
-	room  Room
-	rooms []Room
-}
-
-// takeRoom may return the request's own memory, because a command has been encoded for good before it is answered.
-func (r *request) takeRoom() (room *Room) {
-	if len(r.writes) == 1 {
-		return &r.room
-	} else if len(r.rooms) == 0 {
-		r.rooms = make([]Room, len(r.writes))
-	}
-	room, r.rooms = &r.rooms[0], r.rooms[1:]
-	return room
 }
 
 // planned is a write in a batch.

@@ -125,7 +125,7 @@ func (c *committer) attemptTogether(ctx context.Context, group *orderedAppends) 
 	}
 	commands := make([]*catalog.Command, len(writes))
 	for i, w := range writes {
-		commands[i] = w.Command(c.shardOf(group.route.target), new(appends.Room))
+		commands[i] = w.Command(c.shardOf(group.route.target), &appends.Room{Now: c.rt.Elapsed()})
 	}
 	reply := c.meta.Commit(ctx, c.shardOf(group.route.target), commands...)
 	for i, w := range writes {

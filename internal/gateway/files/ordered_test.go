@@ -27,7 +27,7 @@ func TestAFencedBatchIsStagedAgainAndKeepsItsOrder(t *testing.T) {
 			}
 			var batch catalog.Batch
 			c.Must(batch.Decode(proposal.Command))
-			for i, result := range response.(*meta.Response).Results {
+			for i, result := range catalog.Results(response.(*meta.Response).Results).Unpack() {
 				if renewed := batch.Commands[i].GetRenew(); renewed != nil {
 					lease = &catalog.ExpireLease{Holder: renewed.Lease.Holder, RenewedAt: result.Index}
 				} else if result.Outcome == catalog.Outcome_OUTCOME_FENCED {

@@ -107,7 +107,7 @@ func (c *committer) decide(ctx context.Context, w *write, wanted *catalog.Decide
 		decide, times := wanted.CloneVT(), w.term.Times(shard)
 		decide.HeardAt, decide.Age, decide.Timing = times.HeardAt, times.Age, times.Timing
 		decide.Deadline, decide.BeganAt, decide.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
-		result, err := w.take(c.meta.Commit(ctx, shard, &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}))
+		result, err := c.send(ctx, w, shard, &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}})
 		if result.GetOutcome() != catalog.Outcome_OUTCOME_SUPERSEDED {
 			return result, err
 		}

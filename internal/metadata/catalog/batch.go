@@ -9,23 +9,8 @@ import (
 // The numbers of Command.appends, and of that message's keys.
 const appendsField, keysField protowire.Number = 61, 2
 
-// Encode returns the batch as it goes into a shard's log, where neighbouring appends become the rows of one command (rows.go).
-// The version is the cluster's.
-func (b *Batch) Encode(version uint32) []byte {
-	const usualRowBytes, usualCommandBytes = 96, 256
-	encoded := make([]byte, 0, usualCommandBytes+usualRowBytes*len(b.Commands))
-	for rest := b.Commands; len(rest) > 0; {
-		command, count := rest[0], alikeAppends(rest, version)
-		if count > 1 {
-			command = &Command{Kind: &Command_Appends{packRows(rest[:count])}}
-		}
-		var room []byte
-		encoded, room = appendSized(protowire.AppendTag(encoded, commandsField, protowire.BytesType), command.SizeVT())
-		mustEncode(command.MarshalToSizedBufferVT(room))
-		rest = rest[count:]
-	}
-	return encoded
-}
+// Encode returns the batch as it goes into a shard's log. The version is the cluster's.
+func (b *Batch) Encode(version uint32) []byte { return Encode(version, b.Commands...).Bytes }
 
 // Decode undoes Encode. A replica uses a Decoder instead, which leaves the rows as they are.
 func (b *Batch) Decode(encoded []byte) error {

@@ -4847,7 +4847,9 @@ type Result struct {
 	// With OUTCOME_STALE_RULES: the shard that lacks them, unless it is the target's.
 	UnconfirmedShard uint32 `protobuf:"varint,1010,opt,name=unconfirmed_shard,json=unconfirmedShard,proto3" json:"unconfirmed_shard,omitempty"`
 	// To a FileQuery, from the name's shard.
-	EarlierReads  []*EarlierRead `protobuf:"bytes,1111,rep,name=earlier_reads,json=earlierReads,proto3" json:"earlier_reads,omitempty"`
+	EarlierReads []*EarlierRead `protobuf:"bytes,1111,rep,name=earlier_reads,json=earlierReads,proto3" json:"earlier_reads,omitempty"`
+	// If set, this stands for the successes of several appends (results.go). It needs protocol.ResultRows.
+	Rows          []byte `protobuf:"bytes,1240,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5074,6 +5076,13 @@ func (x *Result) GetUnconfirmedShard() uint32 {
 func (x *Result) GetEarlierReads() []*EarlierRead {
 	if x != nil {
 		return x.EarlierReads
+	}
+	return nil
+}
+
+func (x *Result) GetRows() []byte {
+	if x != nil {
+		return x.Rows
 	}
 	return nil
 }
@@ -5666,7 +5675,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xf2\b\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x87\t\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -5702,7 +5711,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vfeed_cursor\x18\xdc\x01 \x01(\x04R\n" +
 	"feedCursor\x12,\n" +
 	"\x11unconfirmed_shard\x18\xf2\a \x01(\rR\x10unconfirmedShard\x12A\n" +
-	"\rearlier_reads\x18\xd7\b \x03(\v2\x1b.quarry.catalog.EarlierReadR\fearlierReads\"d\n" +
+	"\rearlier_reads\x18\xd7\b \x03(\v2\x1b.quarry.catalog.EarlierReadR\fearlierReads\x12\x13\n" +
+	"\x04rows\x18\xd8\t \x01(\fR\x04rows\"d\n" +
 	"\x05Rival\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x03R\x04mark\x12\x1f\n" +

@@ -75,7 +75,7 @@ func (h *harness) apply(commands ...*Command) []*Result {
 	if err != nil {
 		panic(err)
 	}
-	results := h.shard.Apply(batch, h.index, h.now, decoded)
+	results := h.shard.Apply(batch, h.index, h.now, decoded).Unpack()
 	h.shard.Flush(batch)
 	batch.Commit()
 	h.longestCommit = max(h.longestCommit, time.Since(began))

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // The appends that a gateway sends together differ in little but their names, keys, times and places in a slab.
@@ -47,26 +46,6 @@ func hasOneBlockAtMost(chunk *entry.Chunk) bool {
 	return blocks == nil || len(blocks.PlainEnds) == 1 && blocks.Describes(chunk.Length)
 }
 
-// compressedAlike reports whether a row of some version can say how one chunk is compressed, after another.
-func compressedAlike(first, next *entry.Chunk, version uint32) bool {
-	if version >= protocol.CompressedRows && hasOneBlockAtMost(first) {
-		return hasOneBlockAtMost(next)
-	}
-	return first.Compression.EqualVT(next.Compression)
-}
-
-// alikeAppends returns how many commands, from the first on, can be sent as one.
-func alikeAppends(commands []*Command, version uint32) int {
-	count, first := 1, commands[0].GetChange()
-	for ; count < len(commands) && first.fitsRow(); count++ {
-		next := commands[count].GetChange()
-		if !next.fitsRow() || !first.differsByRow(next) || !compressedAlike(first.Chunks[0].Chunk, next.Chunks[0].Chunk, version) {
-			break
-		}
-	}
-	return count
-}
-
 // differsByRow reports whether two changes agree in all that a row leaves out, compression aside. A test fails until a new field is listed here.
 func (c *Change) differsByRow(o *Change) bool {
 	return c.Offset == o.Offset && c.Writer == o.Writer && c.Tier == o.Tier && c.Destination == o.Destination && c.Imports == o.Imports &&
@@ -94,22 +73,10 @@ func (c *NewChunk) differsByRow(o *NewChunk) bool {
 		a.Times.EqualVT(b.Times)
 }
 
-// packRows takes commands that alikeAppends has counted.
-func packRows(commands []*Command) *Appends {
-	const usualRowBytes = 80
-	last, further := commands[0].GetChange(), commands[1:]
-	packed := &Appends{First: last, Keys: make([]byte, 0, KeyBytes*len(further)), Rows: make([]byte, 0, usualRowBytes*len(further))}
-	packed.HasPlainLengths = slices.ContainsFunc(further, func(command *Command) bool {
-		return !command.GetChange().Chunks[0].Chunk.Compression.EqualVT(last.Chunks[0].Chunk.Compression)
-	})
-	for _, command := range further {
-		c := command.GetChange()
-		packed.Keys, packed.Rows, last = append(packed.Keys, c.Key...), appendRow(packed.Rows, last, c), c
-		if packed.HasPlainLengths {
-			packed.Rows = appendPlainLength(packed.Rows, c.Chunks[0].Chunk)
-		}
-	}
-	return packed
+// addRow adds a change that differs by a row from the last.
+func (a *Appends) addRow(last, c *Change) {
+	a.Keys, a.HasPlainLengths = append(a.Keys, c.Key...), true
+	a.Rows = appendPlainLength(appendRow(a.Rows, last, c), c.Chunks[0].Chunk)
 }
 
 func appendPlainLength(row []byte, chunk *entry.Chunk) []byte {

@@ -119,10 +119,15 @@ func TestRowsDoWhatTheirChangesWould(t *testing.T) {
 }
 
 func TestEachRowThatIsCutOffIsRefused(t *testing.T) {
-	whole := packRows(batchOf(anAppend("b/a", 1), anAppend("b/b", 2), anAppend("b/c", 3)).Commands)
+	var sent Batch
+	if err := sent.UnmarshalVT(batchOf(anAppend("b/a", 1), anAppend("b/b", 2), anAppend("b/c", 3)).Encode(protocol.Version)); err != nil {
+		t.Fatal(err)
+	}
+	whole := sent.Commands[0].GetAppends()
 	cases := map[*Appends]int{{Keys: whole.Keys, Rows: whole.Rows}: 0, {First: &Change{}, Keys: whole.Keys, Rows: whole.Rows}: 0}
 	for length := range whole.Rows {
-		cases[&Appends{First: whole.First, Keys: whole.Keys, Rows: whole.Rows[:length]}] = 1 + length/(len(whole.Rows)/2)
+		cut := whole.CloneVT()
+		cut.Rows, cases[cut] = cut.Rows[:length], 1+length/(len(whole.Rows)/2)
 	}
 	for appends, sound := range cases {
 		h := newHarness(time.Minute)
@@ -157,13 +162,11 @@ func TestRowsOfEachVersionDecodeToTheirChanges(t *testing.T) {
 	})
 }
 
-func TestCompressedAndPlainAppendsShareACommandOnlyFromTheirVersionOn(t *testing.T) {
+func TestCompressedAndPlainAppendsShareACommand(t *testing.T) {
 	compressed := anAppend("b/b", 2)
 	compressed.Chunks[0].Chunk.Compression = &entry.Compression{PlainEnds: []uint32{9}, StoredEnds: []uint32{1}}
-	for version, want := range map[uint32]int{0: 3, protocol.CompressedRows - 1: 3, protocol.CompressedRows: 1} {
-		var sent Batch
-		if err := sent.UnmarshalVT(batchOf(anAppend("b/a", 1), compressed, anAppend("b/c", 3)).Encode(version)); err != nil || len(sent.Commands) != want {
-			t.Errorf("in version %d they are %d commands: %v", version, len(sent.Commands), err)
-		}
+	var sent Batch
+	if err := sent.UnmarshalVT(batchOf(anAppend("b/a", 1), compressed, anAppend("b/c", 3)).Encode(protocol.Oldest)); err != nil || len(sent.Commands) != 1 {
+		t.Errorf("they are %d commands: %v", len(sent.Commands), err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -87,13 +88,14 @@ func merge(proposals []proposal) raftgroup.Proposal {
 			proposals[0].done(respond(response, err))
 			return
 		}
-		results := response.GetResults()
-		if err == nil && len(results) != int(commands) {
+		results := catalog.Results(response.GetResults())
+		if err == nil && results.Count() != int(commands) {
 			err = raftgroup.ErrUnknown // Nobody can tell whose result is whose.
 		}
 		for _, p := range proposals {
 			if err == nil {
-				response, results = &Response{Results: results[:p.Commands], Committed: response.GetCommitted()}, results[p.Commands:]
+				response = &Response{Committed: response.GetCommitted()}
+				response.Results, results = results.Cut(int(p.Commands))
 			}
 			p.done(respond(response, err))
 		}
