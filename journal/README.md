@@ -11,6 +11,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [small slabs](small-slabs.md)
 - [followers](followers.md)
 - [later repacks](later-repacks.md)
+- [repacking a busy file once](repacking-once.md)
 - [levelling the waves of repacks](levelling-repacks.md)
 - [order in a batch](order-in-a-batch.md)
 - [a 412 that binds](kept-refusals.md)

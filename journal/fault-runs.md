@@ -1689,3 +1689,22 @@ On four cores of a very busy machine, with two mounts.
 | nginx with `sendfile`, with and without `open_file_cache`, cp, rsync and `tail -F`, beside four appenders and a hard link | No error or wrong byte in 227 reads and 7,695 appends. Two runs on a stalled disk were right too, but made only seven reads each. The third had its cluster in memory |
 | `copytruncate` beside appends under two names, and nginx | No torn or misplaced line. 16 of 4,759 were missing, as that method allows; they were not traced |
 | the outside record of logs and mounts, seed 748053, 92 faults | **Reported as broken:** four appends got `ENOSPC` within 1.5 s of all five disks being filled. That check demands that every append through a mount succeeds, but `ENOSPC` is the promised answer. Nothing else broke |
+
+## The outside checks again, and a run of CI that failed
+
+On c2b08bb4, on 32 cores that other work kept busy. Once each.
+
+| run | result |
+|---|---|
+| the main job, seed 180125, all eleven parts | Held. With three replicas: 109 faults, 2,620,548 appends saved and none lost. With five: 82 faults and 2,019,644 |
+| `.ci/run` | **Failed** in three tests, below |
+
+**Seed 71680 was not run again.** Its storm joins four faults, which the [fault model](../docs/guarantees.md) lets stop the cluster, and 87df9c45's `docs/availability.md` already describes that stop:
+a meta node's disk and a store's are gone, and another replica has restarted. The check expects it to heal, so it still counts as a failed run.
+
+- **A pipeline over TLS stood still** under the race detector, and in nine of twelve runs on two shared cores. The gateway took the requests in its own buffers for a pause of the client, sent a first answer,
+  and then waited for a client that reads only at the end. It now holds answers for as long as earlier ones are untaken. Twelve runs of twelve then passed.
+- **A folder's lifetime of a second had passed** before the mount's test set it. The test now takes the shortest of four lifetimes that is accepted.
+- **"Keeps serving" was broken** in `TestPromisesHoldWhileTheClusterChanges`, by the sixth append of one batch to a name that was being rotated. It ended 1.7 s after a dead rack had come back, and no other write was late.
+  The record was not kept, and **the cause is not known.** Ten runs of those two faults, at a load of 60 to 160, had no append, link or rename of over 1.7 s. It looks like [the slow commits of a starved machine](bugs/contended-renames-wait-out-a-dead-rack.md),
+  and the short tests had run beside it at the same priority. They now give way to it. The test is unchanged.
