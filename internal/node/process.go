@@ -70,7 +70,10 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		n.limits = append(n.limits, func(visit func(string, *flow.Limit)) { visit("requests", admission.Requests()) })
 		n.watchLimits(registry)
 	}
-	for address, handler := range map[string]http.Handler{c.HTTPListen: n.withPages(handlers.native, registry), c.S3Listen: handlers.s3} {
+	for address, handler := range map[string]http.Handler{
+		c.HTTPListen: httpserver.InFrontOf(handlers.native, handlers.readiness.before(ctx, n.withPages(handlers.native, registry))),
+		c.S3Listen:   handlers.readiness.before(ctx, handlers.s3),
+	} {
 		if address == "" {
 			continue
 		}
@@ -83,7 +86,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 			public = tls.NewListener(public, identity.PublicTLSConfig())
 		}
 		n.jobs = append(n.jobs, func(ctx context.Context) error {
-			return httpserver.Serve(ctx, public, handlers.readiness.before(ctx, handler), logger)
+			return httpserver.Serve(ctx, public, handler, logger)
 		})
 	}
 	if c.Role == config.Gateway || c.Role == config.Meta {

@@ -103,7 +103,11 @@ func (c *cluster) serve(ctx context.Context, g *node.Gateway, o *operation) (a a
 		if o.dawdled > 0 {
 			request.Body = stallingBody(ctx, o.data, func() { task.Sleep(ctx, g.Runtime, o.dawdled) })
 		}
-		a.info, err = g.Files.Change(ctx, &request)
+		if request.Verb == catalog.Verb_VERB_APPEND && o.dawdled == 0 && len(o.data)%4 != 0 { // The others come as S3's do.
+			a.info, err = appendAsHTTPDoes(ctx, g, request)
+		} else {
+			a.info, err = g.Files.Change(ctx, &request)
+		}
 	case kindRead:
 		return c.read(ctx, g, o.request.Name, o.dawdled)
 	case kindLayout:
@@ -119,6 +123,17 @@ func (c *cluster) serve(ctx context.Context, g *node.Gateway, o *operation) (a a
 		}
 	}
 	return a, err
+}
+
+func appendAsHTTPDoes(ctx context.Context, g *node.Gateway, request files.Request) (*catalog.Info, error) {
+	begun, ready := &files.Begun{Request: request}, task.NewSignal()
+	begun.Request.Arrived = true
+	g.Files.Begin(ctx, begun, ready.Notify)
+	g.Runtime.Wait(context.Background(), ready, task.Forever)
+	if info, err := begun.End(); !errors.Is(err, files.ErrRetry) {
+		return info, err
+	}
+	return begun.Retry()
 }
 
 func (c *cluster) read(ctx context.Context, g *node.Gateway, name string, dawdle time.Duration) (a answer, err error) {

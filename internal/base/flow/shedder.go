@@ -53,6 +53,16 @@ func (s *Shedder) Acquire(ctx context.Context, key Key, weight int64) (Permit, e
 	return permit, nil
 }
 
+// TryAcquire is Acquire that never waits. Its failure does not count as a refusal.
+func (s *Shedder) TryAcquire(key Key, weight int64) (_ Permit, ok bool) {
+	permit := Permit{shedder: s, began: s.Limit.rt.Elapsed()}
+	if permit.claim, ok = s.Limit.TryAcquire(key, weight); !ok || !s.admit(key, permit.began) {
+		permit.claim.Release()
+		return Permit{}, false
+	}
+	return permit, true
+}
+
 // Sheds refuses a request that Acquire would refuse now, before its caller has spent anything on it.
 func (s *Shedder) Sheds(key Key) bool {
 	if !s.shedding.Load() {

@@ -4,7 +4,7 @@
 //  1. Its bytes are appended to a staging slab, on three stores.
 //  2. Each shard is sent its part of the batch, as one log entry.
 //
-// A request's own goroutine sleeps meanwhile, and is woken once, by its shard's reply. What a write
+// A request hears once, of its shard's reply: Commit sleeps until then, and Begin has it call back. What a write
 // means, and what follows a refusal or a redirect, is up to package files.
 package appends
 
@@ -131,11 +131,7 @@ func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
 	defer permit.Release()
 	q.pacer.begin()
 	defer q.pacer.end()
-	if r.bytes == 0 {
-		s.addNotes(r, q)
-	} else if !q.Add(r, r.bytes+r.commandBytes) {
-		refuse(r.writes, flow.ErrOverloaded)
-	}
+	s.enqueue(r, q)
 	// The chunks must be released even if the client has gone, so this waits for them.
 	s.rt.Wait(context.Background(), r.done, task.Forever)
 	if r.gate != nil && r.leastNotice != 0 {
@@ -150,6 +146,15 @@ func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
 	requests.Put(r)
 }
 
+// enqueue takes a request that has been admitted.
+func (s *Stager) enqueue(r *request, q *queue) {
+	if r.bytes == 0 {
+		s.addNotes(r, q)
+	} else if !q.Add(r, r.bytes+r.commandBytes) {
+		refuse(r.writes, flow.ErrOverloaded)
+	}
+}
+
 func (s *Stager) addNotes(r *request, q *queue) {
 	s.notes.add(r.writes)
 	q.Add(nil, 1) // If the queue is full, a batch comes anyway.
@@ -161,7 +166,9 @@ type request struct {
 	bytes, commandBytes int
 	unanswered          atomic.Int32
 	done                task.Signal
-	gate                Gate
+	// answered, if set, is called in place of done (begin.go).
+	answered func()
+	gate     Gate
 	// leastNotice is the earliest notice whose check of the time may stamp these writes, if they leave as notes.
 	// If the gate has held them back, it is that of the batch which stored their bytes.
 	leastNotice meta.Notice
@@ -183,6 +190,11 @@ var requests = sync.Pool{New: func() any { return &request{done: task.NewSignal(
 
 func newRequest(writes []Write) *request {
 	r := requests.Get().(*request)
+	r.plan(writes...)
+	return r
+}
+
+func (r *request) plan(writes ...Write) {
 	r.writes = r.single[:0]
 	for _, w := range writes {
 		plan := w.Plan()
@@ -190,12 +202,16 @@ func newRequest(writes []Write) *request {
 		r.bytes, r.commandBytes = r.bytes+len(plan.Data), r.commandBytes+plan.CommandBytes
 	}
 	r.unanswered.Store(int32(len(writes)))
-	return r
 }
 
 func (w planned) finish(reply Reply) {
-	if w.Answered(reply); w.request.unanswered.Add(-1) == 0 {
-		w.request.done.Notify()
+	w.Answered(reply)
+	switch r := w.request; {
+	case r.unanswered.Add(-1) > 0:
+	case r.answered != nil:
+		r.answered()
+	default:
+		r.done.Notify()
 	}
 }
 

@@ -96,6 +96,11 @@ func (r *receiver) receive(ctx context.Context, request *Request, b *body) error
 		return r.stream(ctx, request, request.Body, b)
 	}
 	b.memory = buffer{pool: r.buffers, claim: r.smallMemory.Claim(request.sender.FlowKey())}
+	return r.receiveSmall(ctx, request, b)
+}
+
+// receiveSmall waits only for the memory that the body does not hold yet, and for its bytes.
+func (r *receiver) receiveSmall(ctx context.Context, request *Request, b *body) error {
 	most := request.Length
 	if most < 0 {
 		most = stagedBytes + 1

@@ -101,18 +101,13 @@ func (s *Service) Serve(ctx context.Context, request *Request) (*catalog.Info, e
 // change carries out a request that has been checked.
 func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info, err error) {
 	request.sender = keyring.From(ctx)
-	if request.Length > 0 && request.Length <= appends.SmallBytes && s.smallWrites.Sheds(request.sender.FlowKey()) {
-		sender.NoteRefused(ctx)
-		return nil, ErrOverloaded
+	if err := s.shed(ctx, request); err != nil {
+		return nil, err
 	}
 	w := spareWrites.Get().(*write)
-	*w = write{router: s.router, request: request, attributes: request.Attributes, route: s.newRoute(&catalog.Target{Name: request.Name})}
-	w.route.target.Pointer, w.route.lost = request.pointer, request.pointer
-	w.key, w.terms, w.term = s.hashKey(request), s.termsOf(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
+	s.open(ctx, w, request, &catalog.Target{Name: request.Name})
 	defer func() {
-		if w.body.release(); err != nil && !w.uncertain {
-			sender.NoteRefused(ctx)
-		}
+		w.close(ctx, err)
 		w.recycle()
 	}()
 	var receipt *catalog.Receipt
@@ -123,10 +118,8 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		if receipt, err = s.receiveInTime(ctx, w); err != nil {
 			return nil, err
 		}
-		if request.Verify != nil {
-			if w.attributes, err = request.Verify(); err != nil {
-				return nil, err
-			}
+		if err := w.verify(); err != nil {
+			return nil, err
 		}
 		if err := request.sender.Check(ctx); err != nil {
 			return nil, err // A body can be kept open for longer than a revocation may take.
@@ -143,6 +136,36 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 	info, err := s.committer.commit(ctx, w)
 	request.yielded = w.term.Yields()
 	return info, w.explain(err)
+}
+
+// shed refuses a small write during an overload, before anything has been spent on it.
+func (s *Service) shed(ctx context.Context, request *Request) error {
+	if request.Length > 0 && request.Length <= appends.SmallBytes && s.smallWrites.Sheds(request.sender.FlowKey()) {
+		sender.NoteRefused(ctx)
+		return ErrOverloaded
+	}
+	return nil
+}
+
+// open makes a write of a request, and begins its term. It must be closed.
+func (s *Service) open(ctx context.Context, w *write, request *Request, target *catalog.Target) {
+	*w = write{router: s.router, request: request, attributes: request.Attributes, route: s.newRoute(target)}
+	w.route.target.Pointer, w.route.lost = request.pointer, request.pointer
+	w.key, w.terms, w.term = s.hashKey(request), s.termsOf(request), s.meta.NewTerm(ctx, request.IdempotencyKey)
+}
+
+func (w *write) close(ctx context.Context, outcome error) {
+	if w.body.release(); outcome != nil && !w.uncertain {
+		sender.NoteRefused(ctx)
+	}
+}
+
+// verify follows the body's last byte.
+func (w *write) verify() (err error) {
+	if w.request.Verify != nil {
+		w.attributes, err = w.request.Verify()
+	}
+	return err
 }
 
 // receiveInTime takes in a write's body or prepares it, and returns the receipt of an earlier attempt if it has met one.
@@ -176,20 +199,26 @@ func (s *Service) receiveInTime(ctx context.Context, w *write) (receipt *catalog
 }
 
 func (s *Service) check(ctx context.Context, request *Request) error {
+	if err := checkForm(keyring.From(ctx), request); err != nil {
+		return err
+	}
+	if request.Verb == catalog.Verb_VERB_LINK || request.Verb == catalog.Verb_VERB_RENAME {
+		if err := s.checkName(ctx, request.Destination); err != nil {
+			return err
+		}
+	}
+	return s.checkName(ctx, request.Name)
+}
+
+// checkForm checks all but a request's names.
+func checkForm(sender *keyring.Key, request *Request) error {
 	switch {
 	case request.Offset < 0:
 		return fmt.Errorf("%w: an offset or a size cannot be negative", ErrInvalid)
 	case request.Verb == catalog.Verb_VERB_APPEND && request.Length > MaxAppendBytes:
 		return errLongAppend
-	case request.Verb == catalog.Verb_VERB_LINK || request.Verb == catalog.Verb_VERB_RENAME:
-		if err := s.checkName(ctx, request.Destination); err != nil {
-			return err
-		}
 	}
-	if err := cmp.Or(checkConditionBytes(request), checkTags(keyring.From(ctx), request.Conditions)); err != nil {
-		return err
-	}
-	return s.checkName(ctx, request.Name)
+	return cmp.Or(checkConditionBytes(request), checkTags(sender, request.Conditions))
 }
 
 // maxConditionBytes has room for over 200 ETags. Conditions go into the log of every replica of a shard.

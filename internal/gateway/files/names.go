@@ -15,11 +15,17 @@ import (
 
 // checkName accepts "bucket/key" in a bucket that exists, if the request's key reaches it.
 func (ro *router) checkName(ctx context.Context, name string) error {
-	bucket, key, _ := strings.Cut(name, "/")
-	if err := cmp.Or(keyring.From(ctx).Reach(name), checkKey(key)); err != nil {
+	if err := checkReach(keyring.From(ctx), name); err != nil {
 		return err
 	}
+	bucket, _, _ := strings.Cut(name, "/")
 	return ro.checkBucket(ctx, bucket)
+}
+
+// checkReach is the part of checkName that needs no roster.
+func checkReach(sender *keyring.Key, name string) error {
+	_, key, _ := strings.Cut(name, "/")
+	return cmp.Or(sender.Reach(name), checkKey(key))
 }
 
 func checkKey(key string) error {

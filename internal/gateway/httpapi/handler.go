@@ -50,7 +50,7 @@ type handler struct {
 	recorders       *recording.Recorders
 }
 
-// New returns the handler of everything under /v1/.
+// New returns the handler of everything under /v1/. It is also an httpserver.AsyncHandler, for appends.
 func New(c Config) http.Handler {
 	return &handler{
 		Config: c, statuses: flow.NewSemaphore(task.System(), statusesAtOnce), fscks: flow.NewSemaphore(task.System(), fscksAtOnce),
@@ -62,6 +62,7 @@ func New(c Config) http.Handler {
 type exchange struct {
 	*handler
 	fields
+	began  time.Time
 	ctx    context.Context
 	w      http.ResponseWriter
 	r      *http.Request
@@ -78,18 +79,26 @@ type exchange struct {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	began, x := time.Now(), &exchange{handler: h, fields: fields(r.Header), ctx: r.Context(), w: w, r: r, fromShipper: isIngest(r.URL.Path)}
+	x := h.newExchange(w, r)
+	x.conclude(x.serve())
+}
+
+func (h *handler) newExchange(w http.ResponseWriter, r *http.Request) exchange {
 	httpserver.KeepPipeline(r)
-	operation, err := x.serve()
+	return exchange{handler: h, fields: fields(r.Header), began: time.Now(), ctx: r.Context(), w: w, r: r, fromShipper: isIngest(r.URL.Path)}
+}
+
+// conclude answers an error, and counts the request.
+func (x *exchange) conclude(operation string, err error) {
 	status := http.StatusOK
 	if err != nil {
 		status = x.fail(err)
 	}
 	if err != nil && x.answering {
-		h.Metrics.Served(httpserver.Connection(r), operation, status, time.Since(began))
+		x.Metrics.Served(httpserver.Connection(x.r), operation, status, time.Since(x.began))
 		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
 	}
-	h.Metrics.Served(x.ctx, operation, status, time.Since(began))
+	x.Metrics.Served(x.ctx, operation, status, time.Since(x.began))
 }
 
 // appendQuery is nearly every request's, and is parsed once. Nothing changes a query.
@@ -109,32 +118,42 @@ func (x *exchange) serve() (operation string, err error) {
 	if err := x.authenticate(); err != nil {
 		return "", err
 	}
+	route, err := x.accept()
+	if route == nil {
+		return "", err
+	} else if err != nil {
+		return route.name, err
+	}
+	return route.name, route.serve(x)
+}
+
+// accept finds the route of a request whose key is known, and lets it in. It waits only if that is a recorder's put or delete.
+func (x *exchange) accept() (route *route, err error) {
 	if x.r.URL.RawQuery == "append" {
 		x.query = appendQuery
 	} else if strings.Contains(x.r.URL.RawQuery, "+") { // Some clients mean a space by it, and others a plus.
-		return "", invalid("a + in the query has two meanings: write %%2B for a plus, and %%20 for a space")
+		return nil, invalid("a + in the query has two meanings: write %%2B for a plus, and %%20 for a space")
 	} else if x.query, err = url.ParseQuery(x.r.URL.RawQuery); err != nil {
-		return "", invalid("the query cannot be read: %v", err)
+		return nil, invalid("the query cannot be read: %v", err)
 	}
-	route, err := x.findRoute()
-	if err != nil {
-		return "", err
+	if route, err = x.findRoute(); err != nil {
+		return nil, err
 	}
 	upload := x.recorders.Enter(x.r, x.caller, x.name)
 	if err := route.allow(x.caller, x.name); err != nil {
-		return route.name, err
+		return route, err
 	}
 	if err := x.understand(route); err != nil {
-		return route.name, err
+		return route, err
 	}
 	if err := x.admit(); err != nil {
-		return route.name, err
+		return route, err
 	}
 	if err := upload.Await(); err != nil {
-		return route.name, err
+		return route, err
 	}
 	x.nameWrites(route)
-	return route.name, route.serve(x)
+	return route, nil
 }
 
 // operatorPaths begin the requests by which an operator finds out what is wrong, and repairs it.

@@ -13,7 +13,14 @@ import (
 )
 
 // change completes a request from what all writes share, and carries it out.
-func (x *exchange) change(request *files.Request) (err error) {
+func (x *exchange) change(request *files.Request) error {
+	if err := x.describeChange(request); err != nil {
+		return err
+	}
+	return x.carryOut(request)
+}
+
+func (x *exchange) describeChange(request *files.Request) (err error) {
 	request.Name = x.name
 	request.IdempotencyKey, _ = x.header(keyHeader)
 	if request.Conditions, err = x.conditions(); err != nil {
@@ -23,10 +30,16 @@ func (x *exchange) change(request *files.Request) (err error) {
 		request.DestinationConditions, c.NoneMatch = &catalog.Conditions{NoneMatch: c.NoneMatch}, nil
 	}
 	x.addDestinationConditions(request)
-	if err := x.addOnlyName(request); err != nil {
-		return err
-	}
+	return x.addOnlyName(request)
+}
+
+func (x *exchange) carryOut(request *files.Request) error {
 	info, err := x.Files.Serve(x.ctx, request)
+	return x.showChange(request, info, err)
+}
+
+// showChange answers a request that has succeeded, and passes an error on.
+func (x *exchange) showChange(request *files.Request, info *catalog.Info, err error) error {
 	if err != nil {
 		return err
 	}
@@ -42,36 +55,31 @@ func (x *exchange) change(request *files.Request) (err error) {
 }
 
 func (x *exchange) withBody(verb catalog.Verb) *files.Request {
-	request := &files.Request{Verb: verb, Body: x.r.Body, Length: x.r.ContentLength, Arrived: httpserver.BodyArrived(x.r)}
-	if x.digests != nil {
-		request.Verify = func() (*entry.Attributes, error) { return nil, x.digests.Verify() }
-	}
+	request := new(files.Request)
+	x.addBody(request, verb)
 	return request
 }
 
-// create carries out a request that may make a new file.
-func (x *exchange) create(request *files.Request) (err error) {
-	if request.Expiry, err = x.expiry(); err != nil {
-		return err
+func (x *exchange) addBody(request *files.Request, verb catalog.Verb) {
+	request.Verb, request.Body, request.Length, request.Arrived = verb, x.r.Body, x.r.ContentLength, httpserver.BodyArrived(x.r)
+	if x.digests != nil {
+		request.Verify = func() (*entry.Attributes, error) { return nil, x.digests.Verify() }
 	}
-	if request.Fields, err = x.description(request.Verb); err != nil {
+}
+
+// create carries out a request that may make a new file.
+func (x *exchange) create(request *files.Request) error {
+	if err := x.describeNewFile(request); err != nil {
 		return err
 	}
 	return x.change(request)
 }
 
-func (x *exchange) append() error {
-	if err := x.allowAppend(x.caller, x.name); err != nil {
-		return err
+func (x *exchange) describeNewFile(request *files.Request) (err error) {
+	if request.Expiry, err = x.expiry(); err == nil {
+		request.Fields, err = x.description(request.Verb)
 	}
-	request := x.withBody(catalog.Verb_VERB_APPEND)
-	if request.Encoding = x.encoding(); request.Encoding != "" {
-		request.Length, request.Decoded = -1, true
-	}
-	if request.FirstName = x.query.Get("first-name"); request.FirstName != "" && len(x.fields["Quarry-If-File-Id"]) == 0 {
-		return invalid("first-name needs Quarry-If-File-Id")
-	}
-	return x.create(request)
+	return err
 }
 
 // longestBufferedPut is what a client surely has at hand. A longer body may come from a source that pauses.

@@ -32,6 +32,7 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, logger *sl
 		heldAnswers: flow.NewLimit(task.System(), flow.Config{Capacity: allHeldBytes}),
 		overflows:   flow.NewLimit(task.System(), flow.Config{Capacity: allOverflowBytes}),
 	}
+	s.async, _ = handler.(AsyncHandler)
 	s.running, s.endRequests = context.WithCancelCause(context.Background())
 	defer s.stop()
 	if plain, ok := l.(listener); ok {
@@ -87,7 +88,9 @@ func (s *server) accept(ctx context.Context, l net.Listener) error {
 
 // server is what the sessions of one port share.
 type server struct {
-	handler      http.Handler
+	handler http.Handler
+	// async is the same handler, or nil.
+	async        AsyncHandler
 	logger       *slog.Logger
 	heldAnswers  *flow.Limit
 	overflows    *flow.Limit

@@ -81,6 +81,25 @@ func (r *Ring) ByToken(ctx context.Context, token string) (*Key, error) {
 	return nil, ErrUnknown
 }
 
+// KnownToken is ByToken that never waits. It returns nil unless the token is good and the root group has lately answered.
+func (r *Ring) KnownToken(token string) *Key {
+	if !r.trust.holds() {
+		return nil
+	}
+	key, err := r.ByToken(ended, token)
+	if err != nil {
+		return nil
+	}
+	return key
+}
+
+// ended makes any wait fail at once.
+var ended = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
 // founding returns the first version of a key of cluster.json. Once ended, it never comes back.
 func (r *Ring) founding(ctx context.Context, name string) (*Key, error) {
 	if key, err := r.clusterKey(ctx, clusterKeys[name].foundingID); key != nil || err != nil {

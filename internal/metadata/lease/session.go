@@ -85,9 +85,12 @@ func NewSession(rt task.Runtime, client *meta.Client, node uint64) *Session {
 // Holder is the id that the session writes and reads under.
 func (s *Session) Holder() uint64 { return s.holder }
 
+// IsLive reports whether Ensure would return at once.
+func (s *Session) IsLive(shard uint32) bool { return s.shards[shard].live.Load() }
+
 // Ensure waits until the session has, as far as it knows, a lease in a shard.
 func (s *Session) Ensure(ctx context.Context, shard uint32) error {
-	if s.shards[shard].live.Load() {
+	if s.IsLive(shard) {
 		return nil
 	}
 	return s.Refresh(ctx, shard)

@@ -1,0 +1,126 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"fernhill.example/quarry/internal/gateway/appends"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+// Nearly every append is short, has arrived whole, and succeeds at its first attempt. That needs no goroutine of its own:
+//
+//	Begin  checks it and hands it to the stager. It never waits, and leaves to Retry whatever would.
+//	End    takes the shard's reply. It never waits either.
+//	Retry  goes on, as Change would, from wherever those two have stopped.
+
+// ErrRetry is how End asks for Retry.
+var ErrRetry = errors.New("the append is not decided yet")
+
+// Begun is all the memory of an append that goes through Begin. It may be used again after End, unless Retry has followed.
+type Begun struct {
+	// Request must be set before Begin.
+	Request Request
+
+	service *Service
+	ctx     context.Context
+	reached progress
+	// refusal is set if Begin has decided it.
+	refusal error
+	write   write
+	target  catalog.Target
+	ticket  appends.Ticket
+}
+
+// progress is how far Begin has got.
+type progress uint8
+
+const (
+	untouched progress = iota
+	received
+	staged
+)
+
+// Begin calls ready once, perhaps before it returns, when End is due. That must not block.
+func (s *Service) Begin(ctx context.Context, a *Begun, ready func()) {
+	a.service, a.ctx, a.reached, a.refusal, a.Request.sender = s, ctx, untouched, nil, keyring.From(ctx)
+	if a.refusal = a.receive(); a.refusal == nil && a.reached == received {
+		if a.reached = staged; s.committer.stager.Begin(&a.ticket, a.Request.sender.FlowKey(), &a.write, ready) {
+			return
+		}
+		a.reached = received
+	}
+	ready()
+}
+
+// receive takes the body in, unless something would have to be waited for.
+func (a *Begun) receive() error {
+	s, r, w := a.service, &a.Request, &a.write
+	if !s.needsNoWait(r) {
+		return nil
+	}
+	if err := s.shed(a.ctx, r); err != nil {
+		return err
+	}
+	memory, ok := s.receiver.smallMemory.TryAcquire(r.sender.FlowKey(), r.Length)
+	if !ok {
+		return nil
+	}
+	a.reached, a.target = received, catalog.Target{Name: r.Name}
+	s.open(a.ctx, w, r, &a.target)
+	w.body.memory = buffer{pool: &s.buffers, claim: memory}
+	if err := s.receiver.receiveSmall(a.ctx, r, &w.body); err != nil {
+		return err
+	}
+	if err := w.verify(); err != nil {
+		return err
+	}
+	w.identify()
+	s.compressIfHeavy(w)
+	return nil
+}
+
+// needsNoWait also leaves every malformed request to Change.
+func (s *Service) needsNoWait(r *Request) bool {
+	if r.Verb != catalog.Verb_VERB_APPEND || !r.Arrived || r.Length <= 0 || r.Length > firstBufferBytes || r.Encoding != "" {
+		return false
+	}
+	bucket, _, _ := strings.Cut(r.Name, "/")
+	shard := s.shardOf(&catalog.Target{Name: r.Name})
+	return !r.sender.OnlyCreates() && checkForm(r.sender, r) == nil && checkReach(r.sender, r.Name) == nil &&
+		s.meta.Roster().HasBucket(bucket) && s.session.IsLive(shard) && s.meta.CheckUp(shard) == nil
+}
+
+// End returns what Change would, or ErrRetry.
+func (a *Begun) End() (*catalog.Info, error) {
+	w := &a.write
+	switch {
+	case a.refusal != nil && a.reached == received:
+		w.close(a.ctx, a.refusal)
+		return nil, a.refusal
+	case a.refusal != nil:
+		return nil, a.refusal
+	case a.reached != staged:
+		return nil, ErrRetry
+	}
+	a.service.committer.stager.End(&a.ticket)
+	result, err := w.take(w.reply)
+	if err != nil || w.uncertain || result.Outcome != catalog.Outcome_OUTCOME_DONE || result.Transaction != nil || result.Editing != 0 {
+		w.replied = true
+		return nil, ErrRetry
+	}
+	w.close(a.ctx, nil)
+	return result.Info, nil
+}
+
+// Retry may wait.
+func (a *Begun) Retry() (_ *catalog.Info, err error) {
+	if a.reached == untouched {
+		return a.service.Serve(a.ctx, &a.Request)
+	}
+	defer func() { a.write.close(a.ctx, err) }()
+	info, err := a.service.committer.commit(a.ctx, &a.write)
+	return info, a.write.explain(err)
+}
