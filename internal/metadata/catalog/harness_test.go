@@ -27,6 +27,7 @@ type harness struct {
 	keys     uint64
 	// longestCommit is for benchmarks.
 	longestCommit time.Duration
+	twins         []*twin
 }
 
 func newHarness(granularity time.Duration) *harness {
@@ -71,7 +72,8 @@ func (h *harness) restart() { h.shard, h.decoder = NewShard(h.settings, h.store)
 func (h *harness) apply(commands ...*Command) []*Result {
 	h.index++
 	began, batch := time.Now(), h.store.NewBatch()
-	decoded, err := h.decoder.Decode((&Batch{Commands: commands}).Encode(protocol.Version))
+	encoded := (&Batch{Commands: commands}).Encode(protocol.Version)
+	decoded, err := h.decoder.Decode(encoded)
 	if err != nil {
 		panic(err)
 	}
@@ -79,6 +81,9 @@ func (h *harness) apply(commands ...*Command) []*Result {
 	h.shard.Flush(batch)
 	batch.Commit()
 	h.longestCommit = max(h.longestCommit, time.Since(began))
+	for _, w := range h.twins {
+		w.follow(h, encoded, results)
+	}
 	return results
 }
 

@@ -1,6 +1,10 @@
 package catalog
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"fernhill.example/quarry/internal/metadata/catalog/hot"
+)
 
 // space is the first byte of a key. Numbers follow it big-endian, so that keys
 // sort as their numbers do.
@@ -16,9 +20,9 @@ const (
 	bindingSpace       space = 'n' // name                   → Binding
 	previousShardQueue space = 'F' // time, name               previous shards and earlier reads to forget
 	// entryTable.
-	entrySpace     space = 'e' // file                   → Entry
-	expiryQueue    space = 'E' // time, file
-	manyNamesSpace space = 'L' // file                     files whose names count against the budget
+	entrySpace     space = hot.EntrySpace // file                   → Entry
+	expiryQueue    space = 'E'            // time, file
+	manyNamesSpace space = 'L'            // file                     files whose names count against the budget
 	// usageTable.
 	usageSpace       space = 'u' // bucket                 → Usage
 	fullBucketsSpace space = 'q' //                        → FullBuckets
@@ -28,9 +32,9 @@ const (
 	// The names that files have lost (prefixfeed.go).
 	departureSpace space = 'i' // number                 → Departure
 	// pageTable and layoutEditor.
-	pageSpace    space = 'x' // file, layout, end      → ExtentPage
-	editQueue    space = 'G' // file                   → Edit
-	droppedQueue space = 'D' // file, layout             extents to release
+	pageSpace    space = hot.PageSpace // file, layout, end      → ExtentPage
+	editQueue    space = 'G'           // file                   → Edit
+	droppedQueue space = 'D'           // file, layout             extents to release
 	// partTable.
 	partSpace   space = 'p' // file, number           → Part
 	uploadQueue space = 'O' // file                   → number of the next part to forget

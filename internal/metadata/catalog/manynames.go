@@ -74,5 +74,5 @@ func (t *nameTable) fileOf(target *Target) uint64 {
 	if target.Pointer != nil {
 		return target.Pointer.File
 	}
-	return t.get(target.Name).GetPointer().GetFile()
+	return t.peek(target.Name).GetPointer().GetFile()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog/hot"
 )
 
 // A name's binding only points at a link; the file's entry says whether that
@@ -14,9 +15,33 @@ import (
 type nameTable struct {
 	*core
 	records table[string, Binding, *Binding]
+	// A View has no hot table. plain and pointer are the memory of peek.
+	hot     *hot.Table
+	plain   Binding
+	pointer Pointer
 }
 
 func (t *nameTable) get(name string) *Binding { return t.records.get(t.r, name) }
+
+// peek is get for those who only read a binding, and only until the next call. It may leave out a revision that no longer matters.
+func (t *nameTable) peek(name string) *Binding {
+	if t.hot == nil {
+		return t.get(name)
+	}
+	if file, generation := t.hot.Bound(name); file != 0 {
+		t.pointer.File, t.pointer.Generation, t.plain.Pointer = file, generation, &t.pointer
+		return &t.plain
+	}
+	binding := t.get(name)
+	if binding.GetPointer() != nil && binding.onlyPoints() {
+		t.hot.Bind(name, binding.Pointer.File, binding.Pointer.Generation)
+	}
+	return binding
+}
+
+func (b *Binding) onlyPoints() bool {
+	return b.LockedBy == 0 && len(b.PreviousShards)+len(b.EarlierReads) == 0
+}
 
 // getOrNew returns a name's record, ready to be changed and saved.
 func (t *nameTable) getOrNew(name string) *Binding {
@@ -27,9 +52,10 @@ func (t *nameTable) getOrNew(name string) *Binding {
 }
 
 func (t *nameTable) save(name string, binding *Binding) {
-	if binding.Pointer == nil && binding.LockedBy == 0 && len(binding.PreviousShards)+len(binding.EarlierReads) == 0 {
+	if binding.Pointer == nil && binding.onlyPoints() {
 		binding = nil
 	}
+	t.hot.Unbind(name)
 	t.records.put(name, binding)
 }
 
@@ -64,7 +90,7 @@ func (t *nameTable) checkPreviousShards(target *Target) *Result {
 		t.unbind(target.Name, target.Retired)
 		t.addTombstone(target.Name, target.Writes)
 	}
-	binding := t.get(target.Name)
+	binding := t.peek(target.Name)
 	if len(binding.GetPreviousShards()) == 0 || binding.Revision == target.CheckedRevision {
 		return nil
 	}
@@ -99,7 +125,7 @@ func (s *state) locate(target *Target) (e *entry.Entry, link *entry.Link, redire
 		}
 		return e, link, redirect
 	}
-	binding := s.names.get(target.GetName())
+	binding := s.names.peek(target.GetName())
 	switch pointer := binding.GetPointer(); {
 	case binding.GetLockedBy() != 0:
 		return nil, nil, blocked(&Blocker{Transaction: binding.LockedBy, Name: target.GetName()})

@@ -133,10 +133,13 @@ func (t *pageTable) extend(e *entry.Entry, extents []*entry.Extent) {
 	}
 }
 
+// usualExtentBytes is enough for a staged extent in a page.
+const usualExtentBytes = 96
+
 // closeLast moves the last page, whose extents stop at or before end, out of the entry.
 func (t *pageTable) closeLast(e *entry.Entry, end int64) {
 	t.w.Set(pageKey(e.Id, e.Layout, end), e.LastPage)
-	e.LastPage, e.LastPageFrom = e.LastPage[:0], end
+	e.LastPage, e.LastPageFrom = make([]byte, 0, t.Limits.PageBytes+usualExtentBytes), end // Views may share the old memory.
 }
 
 // readyLastPage has the last page begin where the next append will, or before, once a truncation is complete.

@@ -129,7 +129,7 @@ func (u *cacheUser) lookUp(key, buffer []byte) (value []byte, exists, known bool
 	if isOld {
 		record, _ = c.old.find(hash, key)
 	}
-	if record == nil || !u.isShard && (record.since() > u.index || u.index > c.completeTo) {
+	if record == nil || record.since() == forgotten || !u.isShard && (record.since() > u.index || u.index > c.completeTo) {
 		return nil, false, false
 	}
 	value, exists = record.value()
@@ -146,6 +146,16 @@ func (u *cacheUser) write(key, value []byte, exists bool) {
 		defer u.cache.mu.Unlock()
 		u.cache.keep(xxhash.Sum64(key), key, value, exists, u.index)
 	}
+}
+
+// forgotten stands for the log index of a record whose changes are not written through.
+const forgotten = math.MaxUint64
+
+// forget leaves a key unknown until the next write.
+func (c *RecordCache) forget(key []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keep(xxhash.Sum64(key), key, nil, false, forgotten)
 }
 
 func (c *RecordCache) keep(hash uint64, key, value []byte, exists bool, since uint64) {

@@ -26,7 +26,7 @@ func TestScripts(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			s := &script{harness: newHarness(time.Minute), slabs: map[string]*Slab{}, swaps: map[string]*Swap{}, marks: map[string]uint64{}}
+			s := &script{harness: newHarness(time.Minute).withTwins(t, 1), slabs: map[string]*Slab{}, swaps: map[string]*Swap{}, marks: map[string]uint64{}}
 			for line := range strings.Lines(prelude + string(text)) {
 				step, want, _ := strings.Cut(line, "=>")
 				words := strings.Fields(step)
@@ -37,6 +37,7 @@ func TestScripts(t *testing.T) {
 					t.Fatalf("%s\ngot: %s", strings.TrimSpace(line), got)
 				}
 			}
+			s.compareTwins()
 		})
 	}
 }

@@ -30,7 +30,9 @@ type table[K cmp.Ordered, V any, P message[V]] struct {
 	shareOf func(P) share
 	recount func(id K, from, to share)
 	// cached is nil if the table reads straight from the store.
-	cached  *cacheUser
+	cached *cacheUser
+	// keeper, unless it is nil, has some of the records in place of the store.
+	keeper  keeper[K, P]
 	decoded map[K]decoded[P]
 	changed []K
 	// last is the decoded record that was used last, under lastID. A command asks for the same one again and again.
@@ -40,9 +42,16 @@ type table[K cmp.Ordered, V any, P message[V]] struct {
 	key, encoded []byte
 }
 
+// keeper is the hot table (hotfiles.go). The table forgets a record that it has taken.
+type keeper[K, P any] interface {
+	open(id K) P
+	take(w kv.Writer, id K, d decoded[P]) (taken bool)
+}
+
 type decoded[P any] struct {
-	record  P // Nil if it is known to be absent.
-	changed bool
+	record P // Nil if it is known to be absent.
+	// stored is set if the store has some record under its id.
+	changed, stored bool
 	// counted is the share of the record as it was loaded, or last settled (usage.go).
 	counted share
 }
@@ -50,7 +59,8 @@ type decoded[P any] struct {
 func (t *table[K, V, P]) get(r kv.Reader, id K) P {
 	d, ok := t.lookUp(id)
 	if !ok {
-		if d.record = t.load(r, id); t.shareOf != nil {
+		d.record = t.load(r, id)
+		if d.stored = d.record != nil; t.shareOf != nil {
 			d.counted = t.shareOf(d.record)
 		}
 		t.remember(id, d)
@@ -69,6 +79,11 @@ func (t *table[K, V, P]) lookUp(id K) (d decoded[P], ok bool) {
 
 // load ignores the decoded records.
 func (t *table[K, V, P]) load(r kv.Reader, id K) P {
+	if t.keeper != nil {
+		if record := t.keeper.open(id); record != nil {
+			return record
+		}
+	}
 	t.key = t.appendKey(t.key[:0], id)
 	var exists bool
 	if t.encoded, exists = t.cached.read(r, t.key, t.encoded[:0]); !exists {
@@ -91,7 +106,7 @@ func (t *table[K, V, P]) put(id K, record P) {
 		t.changed = append(t.changed, id)
 	}
 	if !d.changed || d.record != record {
-		t.remember(id, decoded[P]{record, true, d.counted})
+		t.remember(id, decoded[P]{record, true, d.stored, d.counted})
 	}
 }
 
@@ -111,8 +126,12 @@ func (t *table[K, V, P]) flush(w kv.Writer, most int) {
 	slices.Sort(t.changed) // The store finds a key's place faster from the one before.
 	for _, id := range t.changed {
 		d := t.settled(id)
+		if t.keeper != nil && t.keeper.take(w, id, d) {
+			delete(t.decoded, id)
+			continue
+		}
 		record := d.record
-		t.decoded[id] = decoded[P]{record: record, counted: d.counted}
+		t.decoded[id] = decoded[P]{record: record, stored: record != nil, counted: d.counted}
 		if t.key, t.encoded = t.appendKey(t.key[:0], id), t.encoded[:0]; record != nil {
 			t.encoded = appendEncoded(t.encoded, record)
 			w.Set(t.key, t.encoded)
