@@ -81,6 +81,9 @@ const (
 
 	// ResultRows has a shard answer the appends that came as rows in rows.
 	ResultRows = LiveArchive
+
+	// ShortRows leaves out of an append's row what the last foretells, and lets rows differ in their conditions and expiries.
+	ShortRows = LiveArchive
 )
 
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.

@@ -23,6 +23,10 @@ const indexBits, fileBits = 24, 24
 
 const _ = place(entry.MaxShards) << (fileBits + indexBits) // Asserts that a shard fits.
 
+func (w *planned) placeAt(index int) place {
+	return place(w.shard)<<(fileBits+indexBits) | place(w.file>>(32-fileBits))<<indexBits | place(index)
+}
+
 func (p place) index() int { return int(p & (1<<indexBits - 1)) }
 
 // store makes each write's bytes a chunk. Those of one file lie side by side in the slab, in their order, and
@@ -30,7 +34,7 @@ func (p place) index() int { return int(p & (1<<indexBits - 1)) }
 func (s *stage) store(batch []planned) error {
 	s.order, s.payloads = s.order[:0], s.payloads[:0]
 	for i := range batch {
-		s.order = append(s.order, place(batch[i].shard)<<(fileBits+indexBits)|place(batch[i].file>>(32-fileBits))<<indexBits|place(i))
+		s.order = append(s.order, batch[i].placeAt(i))
 	}
 	slices.Sort(s.order)
 	for _, p := range s.order {

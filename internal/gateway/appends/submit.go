@@ -2,6 +2,7 @@ package appends
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,7 +64,7 @@ func (p *packer) pack(writes []*planned) catalog.Encoded {
 func (s *Stager) submit(batch []planned, notice meta.Notice) {
 	p, now := packers.Get().(*packer), s.rt.Elapsed()
 	p.encoder.Version, p.rooms[0].Now, p.rooms[1].Now = s.meta.Roster().GetClusterVersion(), now, now
-	entries := intoEntries(byShard(batch, s.meta.Shards()))
+	entries := intoEntries(byShard(batch))
 	parcels := make([]meta.Parcel, len(entries))
 	for i, writes := range entries {
 		parcels[i] = meta.Parcel{Shard: writes[0].shard, Encoded: p.pack(writes), Notice: notice, Step: func() {
@@ -89,19 +90,19 @@ func deal(writes []*planned, reply meta.Reply[catalog.Results]) {
 	}
 }
 
-// byShard is a counting sort. It is stable, which keeps the appends to a name in order.
-func byShard(batch []planned, shards int) []*planned {
-	next, sorted := make([]int32, shards+2), make([]*planned, len(batch))
-	for i := range batch {
-		next[batch[i].shard+1]++
+// byShard keeps the writes to a name in order, and those of a request together. Single writes
+// are sorted as in their slab, so that each row can leave out its offset, and often its name.
+func byShard(batch []planned) []*planned {
+	order, sorted := make([]place, len(batch)), make([]*planned, len(batch))
+	for i, w := range batch {
+		if len(w.request.writes) > 1 {
+			w.file = 0
+		}
+		order[i] = w.placeAt(i)
 	}
-	for shard := range shards {
-		next[shard+1] += next[shard]
-	}
-	for i := range batch {
-		at := &next[batch[i].shard]
-		sorted[*at] = &batch[i]
-		*at++
+	slices.Sort(order)
+	for i, p := range order {
+		sorted[i] = &batch[p.index()]
 	}
 	return sorted
 }

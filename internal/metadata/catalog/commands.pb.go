@@ -1935,8 +1935,11 @@ type Appends struct {
 	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
 	// Each row then ends with the plain length of its chunk, or with zero if that is not compressed.
 	HasPlainLengths bool `protobuf:"varint,980,opt,name=has_plain_lengths,json=hasPlainLengths,proto3" json:"has_plain_lengths,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The rows are those of shortrows.go. These two need protocol.ShortRows.
+	Short         bool      `protobuf:"varint,1240,opt,name=short,proto3" json:"short,omitempty"`
+	Wishes        []*Wishes `protobuf:"bytes,1241,rep,name=wishes,proto3" json:"wishes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Appends) Reset() {
@@ -1997,6 +2000,97 @@ func (x *Appends) GetHasPlainLengths() bool {
 	return false
 }
 
+func (x *Appends) GetShort() bool {
+	if x != nil {
+		return x.Short
+	}
+	return false
+}
+
+func (x *Appends) GetWishes() []*Wishes {
+	if x != nil {
+		return x.Wishes
+	}
+	return nil
+}
+
+// Wishes are the fields of a Change that a client's headers decide, and so may differ from row to row.
+type Wishes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Conditions    *Conditions            `protobuf:"bytes,1240,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	Expiry        *entry.Expiry          `protobuf:"bytes,1241,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Fields        []*entry.Field         `protobuf:"bytes,1242,rep,name=fields,proto3" json:"fields,omitempty"`
+	Terms         uint64                 `protobuf:"fixed64,1243,opt,name=terms,proto3" json:"terms,omitempty"`
+	Beginning     entry.Beginning        `protobuf:"varint,1244,opt,name=beginning,proto3,enum=quarry.entry.Beginning" json:"beginning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wishes) Reset() {
+	*x = Wishes{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wishes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wishes) ProtoMessage() {}
+
+func (x *Wishes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wishes.ProtoReflect.Descriptor instead.
+func (*Wishes) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Wishes) GetConditions() *Conditions {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *Wishes) GetExpiry() *entry.Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+func (x *Wishes) GetFields() []*entry.Field {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Wishes) GetTerms() uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return 0
+}
+
+func (x *Wishes) GetBeginning() entry.Beginning {
+	if x != nil {
+		return x.Beginning
+	}
+	return entry.Beginning(0)
+}
+
 // Timing is what a gateway knows of a request's times without asking the shard's clock.
 type Timing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2019,7 +2113,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2125,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2138,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Timing) GetProcess() uint64 {
@@ -2119,7 +2213,7 @@ type SteadyName struct {
 
 func (x *SteadyName) Reset() {
 	*x = SteadyName{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2225,7 @@ func (x *SteadyName) String() string {
 func (*SteadyName) ProtoMessage() {}
 
 func (x *SteadyName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2238,7 @@ func (x *SteadyName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteadyName.ProtoReflect.Descriptor instead.
 func (*SteadyName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SteadyName) GetName() string {
@@ -2188,7 +2282,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2294,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2307,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Replay) GetKey() []byte {
@@ -2254,7 +2348,7 @@ type Remember struct {
 
 func (x *Remember) Reset() {
 	*x = Remember{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2360,7 @@ func (x *Remember) String() string {
 func (*Remember) ProtoMessage() {}
 
 func (x *Remember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2373,7 @@ func (x *Remember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remember.ProtoReflect.Descriptor instead.
 func (*Remember) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Remember) GetKey() []byte {
@@ -2332,7 +2426,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2438,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2451,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Recall) GetKey() []byte {
@@ -2401,7 +2495,7 @@ type NoteRead struct {
 
 func (x *NoteRead) Reset() {
 	*x = NoteRead{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2507,7 @@ func (x *NoteRead) String() string {
 func (*NoteRead) ProtoMessage() {}
 
 func (x *NoteRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2520,7 @@ func (x *NoteRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteRead.ProtoReflect.Descriptor instead.
 func (*NoteRead) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NoteRead) GetName() string {
@@ -2467,7 +2561,7 @@ type SwitchRepack struct {
 
 func (x *SwitchRepack) Reset() {
 	*x = SwitchRepack{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2573,7 @@ func (x *SwitchRepack) String() string {
 func (*SwitchRepack) ProtoMessage() {}
 
 func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2586,7 @@ func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRepack.ProtoReflect.Descriptor instead.
 func (*SwitchRepack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SwitchRepack) GetPaused() bool {
@@ -2570,7 +2664,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2676,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2689,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -2680,7 +2774,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2786,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2799,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -2842,7 +2936,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2948,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2961,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -3039,7 +3133,7 @@ type Assembly struct {
 
 func (x *Assembly) Reset() {
 	*x = Assembly{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3145,7 @@ func (x *Assembly) String() string {
 func (*Assembly) ProtoMessage() {}
 
 func (x *Assembly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3158,7 @@ func (x *Assembly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
 func (*Assembly) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Assembly) GetParts() []*ChosenPart {
@@ -3146,7 +3240,7 @@ type Lifespan struct {
 
 func (x *Lifespan) Reset() {
 	*x = Lifespan{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3252,7 @@ func (x *Lifespan) String() string {
 func (*Lifespan) ProtoMessage() {}
 
 func (x *Lifespan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3265,7 @@ func (x *Lifespan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifespan.ProtoReflect.Descriptor instead.
 func (*Lifespan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lifespan) GetExpiry() *entry.Expiry {
@@ -3296,7 +3390,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3402,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3415,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -3350,7 +3444,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3456,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3469,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -3405,7 +3499,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3511,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3524,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -3475,7 +3569,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3581,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3594,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -3544,7 +3638,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3650,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3663,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Unbind) GetName() string {
@@ -3614,7 +3708,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3720,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3733,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -3733,7 +3827,7 @@ type RepackReport struct {
 
 func (x *RepackReport) Reset() {
 	*x = RepackReport{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3839,7 @@ func (x *RepackReport) String() string {
 func (*RepackReport) ProtoMessage() {}
 
 func (x *RepackReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3852,7 @@ func (x *RepackReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepackReport.ProtoReflect.Descriptor instead.
 func (*RepackReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepackReport) GetFile() uint64 {
@@ -3853,7 +3947,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3959,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +3972,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -3919,7 +4013,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +4025,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4038,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -3976,7 +4070,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4082,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4095,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -4045,7 +4139,7 @@ type DemandCheck struct {
 
 func (x *DemandCheck) Reset() {
 	*x = DemandCheck{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4151,7 @@ func (x *DemandCheck) String() string {
 func (*DemandCheck) ProtoMessage() {}
 
 func (x *DemandCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4164,7 @@ func (x *DemandCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandCheck.ProtoReflect.Descriptor instead.
 func (*DemandCheck) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DemandCheck) GetWriter() uint64 {
@@ -4109,7 +4203,7 @@ type LeaveSlab struct {
 
 func (x *LeaveSlab) Reset() {
 	*x = LeaveSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4215,7 @@ func (x *LeaveSlab) String() string {
 func (*LeaveSlab) ProtoMessage() {}
 
 func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4228,7 @@ func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
 func (*LeaveSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LeaveSlab) GetSlab() uint64 {
@@ -4180,7 +4274,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4192,7 +4286,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4205,7 +4299,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -4252,7 +4346,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4358,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4371,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -4297,7 +4391,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4309,7 +4403,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4416,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -4351,7 +4445,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4363,7 +4457,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4376,7 +4470,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -4413,7 +4507,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4425,7 +4519,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4438,7 +4532,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -4480,7 +4574,7 @@ type KeptCopy struct {
 
 func (x *KeptCopy) Reset() {
 	*x = KeptCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4586,7 @@ func (x *KeptCopy) String() string {
 func (*KeptCopy) ProtoMessage() {}
 
 func (x *KeptCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4599,7 @@ func (x *KeptCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
 func (*KeptCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeptCopy) GetSlab() uint64 {
@@ -4533,7 +4627,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4639,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4652,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -4586,7 +4680,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4598,7 +4692,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4611,7 +4705,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Sweep) GetBudgetsFollowing() bool {
@@ -4632,7 +4726,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +4738,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +4751,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -4686,7 +4780,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4792,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4805,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -4747,7 +4841,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +4853,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4772,7 +4866,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -4856,7 +4950,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4868,7 +4962,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4881,7 +4975,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{41}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -5104,7 +5198,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5116,7 +5210,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5129,7 +5223,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{42}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Rival) GetAge() int64 {
@@ -5174,7 +5268,7 @@ type Times struct {
 
 func (x *Times) Reset() {
 	*x = Times{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5186,7 +5280,7 @@ func (x *Times) String() string {
 func (*Times) ProtoMessage() {}
 
 func (x *Times) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5199,7 +5293,7 @@ func (x *Times) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Times.ProtoReflect.Descriptor instead.
 func (*Times) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{43}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Times) GetIndex() []byte {
@@ -5234,7 +5328,7 @@ type ConfirmRules struct {
 
 func (x *ConfirmRules) Reset() {
 	*x = ConfirmRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5246,7 +5340,7 @@ func (x *ConfirmRules) String() string {
 func (*ConfirmRules) ProtoMessage() {}
 
 func (x *ConfirmRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5259,7 +5353,7 @@ func (x *ConfirmRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRules.ProtoReflect.Descriptor instead.
 func (*ConfirmRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{44}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ConfirmRules) GetRevision() uint64 {
@@ -5423,12 +5517,22 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x03md5\x18\xf2\a \x01(\fR\x03md5\x126\n" +
 	"\tbeginning\x18\xae\b \x01(\x0e2\x17.quarry.entry.BeginningR\tbeginning\x12\x15\n" +
 	"\x05terms\x18\xd6\b \x01(\x06R\x05terms\x12\x17\n" +
-	"\x06reader\x18\xd7\b \x01(\x06R\x06reader\"\x8c\x01\n" +
+	"\x06reader\x18\xd7\b \x01(\x06R\x06reader\"\xd4\x01\n" +
 	"\aAppends\x12,\n" +
 	"\x05first\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeR\x05first\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\fR\x04rows\x12+\n" +
-	"\x11has_plain_lengths\x18\xd4\a \x01(\bR\x0fhasPlainLengths\"\xde\x01\n" +
+	"\x11has_plain_lengths\x18\xd4\a \x01(\bR\x0fhasPlainLengths\x12\x15\n" +
+	"\x05short\x18\xd8\t \x01(\bR\x05short\x12/\n" +
+	"\x06wishes\x18\xd9\t \x03(\v2\x16.quarry.catalog.WishesR\x06wishes\"\xf1\x01\n" +
+	"\x06Wishes\x12;\n" +
+	"\n" +
+	"conditions\x18\xd8\t \x01(\v2\x1a.quarry.catalog.ConditionsR\n" +
+	"conditions\x12-\n" +
+	"\x06expiry\x18\xd9\t \x01(\v2\x14.quarry.entry.ExpiryR\x06expiry\x12,\n" +
+	"\x06fields\x18\xda\t \x03(\v2\x13.quarry.entry.FieldR\x06fields\x12\x15\n" +
+	"\x05terms\x18\xdb\t \x01(\x06R\x05terms\x126\n" +
+	"\tbeginning\x18\xdc\t \x01(\x0e2\x17.quarry.entry.BeginningR\tbeginning\"\xde\x01\n" +
 	"\x06Timing\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\x06R\aprocess\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x18\n" +
@@ -5801,7 +5905,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                 // 0: quarry.catalog.Verb
 	(Outcome)(0),              // 1: quarry.catalog.Outcome
@@ -5812,177 +5916,183 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Target)(nil),            // 6: quarry.catalog.Target
 	(*Change)(nil),            // 7: quarry.catalog.Change
 	(*Appends)(nil),           // 8: quarry.catalog.Appends
-	(*Timing)(nil),            // 9: quarry.catalog.Timing
-	(*SteadyName)(nil),        // 10: quarry.catalog.SteadyName
-	(*Replay)(nil),            // 11: quarry.catalog.Replay
-	(*Remember)(nil),          // 12: quarry.catalog.Remember
-	(*Recall)(nil),            // 13: quarry.catalog.Recall
-	(*NoteRead)(nil),          // 14: quarry.catalog.NoteRead
-	(*SwitchRepack)(nil),      // 15: quarry.catalog.SwitchRepack
-	(*Lock)(nil),              // 16: quarry.catalog.Lock
-	(*Freeze)(nil),            // 17: quarry.catalog.Freeze
-	(*Decide)(nil),            // 18: quarry.catalog.Decide
-	(*Assembly)(nil),          // 19: quarry.catalog.Assembly
-	(*Lifespan)(nil),          // 20: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),        // 21: quarry.catalog.ChosenPart
-	(*Resolve)(nil),           // 22: quarry.catalog.Resolve
-	(*Thaw)(nil),              // 23: quarry.catalog.Thaw
-	(*Unlock)(nil),            // 24: quarry.catalog.Unlock
-	(*Unbind)(nil),            // 25: quarry.catalog.Unbind
-	(*Swap)(nil),              // 26: quarry.catalog.Swap
-	(*RepackReport)(nil),      // 27: quarry.catalog.RepackReport
-	(*Renew)(nil),             // 28: quarry.catalog.Renew
-	(*ExpireLease)(nil),       // 29: quarry.catalog.ExpireLease
-	(*Fence)(nil),             // 30: quarry.catalog.Fence
-	(*DemandCheck)(nil),       // 31: quarry.catalog.DemandCheck
-	(*LeaveSlab)(nil),         // 32: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),         // 33: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),        // 34: quarry.catalog.MarkSealed
-	(*Released)(nil),          // 35: quarry.catalog.Released
-	(*ReserveCopy)(nil),       // 36: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),       // 37: quarry.catalog.ReplaceCopy
-	(*KeptCopy)(nil),          // 38: quarry.catalog.KeptCopy
-	(*AbandonCopy)(nil),       // 39: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),             // 40: quarry.catalog.Sweep
-	(*RecheckRules)(nil),      // 41: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),     // 42: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),           // 43: quarry.catalog.Blocker
-	(*Result)(nil),            // 44: quarry.catalog.Result
-	(*Rival)(nil),             // 45: quarry.catalog.Rival
-	(*Times)(nil),             // 46: quarry.catalog.Times
-	(*ConfirmRules)(nil),      // 47: quarry.catalog.ConfirmRules
-	(entry.Code)(0),           // 48: quarry.entry.Code
-	(*Slab)(nil),              // 49: quarry.catalog.Slab
-	(*CordonedStores)(nil),    // 50: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),     // 51: quarry.entry.RuleSet
-	(*FullBuckets)(nil),       // 52: quarry.catalog.FullBuckets
-	(*Pointer)(nil),           // 53: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),    // 54: quarry.entry.Arrivals
-	(*Conditions)(nil),        // 55: quarry.catalog.Conditions
-	(*NewChunk)(nil),          // 56: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),      // 57: quarry.entry.Expiry
-	(entry.Tier)(0),           // 58: quarry.entry.Tier
-	(*entry.Attributes)(nil),  // 59: quarry.entry.Attributes
-	(*entry.Field)(nil),       // 60: quarry.entry.Field
-	(*entry.Past)(nil),        // 61: quarry.entry.Past
-	(entry.Beginning)(0),      // 62: quarry.entry.Beginning
-	(*Info)(nil),              // 63: quarry.catalog.Info
-	(entry.ExpirySource)(0),   // 64: quarry.entry.ExpirySource
-	(*entry.FormerNames)(nil), // 65: quarry.entry.FormerNames
-	(*Relabel)(nil),           // 66: quarry.catalog.Relabel
-	(*Lease)(nil),             // 67: quarry.catalog.Lease
-	(*Binding)(nil),           // 68: quarry.catalog.Binding
-	(*Transaction)(nil),       // 69: quarry.catalog.Transaction
-	(*Hold)(nil),              // 70: quarry.catalog.Hold
-	(*Receipt)(nil),           // 71: quarry.catalog.Receipt
-	(*EarlierRead)(nil),       // 72: quarry.catalog.EarlierRead
+	(*Wishes)(nil),            // 9: quarry.catalog.Wishes
+	(*Timing)(nil),            // 10: quarry.catalog.Timing
+	(*SteadyName)(nil),        // 11: quarry.catalog.SteadyName
+	(*Replay)(nil),            // 12: quarry.catalog.Replay
+	(*Remember)(nil),          // 13: quarry.catalog.Remember
+	(*Recall)(nil),            // 14: quarry.catalog.Recall
+	(*NoteRead)(nil),          // 15: quarry.catalog.NoteRead
+	(*SwitchRepack)(nil),      // 16: quarry.catalog.SwitchRepack
+	(*Lock)(nil),              // 17: quarry.catalog.Lock
+	(*Freeze)(nil),            // 18: quarry.catalog.Freeze
+	(*Decide)(nil),            // 19: quarry.catalog.Decide
+	(*Assembly)(nil),          // 20: quarry.catalog.Assembly
+	(*Lifespan)(nil),          // 21: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),        // 22: quarry.catalog.ChosenPart
+	(*Resolve)(nil),           // 23: quarry.catalog.Resolve
+	(*Thaw)(nil),              // 24: quarry.catalog.Thaw
+	(*Unlock)(nil),            // 25: quarry.catalog.Unlock
+	(*Unbind)(nil),            // 26: quarry.catalog.Unbind
+	(*Swap)(nil),              // 27: quarry.catalog.Swap
+	(*RepackReport)(nil),      // 28: quarry.catalog.RepackReport
+	(*Renew)(nil),             // 29: quarry.catalog.Renew
+	(*ExpireLease)(nil),       // 30: quarry.catalog.ExpireLease
+	(*Fence)(nil),             // 31: quarry.catalog.Fence
+	(*DemandCheck)(nil),       // 32: quarry.catalog.DemandCheck
+	(*LeaveSlab)(nil),         // 33: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),         // 34: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),        // 35: quarry.catalog.MarkSealed
+	(*Released)(nil),          // 36: quarry.catalog.Released
+	(*ReserveCopy)(nil),       // 37: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),       // 38: quarry.catalog.ReplaceCopy
+	(*KeptCopy)(nil),          // 39: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),       // 40: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),             // 41: quarry.catalog.Sweep
+	(*RecheckRules)(nil),      // 42: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),     // 43: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),           // 44: quarry.catalog.Blocker
+	(*Result)(nil),            // 45: quarry.catalog.Result
+	(*Rival)(nil),             // 46: quarry.catalog.Rival
+	(*Times)(nil),             // 47: quarry.catalog.Times
+	(*ConfirmRules)(nil),      // 48: quarry.catalog.ConfirmRules
+	(entry.Code)(0),           // 49: quarry.entry.Code
+	(*Slab)(nil),              // 50: quarry.catalog.Slab
+	(*CordonedStores)(nil),    // 51: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),     // 52: quarry.entry.RuleSet
+	(*FullBuckets)(nil),       // 53: quarry.catalog.FullBuckets
+	(*Pointer)(nil),           // 54: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),    // 55: quarry.entry.Arrivals
+	(*Conditions)(nil),        // 56: quarry.catalog.Conditions
+	(*NewChunk)(nil),          // 57: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),      // 58: quarry.entry.Expiry
+	(entry.Tier)(0),           // 59: quarry.entry.Tier
+	(*entry.Attributes)(nil),  // 60: quarry.entry.Attributes
+	(*entry.Field)(nil),       // 61: quarry.entry.Field
+	(*entry.Past)(nil),        // 62: quarry.entry.Past
+	(entry.Beginning)(0),      // 63: quarry.entry.Beginning
+	(*Info)(nil),              // 64: quarry.catalog.Info
+	(entry.ExpirySource)(0),   // 65: quarry.entry.ExpirySource
+	(*entry.FormerNames)(nil), // 66: quarry.entry.FormerNames
+	(*Relabel)(nil),           // 67: quarry.catalog.Relabel
+	(*Lease)(nil),             // 68: quarry.catalog.Lease
+	(*Binding)(nil),           // 69: quarry.catalog.Binding
+	(*Transaction)(nil),       // 70: quarry.catalog.Transaction
+	(*Hold)(nil),              // 71: quarry.catalog.Hold
+	(*Receipt)(nil),           // 72: quarry.catalog.Receipt
+	(*EarlierRead)(nil),       // 73: quarry.catalog.EarlierRead
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	4,   // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
 	7,   // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
 	8,   // 2: quarry.catalog.Command.appends:type_name -> quarry.catalog.Appends
-	11,  // 3: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
-	12,  // 4: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
-	13,  // 5: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
-	14,  // 6: quarry.catalog.Command.note_read:type_name -> quarry.catalog.NoteRead
-	9,   // 7: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
-	10,  // 8: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
-	16,  // 9: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	17,  // 10: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	18,  // 11: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	22,  // 12: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	23,  // 13: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	24,  // 14: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	25,  // 15: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	26,  // 16: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	27,  // 17: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	48,  // 18: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	15,  // 19: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	28,  // 20: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	29,  // 21: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	30,  // 22: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	31,  // 23: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	49,  // 24: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	32,  // 25: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	33,  // 26: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	34,  // 27: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	35,  // 28: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	36,  // 29: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	37,  // 30: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	39,  // 31: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	38,  // 32: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	38,  // 33: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	38,  // 34: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	50,  // 35: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	40,  // 36: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	51,  // 37: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	41,  // 38: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	12,  // 3: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
+	13,  // 4: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
+	14,  // 5: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
+	15,  // 6: quarry.catalog.Command.note_read:type_name -> quarry.catalog.NoteRead
+	10,  // 7: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
+	11,  // 8: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
+	17,  // 9: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	18,  // 10: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	19,  // 11: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	23,  // 12: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	24,  // 13: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	25,  // 14: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	26,  // 15: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	27,  // 16: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	28,  // 17: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	49,  // 18: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	16,  // 19: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	29,  // 20: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	30,  // 21: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	31,  // 22: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	32,  // 23: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	50,  // 24: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	33,  // 25: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	34,  // 26: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	35,  // 27: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	36,  // 28: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	37,  // 29: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	38,  // 30: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	40,  // 31: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	39,  // 32: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	39,  // 33: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	39,  // 34: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	51,  // 35: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	41,  // 36: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	52,  // 37: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	42,  // 38: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
 	5,   // 39: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
-	47,  // 40: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
-	52,  // 41: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
-	53,  // 42: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	54,  // 43: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	48,  // 40: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
+	53,  // 41: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
+	54,  // 42: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	55,  // 43: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
 	0,   // 44: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
 	6,   // 45: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	55,  // 46: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	56,  // 47: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	57,  // 48: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	58,  // 49: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	59,  // 50: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	56,  // 46: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	57,  // 47: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	58,  // 48: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	59,  // 49: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	60,  // 50: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
 	2,   // 51: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
-	60,  // 52: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	9,   // 53: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	61,  // 54: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	46,  // 55: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
-	62,  // 56: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
+	61,  // 52: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	10,  // 53: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	62,  // 54: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	47,  // 55: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
+	63,  // 56: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
 	7,   // 57: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
-	9,   // 58: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	9,   // 59: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	9,   // 60: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	53,  // 61: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	55,  // 62: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	9,   // 63: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	2,   // 64: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
-	53,  // 65: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	63,  // 66: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
-	19,  // 67: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	9,   // 68: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	2,   // 69: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
-	21,  // 70: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	59,  // 71: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	20,  // 72: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	63,  // 73: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	46,  // 74: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	57,  // 75: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	64,  // 76: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	65,  // 77: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
-	53,  // 78: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	66,  // 79: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	54,  // 80: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	56,  // 81: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	48,  // 82: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	67,  // 83: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	49,  // 84: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	4,   // 85: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	53,  // 86: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,   // 87: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	63,  // 88: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	53,  // 89: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	43,  // 90: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	68,  // 91: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	69,  // 92: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	49,  // 93: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	70,  // 94: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	20,  // 95: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	71,  // 96: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	54,  // 97: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	45,  // 98: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	72,  // 99: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
-	100, // [100:100] is the sub-list for method output_type
-	100, // [100:100] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	9,   // 58: quarry.catalog.Appends.wishes:type_name -> quarry.catalog.Wishes
+	56,  // 59: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
+	58,  // 60: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
+	61,  // 61: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
+	63,  // 62: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
+	10,  // 63: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	10,  // 64: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	10,  // 65: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	54,  // 66: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	56,  // 67: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	10,  // 68: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	2,   // 69: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
+	54,  // 70: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	64,  // 71: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
+	20,  // 72: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	10,  // 73: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,   // 74: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	22,  // 75: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	60,  // 76: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	21,  // 77: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	64,  // 78: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	47,  // 79: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	58,  // 80: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	65,  // 81: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	66,  // 82: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	54,  // 83: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	67,  // 84: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	55,  // 85: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	57,  // 86: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	49,  // 87: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	68,  // 88: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	50,  // 89: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,   // 90: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	54,  // 91: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,   // 92: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	64,  // 93: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	54,  // 94: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	44,  // 95: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	69,  // 96: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	70,  // 97: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	50,  // 98: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	71,  // 99: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	21,  // 100: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	72,  // 101: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	55,  // 102: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	46,  // 103: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	73,  // 104: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -6049,15 +6159,15 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_CountUsage)(nil),
 		(*Command_SetFullBuckets)(nil),
 	}
-	file_internal_metadata_catalog_commands_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_metadata_catalog_commands_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

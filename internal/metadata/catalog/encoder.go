@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // Encoded is a Batch as it goes into a shard's log. Two, laid end to end, are one.
@@ -24,13 +26,13 @@ type Encoder struct {
 	batch Encoded
 	// last is the previous command's change, if a row could follow it.
 	last *Change
-	// first is the encoded change that the rows follow.
-	first []byte
-	rows  Appends
+	// head has the fields of the rows' command that are encoded already: its first change, and any wishes.
+	head []byte
+	rows Appends
 }
 
-// firstField is the number of Appends.first.
-const firstField protowire.Number = 1
+// The numbers of Appends.first and Appends.wishes.
+const firstField, wishesField protowire.Number = 1, 1241
 
 // Add encodes a command, which must stay as it is until the next call of Add or Take has returned.
 func (e *Encoder) Add(command *Command) {
@@ -42,14 +44,30 @@ func (e *Encoder) Add(command *Command) {
 		e.endRows()
 		e.batch.Bytes = appendMessage(e.batch.Bytes, commandsField, command)
 		return
-	case e.last != nil && e.last.differsByRow(change):
-		e.rows.addRow(e.last, change)
+	case e.last != nil && e.last.differsByRow(change) && e.addRow(change):
+		e.rows.Keys = append(e.rows.Keys, change.Key...)
 		e.batch.Rows++
 	default:
 		e.endRows()
-		e.first = appendMessage(e.first[:0], firstField, change)
+		e.head = appendMessage(e.head[:0], firstField, change)
 	}
 	e.last = change
+}
+
+// addRow reports whether the cluster's version has a row for the change.
+func (e *Encoder) addRow(c *Change) bool {
+	alike, mask := e.last.wishesAlike(c), uint64(0)
+	if e.Version < protocol.ShortRows {
+		if alike = alike && slices.Equal(e.last.OtherFingerprints, c.OtherFingerprints); alike {
+			e.rows.Rows, e.rows.HasPlainLengths = appendRow(e.rows.Rows, e.last, c), true
+		}
+		return alike
+	}
+	if !alike {
+		e.head, mask = appendMessage(e.head, wishesField, c.wishes()), newWishes
+	}
+	e.rows.Rows, e.rows.Short = appendShortRow(e.rows.Rows, e.last, c, mask), true
+	return true
 }
 
 // endRows relies on Command.change and Appends.first having one number.
@@ -60,13 +78,13 @@ func (e *Encoder) endRows() {
 	}
 	encoded := protowire.AppendTag(e.batch.Bytes, commandsField, protowire.BytesType)
 	if len(e.rows.Keys) == 0 {
-		encoded = protowire.AppendBytes(encoded, e.first)
+		encoded = protowire.AppendBytes(encoded, e.head)
 	} else {
 		restBytes := e.rows.SizeVT()
-		length := len(e.first) + restBytes
+		length := len(e.head) + restBytes
 		encoded = protowire.AppendVarint(encoded, uint64(protowire.SizeTag(appendsField)+protowire.SizeBytes(length)))
 		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, appendsField, protowire.BytesType), uint64(length))
-		encoded = slices.Grow(append(encoded, e.first...), restBytes)[:len(encoded)+length]
+		encoded = slices.Grow(append(encoded, e.head...), restBytes)[:len(encoded)+length]
 		mustEncode(e.rows.MarshalToSizedBufferVT(encoded[len(encoded)-restBytes:]))
 	}
 	e.batch.Bytes, e.last = encoded, nil

@@ -21,10 +21,14 @@ import (
 //	varints           by how much the attempt has grown, and then each of rowNumbers
 //	uvarint           only with HasPlainLengths: that of a chunk which is compressed as one block, or zero
 //
+// A cluster that has reached protocol.ShortRows sends those of shortrows.go instead.
 // Rows are only an encoding. A shard turns each into a Change again, and applies that like any other.
 
 // mostStayingBytes keeps a name from growing with each row, which would make a short command cost gigabytes.
 const mostStayingBytes = 1024
+
+// fixedRowBytes are those of the fingerprint and the checksum.
+const fixedRowBytes = 8 + 4
 
 // rowNumbers returns the numbers that a row has as differences. The change must fit a row.
 func (c *Change) rowNumbers() [11]*int64 {
@@ -46,14 +50,13 @@ func hasOneBlockAtMost(chunk *entry.Chunk) bool {
 	return blocks == nil || len(blocks.PlainEnds) == 1 && blocks.Describes(chunk.Length)
 }
 
-// differsByRow reports whether two changes agree in all that a row leaves out, compression aside. A test fails until a new field is listed here.
+// differsByRow reports whether two changes agree in all that a short row leaves out. A test fails until a new field is listed here.
 func (c *Change) differsByRow(o *Change) bool {
 	return c.Offset == o.Offset && c.Writer == o.Writer && c.Tier == o.Tier && c.Destination == o.Destination && c.Imports == o.Imports &&
 		c.Confined == o.Confined && c.MayLeaveTrash == o.MayLeaveTrash && c.MayBeMissing == o.MayBeMissing && c.Decoded == o.Decoded && c.SizedEtag == o.SizedEtag &&
 		c.Patience == o.Patience && c.CheckedFor == o.CheckedFor && c.OwnExpiry == o.OwnExpiry && c.FollowsRules == o.FollowsRules && c.RulesCheck == o.RulesCheck &&
-		c.Terms == o.Terms && c.Reader == o.Reader && c.Ingested == o.Ingested && c.RulesBelow == o.RulesBelow && c.Past.EqualVT(o.Past) && c.Times.EqualVT(o.Times) && c.FinalGap == o.FinalGap &&
-		c.Conditions.EqualVT(o.Conditions) && c.Expiry.EqualVT(o.Expiry) && c.Attributes.EqualVT(o.Attributes) && slices.Equal(c.Md5, o.Md5) && c.Beginning == o.Beginning &&
-		slices.EqualFunc(c.Fields, o.Fields, (*entry.Field).EqualVT) && slices.Equal(c.OtherFingerprints, o.OtherFingerprints) &&
+		c.Reader == o.Reader && c.Ingested == o.Ingested && c.RulesBelow == o.RulesBelow && c.Past.EqualVT(o.Past) && c.Times.EqualVT(o.Times) && c.FinalGap == o.FinalGap &&
+		c.Attributes.EqualVT(o.Attributes) && slices.Equal(c.Md5, o.Md5) &&
 		c.Target.differsByRow(o.Target) && c.Timing.differsByRow(o.Timing) && c.Chunks[0].differsByRow(o.Chunks[0])
 }
 
@@ -73,25 +76,25 @@ func (c *NewChunk) differsByRow(o *NewChunk) bool {
 		a.Times.EqualVT(b.Times)
 }
 
-// addRow adds a change that differs by a row from the last.
-func (a *Appends) addRow(last, c *Change) {
-	a.Keys, a.HasPlainLengths = append(a.Keys, c.Key...), true
-	a.Rows = appendPlainLength(appendRow(a.Rows, last, c), c.Chunks[0].Chunk)
+// plainLengthOf is zero for a chunk that is not compressed.
+func plainLengthOf(chunk *entry.Chunk) int64 {
+	if ends := chunk.Compression.GetPlainEnds(); len(ends) > 0 {
+		return int64(ends[0])
+	}
+	return 0
 }
 
-func appendPlainLength(row []byte, chunk *entry.Chunk) []byte {
-	if chunk.Compression == nil {
-		return append(row, 0)
+func appendName(row []byte, last, name string) []byte {
+	stay := 0
+	for stay < min(len(name), len(last), mostStayingBytes) && name[stay] == last[stay] {
+		stay++
 	}
-	return binary.AppendUvarint(row, uint64(chunk.PlainLength()))
+	return append(binary.AppendUvarint(binary.AppendUvarint(row, uint64(stay)), uint64(len(name)-stay)), name[stay:]...)
 }
 
 func appendRow(row []byte, last, c *Change) []byte {
-	name, chunk, stay := c.Target.Name, c.Chunks[0].Chunk, 0
-	for stay < min(len(name), len(last.Target.Name), mostStayingBytes) && name[stay] == last.Target.Name[stay] {
-		stay++
-	}
-	row = append(binary.AppendUvarint(binary.AppendUvarint(row, uint64(stay)), uint64(len(name)-stay)), name[stay:]...)
+	chunk := c.Chunks[0].Chunk
+	row = appendName(row, last.Target.Name, c.Target.Name)
 	row = append(binary.AppendUvarint(row, uint64(len(chunk.Macs))), chunk.Macs...)
 	row = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(row, c.Fingerprint), chunk.Checksum)
 	row = binary.AppendVarint(row, int64(c.Attempt-last.Attempt))
@@ -99,18 +102,20 @@ func appendRow(row []byte, last, c *Change) []byte {
 	for i, number := range c.rowNumbers() {
 		row = binary.AppendVarint(row, *number-*before[i])
 	}
-	return row
+	return binary.AppendUvarint(row, uint64(plainLengthOf(chunk)))
 }
 
 // changes yields one change for each result, and nil from a malformed row on. It uses First up, by making it into each in turn.
 func (a *Appends) changes() iter.Seq[*Change] {
 	return func(yield func(*Change) bool) {
-		c, rows := a.GetFirst(), rowReader{rest: a.GetRows()}
-		if a.GetHasPlainLengths() {
+		c, rows := a.GetFirst(), rowReader{rest: a.GetRows(), short: a.GetShort(), wishes: a.GetWishes()}
+		if a.GetHasPlainLengths() || rows.short {
 			rows.blocks = &entry.Compression{PlainEnds: []uint32{0}, StoredEnds: []uint32{0}}
 		}
 		if !c.fitsRow() {
 			c = nil
+		} else if rows.short {
+			rows.form = c.form()
 		}
 		for keys := a.GetKeys(); yield(c) && len(keys) >= KeyBytes; keys = keys[KeyBytes:] {
 			if c != nil && rows.readInto(c) {
@@ -127,31 +132,44 @@ type rowReader struct {
 	malformed bool
 	// blocks serves each compressed chunk in turn, if the rows have plain lengths.
 	blocks *entry.Compression
+	// Short rows have the last one's form, and the wishes that are still to come.
+	short  bool
+	form   rowForm
+	wishes []*Wishes
 }
 
 // readInto turns a change into that of the next row, and reports whether the row was sound.
 func (r *rowReader) readInto(c *Change) bool {
-	const fixedBytes = 8 + 4
-	stay, ending, macs, fixed := r.uvarint(), r.bytes(r.uvarint()), r.bytes(r.uvarint()), r.bytes(fixedBytes)
-	if r.malformed || stay > uint64(min(len(c.Target.Name), mostStayingBytes)) {
+	if r.short {
+		return r.readShort(c)
+	}
+	r.readName(c.Target)
+	macs, fixed := r.bytes(r.uvarint()), r.bytes(fixedRowBytes)
+	if r.malformed {
 		return false
 	}
 	chunk := c.Chunks[0].Chunk
-	c.Target.Name, chunk.Macs = c.Target.Name[:stay]+string(ending), append(chunk.Macs[:0], macs...)
+	chunk.Macs = append(chunk.Macs[:0], macs...)
 	c.Fingerprint, chunk.Checksum = binary.LittleEndian.Uint64(fixed), binary.LittleEndian.Uint32(fixed[8:])
 	c.Attempt += uint64(r.varint())
 	for _, number := range c.rowNumbers() {
 		*number += r.varint()
 	}
 	if r.blocks != nil {
-		chunk.Compression = r.compressionOf(chunk.Length)
+		chunk.Compression = r.compressionOf(r.uvarint(), chunk.Length)
 	}
 	return !r.malformed
 }
 
+func (r *rowReader) readName(t *Target) {
+	stay, ending := r.uvarint(), r.bytes(r.uvarint())
+	if r.malformed = r.malformed || stay > uint64(min(len(t.Name), mostStayingBytes)); !r.malformed {
+		t.Name = t.Name[:stay] + string(ending)
+	}
+}
+
 // compressionOf leaves it to the shard to refuse blocks that do not fit their chunk, as it does for any change.
-func (r *rowReader) compressionOf(storedLength int64) *entry.Compression {
-	plainLength := r.uvarint()
+func (r *rowReader) compressionOf(plainLength uint64, storedLength int64) *entry.Compression {
 	if r.malformed = r.malformed || plainLength > math.MaxUint32; plainLength == 0 {
 		return nil
 	}

@@ -67,8 +67,10 @@ func TestNoFieldOfAnAppendIsLostInARow(t *testing.T) {
 				m.Set(f, otherValue(f, m.NewField(f)))
 			}
 			want, got := batchOf(anAppend("b/f", 1), other, anAppend("b/f", 1)), &Batch{}
-			if err := got.Decode(want.Encode(protocol.Version)); err != nil || !got.EqualVT(want) || CountResults(want.Encode(protocol.Version)) != 3 {
-				t.Errorf("with another %s, %v has become %v: %v", f.FullName(), want, got, err)
+			for version := uint32(protocol.Oldest); version <= protocol.Version; version, got = version+1, (&Batch{}) {
+				if err := got.Decode(want.Encode(version)); err != nil || !got.EqualVT(want) || CountResults(want.Encode(version)) != 3 {
+					t.Errorf("with another %s, %v has become %v in version %d: %v", f.FullName(), want, got, version, err)
+				}
 			}
 		}
 	}
@@ -91,6 +93,7 @@ func drawAppend(t *rapid.T) *Change {
 	switch small(9) {
 	case 0:
 		c.Conditions = &Conditions{Size: new(int64(small(3)))}
+		c.Terms, c.OtherFingerprints = uint64(small(2)), rapid.SliceOfN(rapid.Uint64Range(0, 2), 0, 3).Draw(t, "others")
 	case 1:
 		c.Deadline = 1
 	case 2, 3, 4:
@@ -119,8 +122,14 @@ func TestRowsDoWhatTheirChangesWould(t *testing.T) {
 }
 
 func TestEachRowThatIsCutOffIsRefused(t *testing.T) {
+	cutOffRows(t, protocol.ShortRows-1)
+	cutOffRows(t, protocol.ShortRows)
+}
+
+func cutOffRows(t *testing.T, version uint32) {
+	t.Helper()
 	var sent Batch
-	if err := sent.UnmarshalVT(batchOf(anAppend("b/a", 1), anAppend("b/b", 2), anAppend("b/c", 3)).Encode(protocol.Version)); err != nil {
+	if err := sent.UnmarshalVT(batchOf(anAppend("b/a", 1), anAppend("b/b", 2), anAppend("b/c", 3)).Encode(version)); err != nil {
 		t.Fatal(err)
 	}
 	whole := sent.Commands[0].GetAppends()
@@ -156,6 +165,11 @@ func TestAlikeAppendsShareOneCommand(t *testing.T) {
 func TestRowsOfEachVersionDecodeToTheirChanges(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		want, got := batchOf(rapid.SliceOfN(rapid.Custom(drawAppend), 0, 12).Draw(t, "appends")...), &Batch{}
+		for _, command := range want.Commands {
+			numbers := command.GetChange().rowNumbers()
+			*numbers[rapid.IntRange(0, len(numbers)-1).Draw(t, "place")] = rapid.Int64().Draw(t, "any")
+			command.GetChange().Attempt = rapid.Uint64().Draw(t, "attempt")
+		}
 		if err := got.Decode(want.Encode(rapid.Uint32Range(protocol.Oldest, protocol.Version).Draw(t, "version"))); err != nil || !got.EqualVT(want) {
 			t.Fatalf("%v has become %v: %v", want, got, err)
 		}
@@ -169,4 +183,37 @@ func TestCompressedAndPlainAppendsShareACommand(t *testing.T) {
 	if err := sent.UnmarshalVT(batchOf(anAppend("b/a", 1), compressed, anAppend("b/c", 3)).Encode(protocol.Oldest)); err != nil || len(sent.Commands) != 1 {
 		t.Errorf("they are %d commands: %v", len(sent.Commands), err)
 	}
+}
+
+func TestAppendsWithOtherWishesShareACommandOnlyInShortRows(t *testing.T) {
+	conditional, expiring := anAppend("b/b", 2), anAppend("b/c", 3)
+	conditional.Conditions, conditional.Terms = &Conditions{Size: new(int64(7))}, 1
+	expiring.Expiry, expiring.OtherFingerprints = &entry.Expiry{Ttl: int64(time.Hour)}, []uint64{1}
+	for version, want := range map[uint32]int{protocol.ShortRows - 1: 3, protocol.ShortRows: 1} {
+		var sent Batch
+		if err := sent.UnmarshalVT(batchOf(anAppend("b/a", 1), conditional, expiring).Encode(version)); err != nil || len(sent.Commands) != want {
+			t.Errorf("in version %d they are %d commands: %v", version, len(sent.Commands), err)
+		}
+	}
+}
+
+// Whatever a gateway sends as rows, each key gets one change or none, and the changes survive another encoding.
+func FuzzShortRows(f *testing.F) {
+	const keys = 3
+	other := anAppend("b/b", 2)
+	other.Timing.Began, other.OtherFingerprints, other.Chunks[0].Chunk.Macs = 99, []uint64{1}, []byte("macs")
+	f.Add(appendShortRow(appendShortRow(nil, anAppend("b/a", 1), other, newWishes), other, anAppend("b/c", 3), 0))
+	f.Add(slices.Repeat([]byte{0xff, 0x7f, 1}, 30))
+	f.Fuzz(func(t *testing.T, rows []byte) {
+		sent := &Appends{First: anAppend("b/a", 1), Keys: make([]byte, keys*KeyBytes), Rows: rows, Short: true, Wishes: []*Wishes{{Terms: 1}}}
+		count, want, got := 0, &Batch{}, &Batch{}
+		for change := range sent.changes() {
+			if count++; change != nil {
+				want.Commands = append(want.Commands, batchOf(change.CloneVT()).Commands...)
+			}
+		}
+		if err := got.Decode(want.Encode(protocol.ShortRows)); err != nil || count != 1+keys || !got.EqualVT(want) {
+			t.Errorf("of %d changes, %v have become %v: %v", count, want, got, err)
+		}
+	})
 }
