@@ -69,5 +69,9 @@ func (c *check) tornSlabs() (ids []uint64) {
 
 func (c *check) isReadable(ctx context.Context, x *entry.Extent) bool {
 	found, torn := c.damaged[x.GetChunk().GetSlab()]
-	return torn && len(found.request.Sources) >= found.request.Code.Needed() && c.Stores.Readable(ctx, c.Runtime, c.coder, found.request, x)
+	if !torn || len(found.request.Sources) < found.request.Code.Needed() || !c.Stores.Readable(ctx, c.Runtime, c.coder, found.request, x) {
+		return false
+	}
+	primer, err := c.Chunks.PrimerOf(ctx, x)
+	return err == nil && (primer == nil || c.isReadable(ctx, primer))
 }

@@ -27,9 +27,8 @@ func (c *check) countWaste(slab *catalog.Slab, held inventory.Holding, present [
 			c.countOrphan(info, info.SizeBytes)
 			orphan = true
 		case slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING:
-			// No hold remembers refused writes, or the bytes of a shard that has let go.
-			framing := held.StoredBytes - held.WrittenBytes
-			c.result.DeadBytes += info.SizeBytes - held.LiveBytes - framing
+			// No hold remembers refused writes, primers, or the bytes of a shard that has let go.
+			c.result.DeadBytes += info.SizeBytes - held.StoredBytes + held.DeadBytes
 		case aborted > 0:
 			c.countOrphan(info, aborted)
 			orphan = true

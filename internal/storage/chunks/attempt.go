@@ -20,10 +20,11 @@ type attempt struct {
 }
 
 // launch starts the appends. It calls over once: when all have succeeded, or with the first failure.
-func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pace Pace, over func(error)) *attempt {
-	offset := to.length
-	a := &attempt{slab: to, chunks: c.layOut(to.record, offset, payloads)}
-	buffer, frames, err := c.frame(to.record, a.chunks, payloads)
+func (w *hedgedWrite) launch(ctx context.Context, to *openSlab, over func(error)) *attempt {
+	c, offset, payloads := w.client, to.length, to.addPrimers(w.payloads, w.primers)
+	chunks := c.layOut(to.record, offset, payloads)
+	a := &attempt{slab: to, chunks: chunks[len(payloads)-len(w.payloads):]}
+	buffer, frames, err := c.frame(to.record, chunks, payloads)
 	if a.err = err; err != nil {
 		c.logger.Error("a chunk could not be encoded; check this machine's memory", "cause", err)
 		over(err)
@@ -35,7 +36,7 @@ func (c *Client) launch(ctx context.Context, to *openSlab, payloads [][]byte, pa
 	var sent atomic.Int32
 	for i, held := range to.record.Copies {
 		c.rt.Go(func() {
-			err := c.append(ctx, to, i, offset, frames[i], pace)
+			err := c.append(ctx, to, i, offset, frames[i], w.pace)
 			if int(sent.Add(1)) == len(to.record.Copies) {
 				c.buffers.Put(buffer)
 			}

@@ -18,6 +18,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
@@ -73,6 +74,7 @@ type Client struct {
 	// searched holds when the stores were last asked for each slab.
 	searched *lru.Cache[uint64, time.Duration]
 	gone     *lru.Cache[uint64, struct{}]
+	primers  *lru.Cache[codec.PrimerHash, *codec.Primer]
 }
 
 // NewClient returns a Client that writes under the session's leases.
@@ -83,12 +85,13 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	refreshed, _ := lru.New[uint64, time.Duration](recentSuspects)
 	searched, _ := lru.New[uint64, time.Duration](recentSuspects)
 	gone, _ := lru.New[uint64, struct{}](recentlyGone)
+	primers, _ := lru.New[codec.PrimerHash, *codec.Primer](cachedPrimers)
 	picker := placement.NewPicker(rt, metadata.Roster)
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
 		picker: picker, stagingPicker: picker.ForStaging(), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
 		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce), buffers: &rpc.BufferPool{}, up: newLink(rt), down: newLink(rt),
-		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone, requestsAtOnce: requestsAtOnce,
+		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone, primers: primers, requestsAtOnce: requestsAtOnce,
 	}
 }
 

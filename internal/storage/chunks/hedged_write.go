@@ -14,6 +14,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
@@ -33,7 +34,9 @@ const (
 type hedgedWrite struct {
 	*SlabWriter
 	payloads [][]byte
-	pace     Pace
+	// primers, if set, has that of each payload which is a primed record.
+	primers []*codec.Primer
+	pace    Pace
 
 	attempts []*attempt
 	// failure is the latest error of an attempt, or of opening a slab for one.
@@ -66,7 +69,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		}
 	}
 	if w.current != nil {
-		w.attempts = append(w.attempts, c.launch(ctx, w.current, w.payloads, w.pace, over))
+		w.attempts = append(w.attempts, w.launch(ctx, w.current, over))
 	}
 	w.backoff = task.Backoff{First: time.Millisecond, Longest: time.Second}
 	for slow := slowAfter(bytes); ; {
@@ -108,7 +111,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 				sender.From(ctx).Progress()
 			}
 			to.expectedBytes, to.anchors = w.lastBytes, w.anchorsAmong(nodes, stores)
-			w.attempts = append(w.attempts, c.launch(ctx, to, w.payloads, w.pace, over))
+			w.attempts = append(w.attempts, w.launch(ctx, to, over))
 		} else if ctx.Err() == nil || c.rt.Elapsed()-began > fairOpening {
 			w.failure = err
 			w.backoff.Sleep(ctx, c.rt)

@@ -10,6 +10,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -98,7 +99,7 @@ func (c *Client) listedCopies(ctx context.Context, id uint64) ([]*catalog.Copy, 
 // Vanished reports whether the slab has neither a record nor a copy. That is a loss only if a file is then seen to need it still.
 func (q *Inquest) Vanished() bool { return q != nil && len(q.copies) == 0 }
 
-// FateOf reads an extent up to its first frame that is not intact.
+// FateOf reads an extent, and then its primer, up to the first frame that is not intact.
 func (q *Inquest) FateOf(ctx context.Context, x *entry.Extent) Fate {
 	if q == nil {
 		return Unknown
@@ -110,6 +111,9 @@ func (q *Inquest) FateOf(ctx context.Context, x *entry.Extent) Fate {
 		if fate := q.fatesOf(ctx, frame)[0]; fate != Intact {
 			return fate
 		}
+	}
+	if place, primed := codec.PrimerOf(x.Chunk, *buffer); primed {
+		return q.FateOf(ctx, primerExtent(q.slab, place))
 	}
 	return Intact
 }

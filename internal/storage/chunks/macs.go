@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/storage/slab"
 )
 
@@ -62,6 +63,8 @@ func isCondensed(chunk *entry.Chunk) bool {
 func isAuthentic(chunk *entry.Chunk, position int64, payload []byte) bool {
 	if isCondensed(chunk) {
 		return true
+	} else if isPrimer(chunk) {
+		return codec.HashOfPrimer(payload) == codec.PrimerHash(chunk.Macs)
 	}
 	at := macKeyBytes + macBytes*frameIndex(chunk, position)
 	if at+macBytes > int64(len(chunk.Macs)) {
@@ -74,7 +77,7 @@ func isAuthentic(chunk *entry.Chunk, position int64, payload []byte) bool {
 // matchesCommit checks what can be checked only of a whole chunk.
 func (p Part) matchesCommit() bool {
 	switch {
-	case p.Length != p.Chunk.Length:
+	case p.Length != p.Chunk.Length || isPrimer(p.Chunk):
 		return true
 	case isCondensed(p.Chunk):
 		return bytes.Equal(condense(macsOf(p.Chunk, binary.LittleEndian.Uint64(p.Chunk.Macs), p.Into)), p.Chunk.Macs)

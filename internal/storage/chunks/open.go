@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/codec"
 )
 
 // openSlab is a slab that this process may still name in a commit.
@@ -21,9 +22,10 @@ type openSlab struct {
 	expectedBytes int64
 	// anchors are the stores that were chosen as not being emptied.
 	anchors []string
-	// length and chunks belong to its SlabWriter.
-	length int64
-	chunks int
+	// length, chunks and the offsets of its primers belong to its SlabWriter.
+	length  int64
+	chunks  int
+	primers map[codec.PrimerHash]uint32
 	// users counts the slab writer, and the writes whose commit is not over.
 	users atomic.Int64
 }
@@ -126,7 +128,7 @@ func (w *SlabWriter) openIn(ctx context.Context, home uint32, stores []string) (
 		c.session.CloseSerial(wanted.Serial)
 		return nil, err
 	}
-	slab := &openSlab{record: result.Slab.CloneVT(), client: c}
+	slab := &openSlab{record: result.Slab.CloneVT(), client: c, primers: map[codec.PrimerHash]uint32{}}
 	slab.users.Store(1)
 	c.places.Add(slab.record.Id, slab.record.Copies)
 	return slab, nil

@@ -24,7 +24,6 @@ const (
 	// fetchedBlockBytes bounds the stored blocks that one read has in memory. A few
 	// bytes of a file can need a whole block.
 	fetchedBlockBytes = 4 << 20
-	decodesAtOnce     = 4
 	// longBlocksAtOnce bounds the reads of a process that need a whole chunk as one block.
 	longBlocksAtOnce = 8
 	// mostSingleFrames is how many frames that have failed by themselves are asked for singly again.
@@ -159,17 +158,7 @@ func (c *Client) Read(ctx context.Context, parts []Part) error {
 		}
 		batch, buffer := blocks[:count], c.buffers.Get(bytes)
 		c.readStored(ctx, append(plain, storedParts(batch, *buffer)...), &failure)
-		errs := make([]error, count)
-		task.Each(c.rt, count, decodesAtOnce, func(i int) {
-			if !failure.missedStored(batch[i].chunk, batch[i].StoredFrom, batch[i].StoredTo) {
-				errs[i] = batch[i].decode()
-			}
-		})
-		for i, err := range errs {
-			if err != nil {
-				failure.add(batch[i].chunk, batch[i].StoredFrom, batch[i].StoredLength(), err)
-			}
-		}
+		c.decodeAll(ctx, batch, &failure)
 		c.buffers.Put(buffer)
 		turn.Release()
 		plain, blocks = nil, slices.DeleteFunc(blocks[count:], failure.givesUp)

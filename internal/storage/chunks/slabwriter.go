@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/storage/placement"
 )
 
@@ -103,6 +104,15 @@ func (w *SlabWriter) Write(ctx context.Context, payloads [][]byte) ([]Written, e
 
 // WriteAtPace is Write for background work.
 func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pace) ([]Written, error) {
+	return w.write(ctx, payloads, nil, pace)
+}
+
+// WritePrimed is Write to a staging slab for payloads that each have a primer or nil. It changes those that have one.
+func (w *SlabWriter) WritePrimed(ctx context.Context, payloads [][]byte, primers []*codec.Primer) ([]Written, error) {
+	return w.write(ctx, payloads, primers, Full)
+}
+
+func (w *SlabWriter) write(ctx context.Context, payloads [][]byte, primers []*codec.Primer, pace Pace) ([]Written, error) {
 	c := w.client
 	ctx, cancel := c.up.withTimeout(ctx, retryTimeout, storedLength(payloads))
 	defer cancel()
@@ -114,7 +124,7 @@ func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pa
 	if w.current != nil && (w.shouldRotate(w.current) || w.outgrowsADisk(w.current, payloads)) {
 		w.leave()
 	}
-	finished, err := (&hedgedWrite{SlabWriter: w, payloads: payloads, pace: pace}).run(ctx)
+	finished, err := (&hedgedWrite{SlabWriter: w, payloads: payloads, primers: primers, pace: pace}).run(ctx)
 	if err != nil || finished.slab != w.current {
 		w.leave()
 	}

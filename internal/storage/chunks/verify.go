@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 )
@@ -18,7 +19,7 @@ func (c *Client) FindCopies(ctx context.Context, id uint64) []*catalog.Copy {
 	return slices.CompactFunc(found, func(a, b *catalog.Copy) bool { return a.Store == b.Store })
 }
 
-// TrueCopies returns those of some copies of one slab that have every byte of some extents' chunks as it was written. A read alone
+// TrueCopies returns those of some copies of one slab that have every byte of some extents' chunks and primers as it was written. A read alone
 // would not show that: it asks one store, which may be the forger, and it never looks at parity. It also tells whether an extent is unreadable.
 func (c *Client) TrueCopies(ctx context.Context, extents []*entry.Extent, copies []*catalog.Copy) (_ []*catalog.Copy, unreadable bool) {
 	var whole []Part
@@ -27,9 +28,10 @@ func (c *Client) TrueCopies(ctx context.Context, extents []*entry.Extent, copies
 			whole = append(whole, Part{Extent: &entry.Extent{Chunk: x.Chunk, Length: x.Chunk.Length}})
 		}
 	}
+	var primers []*entry.Extent
 	for _, some := range requestsFor(whole) {
 		if len(copies) == 0 {
-			break
+			return copies, false
 		}
 		parts := slices.Clone(some)
 		for i := range parts {
@@ -40,6 +42,14 @@ func (c *Client) TrueCopies(ctx context.Context, extents []*entry.Extent, copies
 			return nil, slices.ContainsFunc(extents, func(x *entry.Extent) bool { return !failure.FilledAll(x) })
 		}
 		copies = c.copiesWith(ctx, parts, copies)
+		for _, part := range parts {
+			if place, primed := codec.PrimerOf(part.Chunk, part.Into); primed {
+				primers = append(primers, primerExtent(part.Chunk.Slab, place))
+			}
+		}
+	}
+	if primers != nil {
+		return c.TrueCopies(ctx, primers, copies)
 	}
 	return copies, false
 }

@@ -27,6 +27,13 @@ var decoders = sync.Pool{New: func() any {
 	return &decoder{zstd: z}
 }}
 
+func (d *decoder) room(length int64) []byte {
+	if int64(cap(d.output)) < length+decodeSlack {
+		d.output = make([]byte, 0, length+decodeSlack)
+	}
+	return d.output
+}
+
 // Decode lends a block's plain bytes to use.
 func Decode(block entry.Block, stored []byte, use func(plain []byte)) error {
 	switch length := block.Length(); {
@@ -38,10 +45,7 @@ func Decode(block entry.Block, stored []byte, use func(plain []byte)) error {
 	}
 	d := decoders.Get().(*decoder)
 	defer decoders.Put(d)
-	if room := block.Length() + decodeSlack; int64(cap(d.output)) < room {
-		d.output = make([]byte, 0, room)
-	}
-	plain, err := d.zstd.DecodeAll(stored, d.output)
+	plain, err := d.zstd.DecodeAll(stored, d.room(block.Length()))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUndecodable, err)
 	}

@@ -1,6 +1,8 @@
 // Package codec compresses chunks. It cuts one into blocks, each a zstd frame or
 // the bytes as they are, so that a read fetches and decodes only the blocks that
 // it needs. journal/compression.md has the numbers behind its constants.
+//
+// A staged record is too short for zstd to do well. So it is compressed against a primer (primer.go, press.go).
 package codec
 
 import (
@@ -61,6 +63,13 @@ func (e effort) compress(plain []byte) []byte {
 		return nil
 	}
 	return slices.Clone(encoder.output)
+}
+
+// frame is compress for bytes that must be a frame, whatever that saves.
+func (e effort) frame(plain []byte) []byte {
+	encoder := e.encoders.Get().(*encoder)
+	defer e.encoders.Put(encoder)
+	return encoder.zstd.EncodeAll(plain, nil)
 }
 
 // pays reports whether a saving is worth decoding at every read.
