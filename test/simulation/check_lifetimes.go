@@ -15,7 +15,9 @@ func (r *record) checkLifetimes() error {
 			if piece.Until != entry.Never && (expires == 0 || piece.Until < expires || piece.Until%int64(r.granularity) != 0) {
 				return fmt.Errorf("a chunk's lifetime, until %d, does not cover its file: %v", piece.Until, o)
 			}
-			if piece.Chunk.Compression != nil && piece.Length < piece.Chunk.PlainLength() {
+			if isPrimed(piece) {
+				r.exercised[primedRecord]++
+			} else if piece.Chunk.Compression != nil && piece.Length < piece.Chunk.PlainLength() {
 				r.exercised["repack: compressed chunk, since cut"]++
 			}
 			if expires != 0 {

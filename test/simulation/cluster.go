@@ -38,6 +38,8 @@ type cluster struct {
 	mayBeUpgraded bool
 	// gated is set in a run that begins with the former program, and trashing in one whose buckets get a trash.
 	gated, trashing bool
+	// priming is set in one with a producer who is busy enough for a primer.
+	priming bool
 }
 
 func oneOf[T any](world *sim.World, choices ...T) T { return choices[world.Rand().IntN(len(choices))] }

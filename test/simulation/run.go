@@ -53,19 +53,19 @@ func RunTrashing(seed uint64, log io.Writer) Result {
 }
 
 // RunUpgrading is RunTrashing with an operator who first takes the cluster from the former version to this one, node by node.
-func RunUpgrading(seed uint64, log io.Writer) Result {
-	return simulate(seed, log, func(c *cluster) error {
-		c.gated, c.trashing = true, true
-		c.record.finishing = interval{never, never}
-		for _, m := range c.machines {
-			m.speaks = formerProgram()
-		}
-		return direct(c, func(n *nemesis) []func() error {
-			u := &upgrader{nemesis: n}
-			n.director.Go(u.run)
-			n.run()
-			return []func() error{u.finished}
-		})
+func RunUpgrading(seed uint64, log io.Writer) Result { return simulate(seed, log, directUpgrade) }
+
+func directUpgrade(c *cluster) error {
+	c.gated, c.trashing = true, true
+	c.record.finishing = interval{never, never}
+	for _, m := range c.machines {
+		m.speaks = formerProgram()
+	}
+	return direct(c, func(n *nemesis) []func() error {
+		u := &upgrader{nemesis: n}
+		n.director.Go(u.run)
+		n.run()
+		return []func() error{u.finished}
 	})
 }
 

@@ -126,6 +126,15 @@ func TestUpgrading(t *testing.T) {
 	}
 }
 
+func TestPriming(t *testing.T) {
+	ran, exercised := runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunPriming)
+	for _, what := range []string{primedRecord, plainBeforeTheFinish} {
+		if ran >= 20 && exercised[what] == 0 {
+			t.Errorf("never exercised: %s", what)
+		}
+	}
+}
+
 func TestTrash(t *testing.T) {
 	ran, exercised := runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunTrashing)
 	for _, what := range []string{"VERB_DELETE", "VERB_PUT", "VERB_TRUNCATE", "VERB_RENAME", "restored", "a mortal file"} {

@@ -67,6 +67,7 @@ func (a *archive) tryWhatIsNew() {
 		try("PUT", "/v1/buckets/tried", `{"ignore_pipelines": true}`)
 	}
 	a.moveAGrowingLog()
+	a.appendBusily()
 	_, _ = a.s3().PutBucketCors(a.t.Context(), &s3.PutBucketCorsInput{
 		Bucket: new("tried"), CORSConfiguration: &types.CORSConfiguration{CORSRules: []types.CORSRule{{AllowedMethods: []string{"PUT"}, AllowedOrigins: []string{"https://a.example"}}}},
 	})

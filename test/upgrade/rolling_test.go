@@ -31,6 +31,9 @@ func TestTheLastReleaseUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	writers := a.underWritesOf([]int{0, 0, 0, 10, 100, 1000, 20_000}, 20*time.Millisecond, func(writers []*writer) {
 		a.roll(present, writers)
 		a.fill("new, before the finish/")
+		if a.appendBusily() {
+			t.Fatal("a record was staged primed before the finish")
+		}
 		a.checkFiles()
 		a.forgetHeader("Quarry-Named-At")
 		a.showRecordsTo(old)
@@ -48,6 +51,7 @@ func TestTheLastReleaseUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	}
 	a.checkWriters(writers)
 	a.tryWhatIsNew()
+	a.awaitPrimedRecords()
 	a.checkKeys()
 	a.checkRules()
 	a.checkDated(dated)

@@ -76,6 +76,9 @@ const (
 	// WholeLines has ingest stage lines of over a MiB, store Loki's without the escapes of their senders, and take more spellings of a record in JSON.
 	WholeLines = LiveArchive
 
+	// PrimedStaging lets a staged record be compressed against a primer in its slab.
+	PrimedStaging = LiveArchive
+
 	// FormerAccess has a store tell a recovery which keys and nodes had ended in the timeline that it has witnessed.
 	FormerAccess = LiveArchive
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/meta"
 )
 
@@ -20,6 +21,9 @@ func (s *Stager) runBatch(to *stage, requests []*request) (writeTime time.Durati
 		notice = s.meta.Announce(shardsOf(batch))
 		began := s.rt.Elapsed()
 		s.noteWrites(began, len(batch))
+		if s.meta.Roster().Allows(protocol.PrimedStaging) {
+			s.presses.learn(batch)
+		}
 		err := to.store(batch)
 		if writeTime = s.rt.Elapsed() - began; err != nil {
 			refuse(batch, err)

@@ -16,7 +16,7 @@ func (s *Stager) Begin(t *Ticket, key flow.Key, w Write, answered func()) (begun
 	r.plan(w)
 	if t.permit, begun = s.admission.TryAcquire(key, int64(8*r.commandBytes+r.bytes)); begun {
 		s.small.pacer.begin()
-		s.enqueue(r, &s.small)
+		s.enqueue(r, &s.small, key)
 	}
 	return begun
 }

@@ -1,7 +1,7 @@
 // Package appends is the way of every small write from its request to its commit. The writes of many
 // requests gather into a batch, and one goroutine takes that through two steps:
 //
-//  1. Its bytes are appended to a staging slab, on three stores.
+//  1. Its bytes, which each request has compressed for itself (press.go), are appended to a staging slab, on three stores.
 //  2. Each shard is sent its part of the batch, as one log entry.
 //
 // A request hears once, of its shard's reply: Commit sleeps until then, and Begin has it call back. What a write
@@ -71,6 +71,7 @@ type Stager struct {
 	admission               *flow.Shedder
 	small, medium, ingested queue
 	notes                   noteQueue
+	presses                 *presses
 	noteWrites              func(now time.Duration, count int)
 }
 
@@ -82,7 +83,7 @@ type queue struct {
 
 // NewStager returns a Stager that tells noteWrites of each batch.
 func NewStager(rt task.Runtime, metadata *meta.Client, data *chunks.Client, admission *flow.Shedder, noteWrites func(now time.Duration, count int)) *Stager {
-	s := &Stager{rt: rt, meta: metadata, admission: admission, noteWrites: noteWrites}
+	s := &Stager{rt: rt, meta: metadata, admission: admission, noteWrites: noteWrites, presses: newPresses(rt)}
 	s.open(&s.small, data, smallLimits, paceAt)
 	s.open(&s.medium, data, mediumLimits, func(float64, time.Duration) time.Duration { return 0 })
 	s.open(&s.ingested, data, mediumLimits, ingestPaceAt)
@@ -118,7 +119,7 @@ func (s *Stager) Commit(key flow.Key, writes ...Write) {
 // CommitIngested is Commit for a log shipper, which can wait longer for company. The gate may be nil.
 func (s *Stager) CommitIngested(key flow.Key, gate Gate, writes ...Write) {
 	r := newRequest(writes)
-	r.gate = gate
+	r.gate, r.ingested = gate, true
 	s.serve(r, &s.ingested, key, 8*r.commandBytes)
 }
 
@@ -131,7 +132,7 @@ func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
 	defer permit.Release()
 	q.pacer.begin()
 	defer q.pacer.end()
-	s.enqueue(r, q)
+	s.enqueue(r, q, key)
 	// The chunks must be released even if the client has gone, so this waits for them.
 	s.rt.Wait(context.Background(), r.done, task.Forever)
 	if r.gate != nil && r.leastNotice != 0 {
@@ -147,10 +148,10 @@ func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
 }
 
 // enqueue takes a request that has been admitted.
-func (s *Stager) enqueue(r *request, q *queue) {
+func (s *Stager) enqueue(r *request, q *queue, key flow.Key) {
 	if r.bytes == 0 {
 		s.addNotes(r, q)
-	} else if !q.Add(r, r.bytes+r.commandBytes) {
+	} else if s.press(r, key); !q.Add(r, r.bytes+r.commandBytes) {
 		refuse(r.writes, flow.ErrOverloaded)
 	}
 }
@@ -169,6 +170,10 @@ type request struct {
 	// answered, if set, is called in place of done (begin.go).
 	answered func()
 	gate     Gate
+	// key and pressed are set by press, which has zstd stand in for a primer if the writes are ingested.
+	key      flow.Key
+	pressed  *[]byte
+	ingested bool
 	// leastNotice is the earliest notice whose check of the time may stamp these writes, if they leave as notes.
 	// If the gate has held them back, it is that of the batch which stored their bytes.
 	leastNotice meta.Notice
@@ -181,9 +186,9 @@ type planned struct {
 	Write
 	request *request
 	shard   uint32
-	data    []byte
 	// file is a hash of its name.
 	file uint32
+	payload
 }
 
 var requests = sync.Pool{New: func() any { return &request{done: task.NewSignal()} }}
@@ -198,7 +203,7 @@ func (r *request) plan(writes ...Write) {
 	r.writes = r.single[:0]
 	for _, w := range writes {
 		plan := w.Plan()
-		r.writes = append(r.writes, planned{Write: w, request: r, shard: plan.Shard, data: plan.Data, file: uint32(xxhash.Sum64String(plan.Name))})
+		r.writes = append(r.writes, planned{Write: w, request: r, shard: plan.Shard, file: uint32(xxhash.Sum64String(plan.Name)), payload: payloadOf(plan)})
 		r.bytes, r.commandBytes = r.bytes+len(plan.Data), r.commandBytes+plan.CommandBytes
 	}
 	r.unanswered.Store(int32(len(writes)))

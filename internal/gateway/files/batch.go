@@ -140,9 +140,6 @@ func (s *Service) groupByName(ctx context.Context, all []Append, batched []batch
 		}
 		b.router, b.request = s.router, &requests[i]
 		b.body.setSmall(a.Data)
-		if a.Ingest != nil {
-			b.body.compressIfLong()
-		}
 		if b.key, b.term = s.hashKey(b.request), keyedTerm; a.IdempotencyKey == "" {
 			b.term = keylessTerm
 		}

@@ -78,7 +78,6 @@ func (a *Begun) receive() error {
 		return err
 	}
 	w.identify()
-	s.compressIfHeavy(w)
 	return nil
 }
 

@@ -26,15 +26,12 @@ var errLongAppend = fmt.Errorf("%w: an append has at most %d bytes", ErrTooLarge
 
 // body is a request's bytes.
 type body struct {
-	written []chunks.Written
-	hash    uint64
-	// beginning is found before any compression.
+	written   []chunks.Written
+	hash      uint64
 	beginning entry.Beginning
 	// small holds a short body. It is staged when it is committed, and again if its slab is fenced.
 	small  []byte
 	memory buffer
-	// blocks is set if small has been compressed.
-	blocks *entry.Compression
 	// restore writes those chunks of a long body again that have lost a copy. checkedFor is the latest demand of a shard for that.
 	restore    func(context.Context) error
 	checkedFor uint64

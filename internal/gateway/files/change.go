@@ -132,7 +132,6 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 	} else if replayed != nil {
 		return replayed.Info, nil
 	}
-	s.compressIfHeavy(w)
 	info, err := s.committer.commit(ctx, w)
 	request.yielded = w.term.Yields()
 	return info, w.explain(err)

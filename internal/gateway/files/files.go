@@ -56,8 +56,6 @@ type Service struct {
 	batchMemory, ingestMemory, decodingMemory, follows, layouts *flow.Limit
 	// smallWrites is the stager's admission.
 	smallWrites *flow.Shedder
-	// allRecords counts the bytes of the appends that could be staged compressed, and longRecords those of the longer ones among them.
-	allRecords, longRecords tally
 }
 
 // NewService returns a Service that keeps temporary files in scratch.

@@ -31,7 +31,7 @@ const (
 const warmCopy = 0
 
 // append sends frames to one copy in slices, so that network and disk work at the same time.
-func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset int64, frames []byte, pace Pace) error {
+func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset int64, frames []byte, growthBytes int, pace Pace) error {
 	record := to.record
 	held, synced := record.Copies[copyIndex], store.Durability_DURABILITY_SYNCED
 	if copyIndex >= warmCopy+record.Code.Needed() && record.Kind != catalog.SlabKind_SLAB_KIND_STAGING {
@@ -48,7 +48,7 @@ func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset
 			request.ExpectedBytes, request.UnlessEmptied = to.expectedBytes, slices.Contains(to.anchors, held.Store)
 		}
 		if request.Frames, frames = slab.CutFrames(frames, sliceBytes); len(frames) == 0 {
-			request.Durability = synced
+			request.Durability, request.GrowthBytes = synced, uint32(growthBytes)
 		}
 		if err := c.sendSlice(ctx, held.Store, request); err != nil {
 			return err

@@ -21,7 +21,7 @@ type attempt struct {
 
 // launch starts the appends. It calls over once: when all have succeeded, or with the first failure.
 func (w *hedgedWrite) launch(ctx context.Context, to *openSlab, over func(error)) *attempt {
-	c, offset, payloads := w.client, to.length, to.addPrimers(w.payloads, w.primers)
+	c, offset, payloads := w.client, to.length, to.addPrimers(w.payloads, w.Primers)
 	chunks := c.layOut(to.record, offset, payloads)
 	a := &attempt{slab: to, chunks: chunks[len(payloads)-len(w.payloads):]}
 	buffer, frames, err := c.frame(to.record, chunks, payloads)
@@ -36,7 +36,7 @@ func (w *hedgedWrite) launch(ctx context.Context, to *openSlab, over func(error)
 	var sent atomic.Int32
 	for i, held := range to.record.Copies {
 		c.rt.Go(func() {
-			err := c.append(ctx, to, i, offset, frames[i], w.pace)
+			err := c.append(ctx, to, i, offset, frames[i], w.GrowthBytes, w.pace)
 			if int(sent.Add(1)) == len(to.record.Copies) {
 				c.buffers.Put(buffer)
 			}

@@ -14,7 +14,6 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
@@ -34,9 +33,8 @@ const (
 type hedgedWrite struct {
 	*SlabWriter
 	payloads [][]byte
-	// primers, if set, has that of each payload which is a primed record.
-	primers []*codec.Primer
-	pace    Pace
+	Priming
+	pace Pace
 
 	attempts []*attempt
 	// failure is the latest error of an attempt, or of opening a slab for one.

@@ -16,6 +16,21 @@ import (
 // cachedPrimers take about 40 kB each.
 const cachedPrimers = 512
 
+// Priming describes the payloads of a write.
+type Priming struct {
+	// Primers has that of each payload, or nil.
+	Primers []*codec.Primer
+	// GrowthBytes is how much more the records may take once they are repacked. The stores keep that room free.
+	GrowthBytes int
+}
+
+// Add takes in the next payload, whose primer may be nil.
+func (p *Priming) Add(primer *codec.Primer, plainBytes, storedBytes int) {
+	if p.Primers = append(p.Primers, primer); primer != nil {
+		p.GrowthBytes += primer.PackedBytes(plainBytes, storedBytes) - storedBytes
+	}
+}
+
 // addPrimers puts the primers that a slab lacks ahead of some payloads, and tells each record where its own lies.
 // They count as written from then on, because a slab is left after any attempt on it that does not succeed.
 func (s *openSlab) addPrimers(payloads [][]byte, primers []*codec.Primer) [][]byte {
@@ -27,7 +42,7 @@ func (s *openSlab) addPrimers(payloads [][]byte, primers []*codec.Primer) [][]by
 			continue
 		}
 		if primer != last {
-			known := false
+			var known bool
 			if offset, known = s.primers[primer.Hash]; !known {
 				offset, end = uint32(end), end+slab.StoredLength(int64(len(primer.Stored)))
 				s.primers[primer.Hash], added = offset, append(added, primer.Stored)

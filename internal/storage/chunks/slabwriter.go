@@ -8,7 +8,6 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/codec"
 	"fernhill.example/quarry/internal/storage/placement"
 )
 
@@ -104,15 +103,15 @@ func (w *SlabWriter) Write(ctx context.Context, payloads [][]byte) ([]Written, e
 
 // WriteAtPace is Write for background work.
 func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pace) ([]Written, error) {
-	return w.write(ctx, payloads, nil, pace)
+	return w.write(ctx, payloads, Priming{}, pace)
 }
 
-// WritePrimed is Write to a staging slab for payloads that each have a primer or nil. It changes those that have one.
-func (w *SlabWriter) WritePrimed(ctx context.Context, payloads [][]byte, primers []*codec.Primer) ([]Written, error) {
-	return w.write(ctx, payloads, primers, Full)
+// WritePrimed is Write to a staging slab where some payloads are primed records. It changes those.
+func (w *SlabWriter) WritePrimed(ctx context.Context, payloads [][]byte, priming Priming) ([]Written, error) {
+	return w.write(ctx, payloads, priming, Full)
 }
 
-func (w *SlabWriter) write(ctx context.Context, payloads [][]byte, primers []*codec.Primer, pace Pace) ([]Written, error) {
+func (w *SlabWriter) write(ctx context.Context, payloads [][]byte, priming Priming, pace Pace) ([]Written, error) {
 	c := w.client
 	ctx, cancel := c.up.withTimeout(ctx, retryTimeout, storedLength(payloads))
 	defer cancel()
@@ -124,7 +123,7 @@ func (w *SlabWriter) write(ctx context.Context, payloads [][]byte, primers []*co
 	if w.current != nil && (w.shouldRotate(w.current) || w.outgrowsADisk(w.current, payloads)) {
 		w.leave()
 	}
-	finished, err := (&hedgedWrite{SlabWriter: w, payloads: payloads, primers: primers, pace: pace}).run(ctx)
+	finished, err := (&hedgedWrite{SlabWriter: w, payloads: payloads, Priming: priming, pace: pace}).run(ctx)
 	if err != nil || finished.slab != w.current {
 		w.leave()
 	}

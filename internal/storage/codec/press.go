@@ -53,7 +53,7 @@ func NewPress(records [][]byte) (best *Press) {
 		}
 		if storedBytes == plainBytes {
 			break
-		} else if storedBytes < bestBytes && pays(storedBytes, plainBytes) {
+		} else if storedBytes < bestBytes-bestBytes/32 && pays(storedBytes, plainBytes) {
 			best, bestBytes = p, storedBytes
 		}
 	}

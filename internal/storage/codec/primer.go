@@ -85,6 +85,14 @@ func LoadPrimer(stored []byte) (*Primer, error) {
 	return p, nil
 }
 
+// PackedBytes is about the most that a record takes once Encode has had it alone. That has to spell out what the primer had.
+func (p *Primer) PackedBytes(plainBytes, storedBytes int) int {
+	if plainBytes < hot.leastChunkBytes {
+		return plainBytes
+	}
+	return min(plainBytes, storedBytes+len(p.Stored))
+}
+
 var scratches = sync.Pool{New: func() any { return new(primed.Scratch) }}
 
 // Decode lends the plain bytes of a record, whose PrimerOf is this one, to use.

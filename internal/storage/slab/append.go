@@ -35,6 +35,8 @@ type Addition struct {
 	MayGetGaps bool
 	// Repeat is set if the copy may end with these frames already.
 	Repeat bool
+	// GrowthBytes is how much more than staged Frames their repack may take.
+	GrowthBytes int64
 }
 
 // Append adds frames at the exact end of a copy; offset zero creates it.
@@ -58,7 +60,7 @@ func (e *Engine) Append(ctx context.Context, id ID, add Addition) error {
 			return err
 		}
 		if add.SpaceClass == SpaceStaged {
-			e.index.reserve(id, int64(len(add.Frames)))
+			e.index.reserve(id, int64(len(add.Frames))+add.GrowthBytes)
 		}
 		return e.persist(h, add.Offset, add.Frames, add.Durability)
 	})

@@ -25,7 +25,7 @@ func (s *Server) append(ctx context.Context, request *AppendRequest) error {
 	s.traffic.noteAppend(s.rt.Elapsed())
 	return s.engine.Append(ctx, id, slab.Addition{
 		Offset: request.Offset, Frames: request.Frames, Durability: durability, SpaceClass: room, ExpectedBytes: request.ExpectedBytes,
-		MayGetGaps: request.MayGetGaps, Repeat: request.Repeat,
+		MayGetGaps: request.MayGetGaps, Repeat: request.Repeat, GrowthBytes: int64(request.GrowthBytes),
 	})
 }
 

@@ -423,7 +423,9 @@ type AppendRequest struct {
 	// The slab's seal may punch out some of its chunks.
 	MayGetGaps bool `protobuf:"varint,70,opt,name=may_get_gaps,json=mayGetGaps,proto3" json:"may_get_gaps,omitempty"`
 	// The same request got no answer, so the copy may end with these frames already. It needs protocol.Safeguards.
-	Repeat        bool `protobuf:"varint,1000,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	Repeat bool `protobuf:"varint,1000,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// So much more than these staged frames may their repack take, which has no primer. It needs protocol.PrimedStaging.
+	GrowthBytes   uint32 `protobuf:"varint,1200,opt,name=growth_bytes,json=growthBytes,proto3" json:"growth_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +521,13 @@ func (x *AppendRequest) GetRepeat() bool {
 		return x.Repeat
 	}
 	return false
+}
+
+func (x *AppendRequest) GetGrowthBytes() uint32 {
+	if x != nil {
+		return x.GrowthBytes
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -1592,7 +1601,7 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x04gaps\x18\x02 \x03(\v2\x12.quarry.store.SpanR\x04gaps\"T\n" +
 	"\x03Ack\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12\x1c\n" +
-	"\tconfirmed\x18d \x01(\bR\tconfirmed\"\xe3\x02\n" +
+	"\tconfirmed\x18d \x01(\bR\tconfirmed\"\x87\x03\n" +
 	"\rAppendRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x128\n" +
@@ -1606,7 +1615,8 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x0eunless_emptied\x18= \x01(\bR\runlessEmptied\x12 \n" +
 	"\fmay_get_gaps\x18F \x01(\bR\n" +
 	"mayGetGaps\x12\x17\n" +
-	"\x06repeat\x18\xe8\a \x01(\bR\x06repeat\"\x9f\x01\n" +
+	"\x06repeat\x18\xe8\a \x01(\bR\x06repeat\x12\"\n" +
+	"\fgrowth_bytes\x18\xb0\t \x01(\rR\vgrowthBytes\"\x9f\x01\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\x03R\aoffsets\x12\x18\n" +

@@ -113,6 +113,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.UnlessEmptied = m.UnlessEmptied
 	r.MayGetGaps = m.MayGetGaps
 	r.Repeat = m.Repeat
+	r.GrowthBytes = m.GrowthBytes
 	if rhs := m.Frames; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -642,6 +643,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 		return false
 	}
 	if this.Repeat != that.Repeat {
+		return false
+	}
+	if this.GrowthBytes != that.GrowthBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1370,6 +1374,13 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GrowthBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrowthBytes))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Repeat {
 		i--
@@ -2580,6 +2591,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.Repeat {
 		n += 3
 	}
+	if m.GrowthBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrowthBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3550,6 +3564,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Repeat = bool(v != 0)
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthBytes", wireType)
+			}
+			m.GrowthBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrowthBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6475,6 +6508,25 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Repeat = bool(v != 0)
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthBytes", wireType)
+			}
+			m.GrowthBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrowthBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,6 +82,7 @@ type Body struct {
 type Storage struct {
 	Tier       string
 	Compressed bool    `json:",omitzero"` // some of it is
+	Primed     bool    `json:",omitzero"` // some of it is staged against a primer
 	Places     []Place `json:",omitzero"` // each once
 }
 

@@ -54,6 +54,7 @@ var widePromises = []promise{
 	{"uploads", uploads},
 	{"batch order", batchOrder},
 	{"compressed reads", compressedReads},
+	{"primed reads", primedReads},
 	{"striped reads", stripedReads},
 	{"tiers", tiers},
 	{"spread", spread},

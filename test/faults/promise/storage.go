@@ -13,6 +13,11 @@ func compressedReads(r *record, v *Verdict) {
 	checkReadsOf(r, v, func(s history.Storage) bool { return s.Compressed }, func(*history.Op) bool { return true })
 }
 
+// primedReads is compressedReads for records that were staged against a primer.
+func primedReads(r *record, v *Verdict) {
+	checkReadsOf(r, v, func(s history.Storage) bool { return s.Primed }, func(*history.Op) bool { return true })
+}
+
 // stripedReads: a file in stripes reads like any other, also while fragments are
 // out of reach. It counts the reads of such files that ended whole during a fault.
 func stripedReads(r *record, v *Verdict) {

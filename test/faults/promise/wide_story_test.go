@@ -68,7 +68,7 @@ func (s *story) tellOfTheCold() {
 	start := s.now
 	s.do("put in a fault", history.Request{Kind: history.Put, Length: 4 * cell})
 	s.do("chill", history.Request{Kind: history.SetTier, Target: "cold"})
-	s.do("cold layout", history.Request{Kind: history.Layout}).Answer.Storage = history.Storage{Tier: "cold", Compressed: true, Places: []history.Place{stripe}}
+	s.do("cold layout", history.Request{Kind: history.Layout}).Answer.Storage = history.Storage{Tier: "cold", Compressed: true, Primed: true, Places: []history.Place{stripe}}
 	s.now += 10 * time.Second
 	s.do("cold read", history.Request{Kind: history.Get})
 	s.Faults = append(s.Faults, history.Fault{Kind: "a dead rack", Start: start, End: s.now + time.Second, Bearable: true})

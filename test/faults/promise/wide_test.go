@@ -36,7 +36,7 @@ var wideForgeries = []forgery{
 	{"a native code at the S3 door", func(s *story) { s.op["misplaced append"].Answer.Code = "expiry_in_past" }, []string{"errors"}},
 	{"an upload with the old bytes", bodyOf("read of the upload", "S3 read"), []string{"uploads", "linearizable"}},
 	{"a batch out of order", func(s *story) { s.op["first of the batch"].Position = 2 }, []string{"batch order"}},
-	{"a stripe decoded wrongly", bodyOf("cold read", "S3 read"), []string{"compressed reads", "striped reads", "linearizable"}},
+	{"a stripe decoded wrongly", bodyOf("cold read", "S3 read"), []string{"compressed reads", "primed reads", "striped reads", "linearizable"}},
 	{"a tier that was forgotten", func(s *story) { s.op["cold layout"].Answer.Storage.Tier = "hot" }, []string{"tiers"}},
 	{"a hot file in stripes", func(s *story) { s.op["hot layout"].Answer.Storage.Places = s.op["cold layout"].Answer.Storage.Places }, []string{"tiers"}},
 	{"two fragments on a store", firstFragmentOn("store-3"), []string{"spread"}},

@@ -99,6 +99,7 @@ func readLayout(answer *history.Answer, body io.Reader) error {
 		Tier    string
 		Extents []struct {
 			Expires, Encoding string
+			Staged            bool
 			history.Place
 		}
 	}
@@ -107,6 +108,7 @@ func readLayout(answer *history.Answer, body io.Reader) error {
 	storage.Tier = layout.Tier
 	for _, extent := range layout.Extents {
 		storage.Compressed = storage.Compressed || extent.Encoding == "zstd"
+		storage.Primed = storage.Primed || extent.Encoding == "zstd" && extent.Staged // No layout is that of ingested records.
 		if !slices.ContainsFunc(storage.Places, func(p history.Place) bool { return reflect.DeepEqual(p, extent.Place) }) {
 			storage.Places = append(storage.Places, extent.Place)
 		}
