@@ -14,6 +14,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // Conn is a TCP connection with the deadlines and errors of net.TCPConn.
@@ -23,10 +24,13 @@ type Conn struct {
 	read, write transfer
 }
 
-// tcpConn is net.TCPConn without ReadFrom and WriteTo, which would go around Read and Write.
+// tcpConn is net.TCPConn without its reads and writes.
 type tcpConn interface {
-	net.Conn
+	pollable
 	syscall.Conn
+	LocalAddr() net.Addr
+	RemoteAddr() net.Addr
+	SetDeadline(time.Time) error
 	CloseWrite() error
 }
 

@@ -122,7 +122,7 @@ func (w *Watcher) round() {
 	w.dueMu.Unlock()
 	for _, in := range due {
 		in.control(func(descriptor uintptr) {
-			if in.watched = !in.waiting; in.watched {
+			if in.watched = !in.waiting && !in.drained; in.watched {
 				in.look(descriptor)
 				w.add(in)
 			}

@@ -1,13 +1,18 @@
 package httpserver
 
-import "net/http"
+import (
+	"net/http"
+	"sync/atomic"
+
+	"fernhill.example/quarry/internal/base/task"
+)
 
 // AsyncHandler serves the commonest requests in two halves that never block, so that no goroutine has to wait between them.
 // A handler may be one too.
 type AsyncHandler interface {
 	// Takes reports from its head whether a request is for Begin, in place of ServeHTTP.
 	Takes(*http.Request) bool
-	// Begin may read the body only if BodyArrived. It has ready called once, on any goroutine and perhaps before it returns.
+	// Begin and End may read the body only if BodyArrived. Begin has ready called once, on any goroutine and perhaps before it returns.
 	Begin(w http.ResponseWriter, r *http.Request, ready func()) Begun
 }
 
@@ -29,4 +34,71 @@ func InFrontOf(inner, wrapper http.Handler) http.Handler {
 		http.Handler
 		AsyncHandler
 	}{wrapper, async}
+}
+
+// asyncRequest is a session's memory for its requests to an AsyncHandler.
+type asyncRequest struct {
+	begun Begun
+	// End is due once Begin has returned and ready has been called, in either order. missing counts those two down.
+	missing atomic.Int32
+	ready   func()
+	// due tells a goroutine of that, for a session that is not in the loop.
+	due task.Signal
+}
+
+// openAsync decides where Begin is called. The loop does so only with a whole body at hand, as no step can then wait for the client.
+func (s *session) openAsync(r *http.Request) step {
+	if s.plain == nil || r.ContentLength > mostGatheredBytes {
+		return s.blocking((*session).begin)
+	}
+	if s.others = 0; !s.conn.inLoop || s.body.arrived() {
+		return (*session).begin
+	}
+	s.conn.allowForRead(gatherTime)
+	return (*session).gatherBody
+}
+
+func (s *session) begin() step {
+	a, inLoop := &s.async, s.conn.inLoop
+	if a.ready == nil {
+		a.ready, a.due = s.countDown, task.NewSignal()
+	}
+	a.missing.Store(2)
+	a.begun, s.next = s.server.async.Begin(&s.answer, s.enterHandler(), a.ready), (*session).end
+	if inLoop {
+		s.server.loop.begun.Add(1)
+	}
+	if s.countDown(); inLoop {
+		return nil
+	}
+	<-a.due
+	return (*session).end
+}
+
+func (s *session) countDown() {
+	switch {
+	case s.async.missing.Add(-1) > 0:
+	case s.conn.inLoop:
+		s.wake()
+	default:
+		s.async.due.Notify()
+	}
+}
+
+func (s *session) end() step {
+	if s.conn.inLoop {
+		s.server.loop.begun.Add(-1)
+	}
+	if !s.async.begun.End() {
+		return s.blocking((*session).retry)
+	}
+	s.async.begun = nil
+	return (*session).answered
+}
+
+func (s *session) retry() step {
+	begun := s.async.begun
+	s.async.begun = nil
+	begun.Retry()
+	return (*session).answered
 }

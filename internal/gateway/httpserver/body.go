@@ -55,7 +55,7 @@ func BodyArrived(r *http.Request) bool {
 }
 
 func (b *body) arrived() bool {
-	return b.unread == 0 || b.unread > 0 && b.unread <= int64(b.session.in.Buffered())
+	return b.unread == 0 || b.unread > 0 && b.unread <= int64(b.session.in.Buffered()+b.session.plain.gatheredBytes())
 }
 
 // begin takes the place of a request's body.

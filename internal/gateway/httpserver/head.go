@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"os"
@@ -33,25 +32,27 @@ func (r refusal) Error() string { return r.reason }
 var errNoRequest = errors.New("the client has left, or sends no request")
 
 // readHead waits for the next request.
-func (s *session) readHead(idleTime time.Duration) (r *http.Request, err error) {
-	s.limit.N = int64(maxHeaderBytes + longHeadBytes - s.in.Buffered())
-	s.conn.allowForRead(idleTime)
+func (s *session) readHead() step {
 	waited, ok := s.awaitRequestWhileHolding()
 	if !ok {
-		return nil, errNoRequest
+		return s.open(nil, errNoRequest)
 	}
+	var r *http.Request
+	var err error
 	if s.plain = readPlain(s.in); s.plain != nil {
-		r, s.headBytes, s.framing.ended = &s.plain.request, s.plain.headBytes, true
-	} else if r, err = s.parseHead(); err != nil {
-		return nil, err
+		r = s.takePlain()
+	} else {
+		r, err = s.parseHead()
 	}
-	if waited > 0 && !mayBePipelined(r) {
+	if err == nil && waited > 0 && !mayBePipelined(r) {
 		s.conn.holding.idle.Add(int64(waited))
 	}
-	s.limit.N, s.afterPost = math.MaxInt64, r.Method == http.MethodPost
-	*r = *r.WithContext(s.ctx) // Written so, it allocates no second request.
-	r.RemoteAddr, r.TLS = s.remoteAddress, s.security
-	return r, nil
+	return s.open(r, err)
+}
+
+func (s *session) takePlain() *http.Request {
+	s.headBytes, s.framing.ended = s.plain.headBytes, true
+	return &s.plain.request
 }
 
 // parseHead has net/http parse a head that is not plain, and decide where its body ends.

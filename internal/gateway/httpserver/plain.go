@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"golang.org/x/net/http/httpguts"
+
+	"fernhill.example/quarry/internal/base/rpc"
 )
 
 // Nearly every head is plain: it has come whole, is of HTTP/1.1, has each header once and on one line, and any
@@ -47,7 +49,7 @@ func readPlain(in *bufio.Reader) *plainRequest {
 	}
 	p.headBytes, _ = in.Discard(end + len("\r\n\r\n"))
 	if p.request.Body = http.NoBody; p.request.ContentLength > 0 {
-		p.body, p.request.Body = sizedBody{in, p.request.ContentLength}, &p.body
+		p.body, p.request.Body = sizedBody{from: in, left: p.request.ContentLength}, &p.body
 	}
 	return p
 }
@@ -120,20 +122,54 @@ func trimBlanks(text string) string {
 
 // recycle may be called on nil.
 func (p *plainRequest) recycle() {
-	if p != nil && len(p.header) <= mostPlainFields { // A handler may have added some.
+	if p == nil {
+		return
+	}
+	if p.body.room != nil {
+		gatheredBodies.Put(p.body.room)
+	}
+	if p.body = (sizedBody{}); len(p.header) <= mostPlainFields { // A handler may have added some.
 		clear(p.header)
 		plainRequests.Put(p)
 	}
+}
+
+// gatheredBytes may be called on nil.
+func (p *plainRequest) gatheredBytes() int {
+	if p == nil {
+		return 0
+	}
+	return len(p.body.gathered)
 }
 
 // sizedBody gives io.EOF along with its last bytes, as net/http's does.
 type sizedBody struct {
 	from io.Reader
 	left int64
+	// gathered is what has been read ahead, into room.
+	gathered []byte
+	room     *[]byte
 }
 
-func (b *sizedBody) Read(buffer []byte) (int, error) {
-	count, err := b.from.Read(buffer[:min(int64(len(buffer)), b.left)])
+var gatheredBodies rpc.BufferPool
+
+// gather reads all of the body ahead, before any Read. After a failure it can go on.
+func (b *sizedBody) gather() error {
+	if b.room == nil {
+		b.room = gatheredBodies.Get(int(b.left))
+	}
+	count, err := io.ReadFull(b.from, (*b.room)[len(b.gathered):])
+	b.gathered = (*b.room)[:len(b.gathered)+count]
+	return err
+}
+
+func (b *sizedBody) Read(buffer []byte) (count int, err error) {
+	if len(b.gathered) > 0 {
+		count = copy(buffer, b.gathered)
+		b.gathered = b.gathered[count:]
+	} else {
+		count, err = b.from.Read(buffer[:min(int64(len(buffer)), b.left)])
+	}
 	if b.left -= int64(count); b.left == 0 {
 		return count, io.EOF
 	} else if err == io.EOF {

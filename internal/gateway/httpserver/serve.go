@@ -32,7 +32,14 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, logger *sl
 		heldAnswers: flow.NewLimit(task.System(), flow.Config{Capacity: allHeldBytes}),
 		overflows:   flow.NewLimit(task.System(), flow.Config{Capacity: allOverflowBytes}),
 	}
-	s.async, _ = handler.(AsyncHandler)
+	if s.async, _ = handler.(AsyncHandler); s.async != nil {
+		var err error
+		if s.loop, err = startLoop(); err == nil {
+			defer s.loop.poller.Close()
+		} else if !errors.Is(err, errors.ErrUnsupported) {
+			logger.Warn("there is no event loop, so appends take more CPU", "cause", err)
+		}
+	}
 	s.running, s.endRequests = context.WithCancelCause(context.Background())
 	defer s.stop()
 	if plain, ok := l.(listener); ok {
@@ -89,8 +96,9 @@ func (s *server) accept(ctx context.Context, l net.Listener) error {
 // server is what the sessions of one port share.
 type server struct {
 	handler http.Handler
-	// async is the same handler, or nil.
+	// async is the same handler, or nil. Only such a one has a loop, and only on Linux.
 	async        AsyncHandler
+	loop         *loop
 	logger       *slog.Logger
 	heldAnswers  *flow.Limit
 	overflows    *flow.Limit
@@ -121,12 +129,15 @@ func (s *server) start(stream net.Conn) {
 	defer s.mu.Unlock()
 	s.sessions[started] = struct{}{}
 	started.stranger.Store(s.strangers.PushBack(started))
-	s.unfinished.Go(func() {
-		started.run()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.sessions, started)
-	})
+	s.unfinished.Add(1)
+	go started.run((*session).start)
+}
+
+func (s *server) forget(ended *session) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.sessions, ended)
+	s.unfinished.Done()
 }
 
 func (s *server) stop() {

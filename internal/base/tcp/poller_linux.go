@@ -1,0 +1,125 @@
+package tcp
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// nap lies between two polls of a crowded Poller.
+const nap = time.Millisecond
+
+// Poller tells parked connections that bytes have come (park.go).
+//
+// As a rule it is woken by each arrival. But that costs a thread switch, and more than the read that follows. So while its
+// server is crowded it looks once in each nap, and finds many requests. Those would have waited for their batch anyway.
+type Poller struct {
+	epoll int
+	// bell is a second epoll, which holds only the first, and lies in Go's poller. It is muted for the naps.
+	bell   *os.File
+	events [512]unix.EpollEvent
+
+	mu sync.Mutex
+	// inboxes goes by descriptor, and is nil once the Poller is closed.
+	inboxes map[int32]*Inbox
+}
+
+// StartPoller returns a Poller, which must be closed after all its connections. It asks crowded before each wait.
+func StartPoller(crowded func() bool) (*Poller, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	bell, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(epoll))
+	}
+	err = errors.Join(unix.SetNonblock(bell, true), unix.EpollCtl(bell, unix.EPOLL_CTL_ADD, epoll, &unix.EpollEvent{}))
+	p := &Poller{epoll: epoll, bell: os.NewFile(uintptr(bell), ""), inboxes: map[int32]*Inbox{}}
+	raw, rawErr := p.bell.SyscallConn()
+	if err = errors.Join(err, rawErr, p.bell.SetReadDeadline(time.Time{})); err != nil { // The last fails unless Go's poller has taken it.
+		return nil, errors.Join(err, p.bell.Close(), unix.Close(epoll))
+	}
+	go p.run(raw, crowded)
+	return p, nil
+}
+
+// Close does not wait.
+func (p *Poller) Close() { _ = p.bell.Close() }
+
+func (p *Poller) run(bell syscall.RawConn, crowded func() bool) {
+	ringFor := func(events uint32) error {
+		return bell.Control(func(descriptor uintptr) {
+			_ = unix.EpollCtl(int(descriptor), unix.EPOLL_CTL_MOD, p.epoll, &unix.EpollEvent{Events: events}) // That needs no memory, and cannot fail.
+		})
+	}
+	var polledAt time.Time
+	pollUntilCrowded := func(uintptr) bool {
+		polledAt = p.poll(time.Time{})
+		return crowded()
+	}
+	for ringFor(unix.EPOLLIN) == nil && bell.Read(pollUntilCrowded) == nil && ringFor(0) == nil {
+		for napping := true; napping; napping = crowded() {
+			time.Sleep(nap)
+			polledAt = p.poll(polledAt)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.inboxes = nil
+	_ = unix.Close(p.epoll)
+}
+
+// poll reports all that has come since absentAt, and returns the next one.
+func (p *Poller) poll(absentAt time.Time) (polledAt time.Time) {
+	for {
+		polledAt = time.Now()
+		count, _, failure := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+		if failure != 0 { // Without a wait, only a signal can cause that.
+			continue
+		}
+		for _, event := range p.events[:count] {
+			// An event for a descriptor's last owner costs its next one only a read.
+			if in := p.inboxOf(event.Fd); in != nil {
+				in.notice(absentAt, event.Events != unix.EPOLLIN)
+			}
+		}
+		if int(count) < len(p.events) {
+			return polledAt
+		}
+	}
+}
+
+func (p *Poller) inboxOf(descriptor int32) *Inbox {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.inboxes[descriptor]
+}
+
+func (p *Poller) add(descriptor int, in *Inbox) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.inboxes == nil {
+		return os.ErrClosed
+	}
+	wanted := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLPRI | unix.EPOLLET, Fd: int32(descriptor)}
+	err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &wanted)
+	if err == nil {
+		p.inboxes[wanted.Fd] = in
+	}
+	return err
+}
+
+func (p *Poller) remove(descriptor int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.inboxes != nil {
+		_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, descriptor, nil) // It was added, so this cannot fail.
+		delete(p.inboxes, int32(descriptor))
+	}
+}

@@ -1,0 +1,137 @@
+package httpserver
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/base/tcp"
+)
+
+// A connection that sends requests for an AsyncHandler gives up its goroutine, and moves into the event loop. A poller
+// then says when it has bytes, and the handler when it is ready, and each time a worker takes the session's next steps.
+// So thousands of connections have no stacks for the collector to scan, and no thread is woken for a single request.
+//
+// The steps are the same in the loop and out of it (session.go). In the loop, a read fails where it would wait, and a
+// write keeps what the socket does not take. Before anything that may block, the session gets a goroutine again.
+
+const (
+	// turnSessions is how many sessions a worker takes at once, which is under a millisecond of work.
+	turnSessions = 32
+	// With crowdedRequests in progress, the poller naps between its looks.
+	crowdedRequests = 128
+	// After mostOthers requests in a row that are not for the loop, a connection keeps its goroutine.
+	mostOthers = 4
+	// A body of up to mostGatheredBytes is gathered in the loop, if it comes within gatherTime. That memory is part of connBytes.
+	mostGatheredBytes, gatherTime = 17 << 10, 100 * time.Millisecond
+)
+
+// loop is the event loop of one port.
+type loop struct {
+	poller *tcp.Poller
+	// due has the sessions that can go on, in the order in which they could.
+	due *task.Batcher[*session]
+	// begun counts the requests between Begin and End.
+	begun atomic.Int32
+}
+
+func startLoop() (l *loop, err error) {
+	l = new(loop)
+	limits := task.BatchLimits{Workers: runtime.NumCPU(), BatchWeight: turnSessions, QueueWeight: int(^uint(0) >> 1)}
+	l.due = task.NewBatcher(task.System(), limits, func(_ int, sessions []*session) {
+		for _, s := range sessions {
+			s.run(s.next)
+		}
+	})
+	if l.poller, err = tcp.StartPoller(func() bool { return l.begun.Load() >= crowdedRequests }); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+// joinLoop lies between two requests, and reports whether the session is in the loop. A connection whose answers may be held back stays out.
+func (s *session) joinLoop() bool {
+	c := s.conn
+	if !c.inLoop && s.server.loop != nil && s.others < mostOthers && c.holding.answered.Load() && !c.holding.holds() && !c.holding.muted.Load() {
+		c.inLoop = c.age.inbox.MoveTo(s.server.loop.poller, s.wake) == nil // That needs a spare descriptor.
+	}
+	return c.inLoop
+}
+
+// blocking returns a step that may block, or has a new goroutine take it.
+func (s *session) blocking(next step) step {
+	if !s.conn.inLoop {
+		return next
+	}
+	task.System().Go(func() {
+		s.conn.leaveLoop()
+		s.run(next)
+	})
+	return nil
+}
+
+// park follows a read that has failed. The session takes one step again when there may be bytes. It
+// takes another, on a goroutine, if the read is overdue or there will be none.
+func (s *session) park(failure error, again, otherwise step) step {
+	c := s.conn
+	if !errors.Is(failure, os.ErrDeadlineExceeded) || len(c.unsent) > 0 || c.readOverdue() {
+		return s.blocking(otherwise)
+	}
+	if s.next = again; c.age.inbox.Park(c.readBy) {
+		return nil
+	}
+	return again
+}
+
+// tryHead is readHead in the loop, for a plain head that has come whole.
+func (s *session) tryHead() step {
+	if _, err := s.in.Peek(1); err != nil {
+		return s.park(err, (*session).tryHead, (*session).readHead)
+	}
+	if s.plain = readPlain(s.in); s.plain == nil {
+		return s.blocking((*session).readHead)
+	}
+	s.conn.age.begin()
+	return s.open(s.takePlain(), nil)
+}
+
+// gatherBody reads ahead, since many clients send a head and its body apart, and networks cut both up.
+func (s *session) gatherBody() step {
+	if err := s.plain.body.gather(); err != nil {
+		return s.park(err, (*session).gatherBody, (*session).begin)
+	}
+	return (*session).begin
+}
+
+// tryRead is Read in the loop.
+func (c *conn) tryRead(buffer []byte) (int, error) {
+	if c.interrupted {
+		return 0, os.ErrDeadlineExceeded
+	}
+	count, err := c.age.inbox.TryRead(c.age.forRead(buffer))
+	c.noteRead(buffer[:count])
+	return count, err
+}
+
+// tryWrite is Write in the loop. It cannot fail, as TLS would take no second try.
+func (c *conn) tryWrite(data []byte) {
+	if len(c.unsent) == 0 {
+		data = data[c.age.inbox.TryWrite(data):]
+	}
+	c.unsent = append(c.unsent, data...)
+}
+
+// leaveLoop sends what the loop could not, under the rules for any answer.
+func (c *conn) leaveLoop() {
+	unsent := c.unsent
+	if c.inLoop, c.unsent = false, nil; len(unsent) == 0 {
+		return
+	}
+	if _, err := c.Write(unsent); err != nil {
+		_ = c.Close() // The session finds that at its next read.
+		c.broken = true
+	}
+}
