@@ -1697,6 +1697,8 @@ On c2b08bb4, on 32 cores that other work kept busy. Once each.
 | run | result |
 |---|---|
 | the main job, seed 180125, all eleven parts | Held. With three replicas: 109 faults, 2,620,548 appends saved and none lost. With five: 82 faults and 2,019,644 |
+| the strict history check, seed 90417, all five parts | Held: 213 faults, 3,374,837 cases |
+| the 45 outside cases | All right |
 | `.ci/run` | **Failed** in three tests, below |
 
 **Seed 71680 was not run again.** Its storm joins four faults, which the [fault model](../docs/guarantees.md) lets stop the cluster, and 87df9c45's `docs/availability.md` already describes that stop:
