@@ -41,6 +41,8 @@ type Status struct {
 	// Cells has one element unless the cluster has ten meta nodes or more.
 	Cells   []CellStatus  `json:"cells"`
 	Version VersionStatus `json:"version"`
+	// Zones is nil in a cluster without any.
+	Zones *ZonesStatus `json:"zones,omitempty"`
 }
 
 // ColdStatus is the state of the cold tier.
@@ -67,6 +69,7 @@ type NodeStatus struct {
 	Name  string `json:"name"`
 	Role  string `json:"role"`
 	Rack  string `json:"rack"`
+	Zone  string `json:"zone,omitempty"`
 	Class string `json:"class,omitempty"` // A store's: "ssd" or "hdd".
 	Up    bool   `json:"up"`
 	// Leads is how many metadata shards the node leads.

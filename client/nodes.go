@@ -33,6 +33,7 @@ type Member struct {
 	Name    string `json:"name"`
 	Role    string `json:"role"`
 	Rack    string `json:"rack"`
+	Zone    string `json:"zone,omitempty"`
 	Class   string `json:"class,omitempty"` // A store's: "ssd" or "hdd".
 	Address string `json:"address"`
 	Up      bool   `json:"up"`

@@ -79,6 +79,20 @@ groups:
         annotations:
           summary: Some slabs would be lost with one rack. If their number does not fall, add stores or free space in the smaller racks.
 
+      - alert: QuarrySlabsBoundToAZone
+        expr: sum(quarry_repair_zone_bound_slabs) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Some slabs would be lost with one zone. If their number does not fall, add stores or free space in the smaller zones.
+
+      - alert: QuarryZoneAway
+        expr: max by (zone) (quarry_zone_away) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Zone {{ $labels.zone }} is away, and its data is not made anew. Bring it back, or run quarry zone lost.
+
       - alert: QuarryDiskFailed
         expr: quarry_store_failed == 1
         labels: {severity: critical}

@@ -174,6 +174,26 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'quarry_repair_zone_bound_slabs{shard="1"}', values: 0x9 1x70}
+      - {series: 'quarry_zone_away{zone="north"}', values: 0x9 1x70}
+    alert_rule_test:
+      - {alertname: QuarrySlabsBoundToAZone, eval_time: 60m}
+      - alertname: QuarrySlabsBoundToAZone
+        eval_time: 71m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Some slabs would be lost with one zone. If their number does not fall, add stores or free space in the smaller zones.
+      - {alertname: QuarryZoneAway, eval_time: 9m}
+      - alertname: QuarryZoneAway
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical, zone: north}
+            exp_annotations:
+              summary: Zone north is away, and its data is not made anew. Bring it back, or run quarry zone lost.
+
+  - interval: 1m
+    input_series:
       - {series: 'quarry_store_failed{instance="a"}', values: 0x9 1x20}
     alert_rule_test:
       - {alertname: QuarryDiskFailed, eval_time: 9m}

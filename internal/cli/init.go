@@ -38,7 +38,9 @@ A plan is YAML or JSON. Only "host" and "roles" are required:
     - {host: 10.0.0.1, rack: a, roles: [meta, store, gateway]}
     - {host: 10.0.0.2, rack: b, roles: [meta, store, gateway]}
     - {host: 10.0.0.3, rack: c, roles: [meta, store, store, repacker]}
-    - {host: 10.0.0.3, rack: c, roles: [store, store], class: hdd}   # by default ssd`,
+    - {host: 10.0.0.3, rack: c, roles: [store, store], class: hdd}   # by default ssd
+
+A host may also have a zone, above its rack, as in "zone: north". Then all need one.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			plan, err := config.ReadPlan(args[0])

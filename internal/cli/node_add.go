@@ -45,7 +45,7 @@ This needs the ` + config.AuthorityFile + ` that lies beside the cluster's own c
 				return err
 			}
 			return a.print(cmd, added, func(w io.Writer) {
-				fmt.Fprintf(w, "Added %s, in rack %s.\n", added.Name, added.Rack)
+				fmt.Fprintf(w, "Added %s, in rack %s.\n", added.Name, place(added.Zone, added.Rack))
 				describeNewGateway(w, added)
 			})
 		})
@@ -100,6 +100,7 @@ func describeNewGateway(w io.Writer, added config.Member) {
 func placeFlags(cmd *cobra.Command, spec *config.NodeSpec) {
 	cmd.Flags().StringVar(&spec.Host, "host", "", "the `name` or IP address of the new node's machine")
 	cmd.Flags().StringVar(&spec.Rack, "rack", "", "the new node's failure `domain`")
+	cmd.Flags().StringVar(&spec.Zone, "zone", "", "the `zone` of its rack, in a cluster that has zones (default: that of the rack's other nodes)")
 	// The class hdd keeps appends off a slow disk: beside six simulated hard disks, three SSDs had the p99 of nine, 8 ms.
 	// It is not the default, as it slows that store's repairs. Give it to each hard disk (journal/hard-disks.md).
 	cmd.Flags().TextVar(&spec.Class, "class", spec.Class, "the `kind` of a new store's disk: ssd or hdd (default: ssd, or that of the store that it replaces)")
@@ -158,7 +159,7 @@ func (a *app) withdrawMisplaced(cmd *cobra.Command, c *client.Client, spec confi
 	}
 	earlier := successorOf(authority, spec.Replaces)
 	if earlier == nil || cmp.Or(spec.Host, earlier.Host) == earlier.Host && cmp.Or(spec.Rack, earlier.Rack) == earlier.Rack &&
-		cmp.Or(spec.Class, earlier.Class).Of(earlier.Role) == earlier.Class.Of(earlier.Role) {
+		cmp.Or(spec.Zone, earlier.Zone) == earlier.Zone && cmp.Or(spec.Class, earlier.Class).Of(earlier.Role) == earlier.Class.Of(earlier.Role) {
 		return nil
 	}
 	list, err := c.Members(cmd.Context())

@@ -33,7 +33,7 @@ func describeMembers(w io.Writer, list client.Membership) {
 		if !node.Up {
 			state += ", DOWN"
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", node.Name, node.Rack, node.Address, state, holdings(node))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", node.Name, place(node.Zone, node.Rack), node.Address, state, holdings(node))
 	}
 	fmt.Fprintf(w, "\nEach metadata group should have %d replicas; %d groups are moving.\n", list.Replicas, list.MovingGroups)
 	if marked := markedStores(list); len(marked) > 0 {
@@ -42,6 +42,14 @@ func describeMembers(w io.Writer, list client.Membership) {
 	if list.UnevenBytes > 0 {
 		fmt.Fprintf(w, "The stores are being evened out, by %s in this round.\n", formatBytes(list.UnevenBytes))
 	}
+}
+
+// place is a rack, behind its zone if it has one.
+func place(zone, rack string) string {
+	if zone == "" {
+		return rack
+	}
+	return zone + "/" + rack
 }
 
 func markedStores(list client.Membership) (names []string) {

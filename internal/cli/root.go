@@ -106,7 +106,7 @@ Where a verb takes many files, a folder ends in /, and 'logs/app*' is all that b
 		a.expireCommand(), a.shareCommand(), a.tierCommand(), a.trashCommand(), a.bucketCommand())
 	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.benchCommand())
 	group("Back up", a.backupCommand(), a.restoreCommand())
-	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.upgradeCommand(), a.recoverCommand())
+	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.zoneCommand(), a.upgradeCommand(), a.recoverCommand())
 	group("Run one node", roleCommands()...)
 	readValuesStrictly(root)
 	return root

@@ -27,6 +27,10 @@ func (a *app) statusCommand() *cobra.Command {
 			err = a.print(cmd, status, func(w io.Writer) {
 				describeHealth(w, status)
 				describeNodes(w, status.Nodes)
+				if status.Zones != nil {
+					fmt.Fprintln(w)
+					describeZones(w, status.Zones)
+				}
 				describeCells(w, status.Cells)
 				describeVersion(w, status.Version)
 				describeRepacking(w, status)

@@ -70,6 +70,7 @@ not fit that cluster is refused.`,
 	shape.IntVar(&options.Shards, "shards", 16, "metadata shards")
 	shape.IntVar(&options.Replicas, "replicas", 0, "meta nodes that hold each shard (default 3, or all if there are fewer)")
 	shape.IntVar(&options.Racks, "racks", 0, "racks to deal the nodes over (default: each node its own)")
+	shape.IntVar(&options.Zones, "zones", 0, "zones to deal the racks over (default: none)")
 	shape.DurationVar(&options.ExpiryGranularity, "expiry-granularity", config.DefaultExpiryGranularity,
 		"the unit to which chunks' lifetimes are rounded up")
 	shape.StringVar(&options.S3Domain, "s3-domain", "localhost", "serve S3 with the bucket in the host name, as BUCKET.`domain`")

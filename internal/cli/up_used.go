@@ -46,7 +46,7 @@ func traitOf[T comparable](value, asked T) trait { return trait{value, value == 
 
 // shapeOf has a trait for each flag of a cluster's shape.
 func shapeOf(authority *config.Authority, members []config.Member, asked launch.Options) map[string]trait {
-	counts, racks := map[config.Role]int{}, map[string]bool{}
+	counts, racks, zones := map[config.Role]int{}, map[string]bool{}, map[string]bool{}
 	hardDisks, mostOfARole, encrypted, listen := 0, 0, false, trait{value: "no address"}
 	for _, m := range members {
 		counts[m.Role]++
@@ -56,6 +56,9 @@ func shapeOf(authority *config.Authority, members []config.Member, asked launch.
 		}
 		if strings.HasPrefix(m.Rack, "rack-") {
 			racks[m.Rack] = true
+		}
+		if m.Zone != "" {
+			zones[m.Zone] = true
 		}
 		if m.Role == config.Gateway && counts[m.Role] == 1 {
 			listen = trait{net.JoinHostPort(m.Bind, strconv.Itoa(m.HTTPPort)), asked.ListensAs(m)}
@@ -72,6 +75,7 @@ func shapeOf(authority *config.Authority, members []config.Member, asked launch.
 		"shards":             traitOf(authority.Cluster.Shards, asked.Shards),
 		"replicas":           {authority.Cluster.Replicas, asked.Replicas == 0 || asked.Replicas == authority.Cluster.Replicas},
 		"racks":              traitOf(len(racks), min(asked.Racks, mostOfARole)),
+		"zones":              traitOf(len(zones), min(asked.Zones, mostOfARole)),
 		"expiry-granularity": traitOf(authority.Cluster.ExpiryGranularity, asked.ExpiryGranularity),
 		"s3-domain":          {strconv.Quote(authority.S3Domain), strings.EqualFold(authority.S3Domain, asked.S3Domain)},
 		"alias":              {authority.Aliases, authority.SameNames(config.PublicNames{S3Domain: authority.S3Domain, Aliases: asked.Aliases})},

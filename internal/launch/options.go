@@ -26,7 +26,9 @@ type Options struct {
 	// HardDisks is how many of the stores, the last ones, have the class hdd.
 	HardDisks int
 	// Racks is how many racks each role is dealt over. Zero gives each node its own.
-	Racks             int
+	Racks int
+	// Zones is how many zones the racks are dealt over, or zero.
+	Zones             int
 	ExpiryGranularity time.Duration
 	InsecureHTTP      bool // Off by default: config.Plan.InsecureHTTP says why, and when to turn it on.
 	config.PublicNames
@@ -51,13 +53,24 @@ func hostsFor(listen string) (public, private config.Host) {
 	return public, private
 }
 
+// rackOf deals a role's nodes evenly over the zones, and within each over its racks. All count from zero.
+func (o Options) rackOf(node int) int {
+	zones := max(o.Zones, 1)
+	zone := node % zones
+	racksInZone := (o.Racks - zone + zones - 1) / zones
+	return zone + zones*(node/zones%racksInZone)
+}
+
 func (o Options) plan() (config.Plan, error) {
 	host, port, err := config.SplitAddress(o.Listen)
 	if err != nil {
 		return config.Plan{}, fmt.Errorf("listen address: %w", err)
 	}
-	if o.Repackers < 0 || o.Racks < 0 {
-		return config.Plan{}, errors.New("the number of repackers or racks cannot be negative")
+	if o.Repackers < 0 || o.Racks < 0 || o.Zones < 0 {
+		return config.Plan{}, errors.New("the number of repackers, racks or zones cannot be negative")
+	}
+	if o.Racks > 0 && o.Racks < o.Zones {
+		return config.Plan{}, fmt.Errorf("%d zones need as many racks, and there are %d", o.Zones, o.Racks)
 	}
 	if o.HardDisks < 0 || o.HardDisks > max(o.Stores, 0) {
 		return config.Plan{}, fmt.Errorf("%d of %d stores cannot be on hard disks", o.HardDisks, o.Stores)
@@ -71,7 +84,10 @@ func (o Options) plan() (config.Plan, error) {
 		for index := range count {
 			host.Roles, host.Rack = []config.Role{role}, fmt.Sprintf("%s-%d", role, index+1)
 			if o.Racks > 0 {
-				host.Rack = fmt.Sprintf("rack-%d", index%o.Racks+1)
+				host.Rack = fmt.Sprintf("rack-%d", o.rackOf(index)+1)
+			}
+			if o.Zones > 0 {
+				host.Zone = fmt.Sprintf("zone-%d", index%o.Zones+1)
 			}
 			if role == config.Store && index >= count-o.HardDisks {
 				host.Class = config.HDD

@@ -59,6 +59,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 				Follows: g.Leader != 0 && g.Leader != w.Config.ID, HeldByClocks: g.HeldByClocks, NoQuorum: g.NoQuorum, Stalled: g.Stalled, Outrun: g.Outrun, BacklogSeconds: g.Backlog.Seconds(),
 				Objection: g.Objection.Kind, ObjectingStore: g.Objection.Witness, Founded: g.Founded, Unconfirmed: g.RecoveryState != raftgroup.Confirmed,
 				Remainders: remainders(health), RebalancedRound: health.RebalancedRound, Estranged: g.Estranged, Panel: g.Panel,
+				ZoneBoundSlabs: health.ZoneBound, ZonesUnchecked: health.ZonesUnchecked,
 				LastTerm: g.End.GetTerm(), LastIndex: g.End.GetIndex(),
 			})
 		}

@@ -21,8 +21,10 @@ import (
 func (n *Node) measureProcess(registry prometheus.Registerer) {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(append(n.collectors, n.versionMetrics())...)
-	registry.MustRegister(counts("quarry_node_info", "Who this node is.", []string{"node", "role", "rack"},
-		func(yield func(int64, ...string)) { yield(1, n.Config.Name, string(n.Config.Role), n.Config.Rack) }))
+	registry.MustRegister(counts("quarry_node_info", "Who this node is.", []string{"node", "role", "rack", "zone"},
+		func(yield func(int64, ...string)) {
+			yield(1, n.Config.Name, string(n.Config.Role), n.Config.Rack, n.Meta.Roster().Node(n.Config.Name).GetZone())
+		}))
 	n.reporters = append(n.reporters, reportProcess)
 	if n.gone != nil {
 		registry.MustRegister(n.measureLostSlabs())

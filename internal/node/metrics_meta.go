@@ -25,7 +25,7 @@ type metaMetrics struct {
 }
 
 func (m metaMetrics) all() []prometheus.Collector {
-	return []prometheus.Collector{m.replicas(), m.shards(), m.refusals(), m.repairs(), m.nodes(), m.backups(), m.buckets(), m.quotas()}
+	return []prometheus.Collector{m.replicas(), m.shards(), m.refusals(), m.repairs(), m.nodes(), m.zones(), m.backups(), m.buckets(), m.quotas()}
 }
 
 func (m metaMetrics) replicas() prometheus.Collector {
@@ -90,6 +90,8 @@ func (m metaMetrics) shards() prometheus.Collector {
 		metrics.Number("quarry_repair_endangered_slabs", "Slabs that lack a good copy, as of the last survey.", func(s ledShard) int64 { return s.UnderReplicated }),
 		metrics.Number("quarry_repair_unreadable_slabs", "Slabs that cannot be read, as of the last survey.", func(s ledShard) int64 { return s.Unreadable }),
 		metrics.Number("quarry_repair_rack_bound_slabs", "Slabs that would be lost with one rack, though there are three or more.", func(s ledShard) int64 { return s.RackBound }),
+		metrics.Number("quarry_repair_zone_bound_slabs", "Slabs that would be lost with one zone, though there are three or more.", func(s ledShard) int64 { return s.ZoneBound }),
+		metrics.Flag("quarry_repair_zones_unchecked", "Whether the shard has yet to compare all its slabs with the zones.", func(s ledShard) bool { return s.ZonesUnchecked }),
 	}}
 }
 

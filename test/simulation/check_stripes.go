@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,8 +23,8 @@ func coldCode(stores []*machine) entry.Code {
 	counting := func(mostInRack int) (count int) {
 		inRack := map[string]int{}
 		for _, m := range stores {
-			if !m.lost && inRack[m.Rack] < mostInRack {
-				inRack[m.Rack]++
+			if domain := cmp.Or(m.zone, m.Rack); !m.lost && inRack[domain] < mostInRack {
+				inRack[domain]++
 				count++
 			}
 		}
@@ -93,11 +94,16 @@ func (l *load) tiered() error {
 	return nil
 }
 
-// checkRacks holds that losing a rack would lose nothing: of each piece whenever a
+// checkRacks holds that losing a rack, or a zone of the founding, would lose nothing: of each piece whenever a
 // layout is seen, and of every slab in the end.
 func (c *cluster) checkRacks(code entry.Code, stores []string) {
-	inRack := map[string]int{}
+	inRack, inZone := map[string]int{}, map[string]int{}
 	for _, m := range c.machines {
+		if m.Zone != "" && slices.Contains(stores, m.Name) {
+			if inZone[m.Zone]++; inZone[m.Zone] > code.FailuresTolerated() {
+				c.world.Fail(fmt.Errorf("the zone %s has too much of %s on %v", m.Zone, code.Label(), stores))
+			}
+		}
 		if code.Striped() && slices.Contains(stores, m.Name) {
 			if inRack[m.Rack]++; inRack[m.Rack] > code.FailuresTolerated() {
 				c.world.Fail(fmt.Errorf("%s has too many fragments of %s on %v", m.Rack, code.Label(), stores))

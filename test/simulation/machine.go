@@ -28,6 +28,8 @@ func newStorage(world *sim.World) storage { return storage{world.NewDisk(), kv.N
 // machine runs one node, boot after boot.
 type machine struct {
 	config.Founder
+	// zone is where it stands, whether or not the cluster has been told yet.
+	zone string
 	storage
 	// identity is the disk that is replaced only when a whole machine goes back.
 	identity *sim.Disk
@@ -95,7 +97,7 @@ func (m *machine) start() {
 func (m *machine) assemble() (*node.Node, error) {
 	c, dir := m.cluster, m.disk.Mount(m.process)
 	w := node.World{
-		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Class: m.Class, Address: m.Address, Contacts: m.contacts, Cluster: c.config},
+		Config:  config.Node{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Zone: m.Zone, Class: m.Class, Address: m.Address, Contacts: m.contacts, Cluster: c.config},
 		Runtime: m.process, Network: straggling{c.network.From(m.process, m.Address), m}, Logger: c.logger(m.Name), RosterCacheDir: m.identity.Mount(m.process),
 		Speaks: cmp.Or(m.speaks, protocol.Spoken()),
 	}

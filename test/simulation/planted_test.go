@@ -154,7 +154,7 @@ func plantedBugs() []plantedBug {
 			{"storage/slab/stripe_read.go", "return cells[fragment]", "return cells[fragment+min(1, len(cells)-1-fragment)]"},
 		}},
 		{"a rack takes too many fragments", `too many fragments`, []edit{
-			{"storage/placement/placement.go", "return perRack(code, p.all.stores)", "return code.Width()"},
+			{"storage/placement/placement.go", "return stripeCaps(code, p.all.stores)", "return domain.Caps(code.Width(), code.Width())"},
 		}},
 		{"cold files forgotten while stores are few", `in the wrong code`, []edit{
 			{"metadata/catalog/tier.go", "q.await(e, code+1)", ""},

@@ -156,6 +156,15 @@ func TestHardDisks(t *testing.T) {
 	runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunOnHardDisks)
 }
 
+func TestZones(t *testing.T) {
+	ran, exercised := runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+14)/15), RunInZones)
+	for _, what := range []string{servedWithoutZone, zonesGivenLate, zoneStruck} {
+		if ran >= 2 && exercised[what] == 0 {
+			t.Errorf("never exercised: %s", what)
+		}
+	}
+}
+
 func TestForgetfulMachine(t *testing.T) {
 	count := seedsToRun()
 	if *seedCount == 0 {

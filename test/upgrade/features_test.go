@@ -65,6 +65,8 @@ func (a *archive) tryWhatIsNew() {
 		try("GET", "/v1/files/tried/?changes", "")
 		try("DELETE", "/v1/files/tried/link0", "")
 		try("PUT", "/v1/buckets/tried", `{"ignore_pipelines": true}`)
+		try("DELETE", "/v1/zones", "")
+		try("POST", "/v1/zones/north?lost", "")
 	}
 	a.moveAGrowingLog()
 	a.appendBusily()

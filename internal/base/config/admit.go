@@ -13,7 +13,9 @@ type NodeSpec struct {
 	// Host and Rack may be empty. The host is then that of the cluster, if it has
 	// only one; and the rack follows the other nodes of the host.
 	Host, Rack string
-	Class      Class
+	// Zone may be empty if the rack or the host has other nodes, or it keeps the rack of the node that it replaces.
+	Zone  string
+	Class Class
 	// Replaces names the member whose place it takes, if any.
 	Replaces string
 }
@@ -44,6 +46,12 @@ func (a *Authority) Admit(n NodeSpec) (Member, error) {
 	// A successor keeps the old rack, unless its host lies in another: one machine must not count as two racks.
 	if old := a.Member(n.Replaces); old != nil && n.Rack == "" && (old.Host == added.Host || rackOnHost(a.Members, *added) == "") {
 		added.Rack = old.Rack
+		if n.Zone != "" && n.Zone != old.Zone && old.Host != added.Host {
+			added.Rack = added.Host
+		}
+	}
+	if err := settleZones(members, len(a.Members)); err != nil {
+		return Member{}, err
 	}
 	a.Members = members
 	return *added, nil
@@ -62,7 +70,7 @@ func (a *Authority) insecureHTTP() (plain bool) {
 }
 
 func (a *Authority) hostFor(n NodeSpec) (Host, error) {
-	host := Host{Host: n.Host, Roles: []Role{n.Role}, Class: n.Class}
+	host := Host{Host: n.Host, Roles: []Role{n.Role}, Class: n.Class, Zone: n.Zone}
 	if host.Host == "" {
 		host.Host = a.Members[0].Host
 		if slices.ContainsFunc(a.Members, func(m Member) bool { return m.Role != Gateway && m.Host != host.Host }) {
@@ -81,7 +89,7 @@ func (a *Authority) hostFor(n NodeSpec) (Host, error) {
 }
 
 // rackOnHost follows the host's other nodes: a rack of its own if they have one each,
-// and otherwise that of theirs with the fewest of its role. It is empty if the host has no other node.
+// and otherwise that of theirs in its zone with the fewest of its role. It is empty if the host has no other node.
 func rackOnHost(members []Member, added Member) string {
 	var racks []string
 	alike := map[string]int{}
@@ -91,7 +99,7 @@ func rackOnHost(members []Member, added Member) string {
 		}
 		if sameHost := strings.EqualFold(m.Host, added.Host); sameHost && m.Rack == m.Name && m.Rack != m.Host { // A host may have its node's name.
 			return added.Name
-		} else if sameHost {
+		} else if sameHost && cmp.Or(added.Zone, m.Zone) == m.Zone {
 			racks = append(racks, m.Rack)
 		}
 		if m.Role == added.Role {

@@ -55,7 +55,7 @@ func NewAuthority(plan Plan) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := plan.checkNames(members); err != nil {
+	if err := cmp.Or(plan.checkNames(members), settleZones(members, 0)); err != nil {
 		return nil, err
 	}
 	cluster := Cluster{
@@ -66,7 +66,7 @@ func NewAuthority(plan Plan) (*Authority, error) {
 	}
 	for _, m := range members {
 		cluster.Founders = append(cluster.Founders,
-			Founder{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Class: m.Class, Address: m.PeerAddress()})
+			Founder{ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Zone: m.Zone, Class: m.Class, Address: m.PeerAddress()})
 	}
 	ca, err := newCA(cluster.ID)
 	if err != nil {
@@ -97,7 +97,7 @@ func (a *Authority) Grow(plan Plan) error {
 	if err != nil {
 		return err
 	}
-	if err := plan.checkNames(members); err != nil {
+	if err := cmp.Or(plan.checkNames(members), plan.checkPlannedZones(a.Present()), settleZones(members, len(a.Members))); err != nil {
 		return err
 	}
 	a.Members, a.PublicNames = members, plan.PublicNames
@@ -169,7 +169,7 @@ func settleDrafts(dir string, saved *Authority) error {
 
 func (a *Authority) node(m Member) Node {
 	node := Node{
-		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Class: m.Class, Serial: m.Serial, RevivedAt: m.RevivedAt,
+		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Zone: m.Zone, Class: m.Class, Serial: m.Serial, RevivedAt: m.RevivedAt,
 		Address: m.PeerAddress(), PublicTLS: m.PublicTLS, Cluster: a.Cluster, Contacts: a.contacts(),
 	}
 	node.FormerMetaNodes = a.formerMetaNodes()

@@ -28,6 +28,7 @@ type NodeRecord struct {
 	Name       string `json:"name"`
 	Role       Role   `json:"role"`
 	Rack       string `json:"rack"`
+	Zone       string `json:"zone,omitempty"`
 	Class      Class  `json:"class,omitempty"`
 	Address    string `json:"address"`
 	HTTPListen string `json:"http_listen"`
@@ -40,7 +41,7 @@ type NodeRecord struct {
 func (m Member) Record() NodeRecord {
 	_, http := m.ListenAddresses()
 	return NodeRecord{
-		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Class: m.Class, Address: m.PeerAddress(), HTTPListen: http,
+		ID: m.ID, Name: m.Name, Role: m.Role, Rack: m.Rack, Zone: m.Zone, Class: m.Class, Address: m.PeerAddress(), HTTPListen: http,
 		Serial: m.Serial, RevivedAt: m.RevivedAt, Removed: m.Removed,
 	}
 }
@@ -62,10 +63,10 @@ func (a *Authority) Learn(records []NodeRecord) (unknown []string) {
 		case m.RevivedAt < record.RevivedAt:
 			*m = a.memberFrom(record)
 		}
-		if record.Removed { // Its record has no class any more.
+		if record.Removed { // Its record has no class or zone any more.
 			m.Removed = true
 		} else {
-			m.Class = record.Class.recorded(m.Role)
+			m.Class, m.Zone = record.Class.recorded(m.Role), record.Zone
 		}
 		for i := range a.Members {
 			if other := &a.Members[i]; other.ID == m.ID && other != m {
@@ -95,7 +96,7 @@ func (a *Authority) LearnFromIdentities(dir string) error {
 		issuedTwice := slices.ContainsFunc(a.Members, func(m Member) bool { return m.ID == n.ID }) // Only the cluster knows which has joined.
 		if n.Cluster.ID == a.Cluster.ID && n.Name == entry.Name() && !issuedTwice {
 			records = append(records, NodeRecord{
-				ID: n.ID, Name: n.Name, Role: n.Role, Rack: n.Rack, Class: n.Class, Address: n.Address, HTTPListen: n.HTTPListen, Serial: n.Serial, RevivedAt: n.RevivedAt,
+				ID: n.ID, Name: n.Name, Role: n.Role, Rack: n.Rack, Zone: n.Zone, Class: n.Class, Address: n.Address, HTTPListen: n.HTTPListen, Serial: n.Serial, RevivedAt: n.RevivedAt,
 			})
 		}
 	}

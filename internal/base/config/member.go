@@ -23,6 +23,7 @@ type Member struct {
 	Name     string `json:"name"`
 	Role     Role   `json:"role"`
 	Rack     string `json:"rack"`
+	Zone     string `json:"zone,omitempty"`
 	Class    Class  `json:"class,omitempty"`
 	Host     string `json:"host"`
 	Bind     string `json:"bind"`
@@ -129,6 +130,7 @@ func (p Plan) place(members []Member) ([]Member, error) {
 				Name:      fmt.Sprintf("%s-%d", role, numbers[role]),
 				Role:      role,
 				Rack:      cmp.Or(host.Rack, host.Host),
+				Zone:      host.Zone,
 				Class:     host.Class.recorded(role),
 				Host:      host.Host,
 				Bind:      host.bind(),

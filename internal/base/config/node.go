@@ -30,6 +30,8 @@ type Node struct {
 	RevivedAt int64  `json:"revived_at,omitempty"`
 	// Rack is the node's failure domain.
 	Rack string `json:"rack"`
+	// Zone counts only when the node joins. From then on the cluster has it.
+	Zone string `json:"zone,omitempty"`
 	// Class is a store's. It may be changed while the store is stopped.
 	Class Class `json:"class,omitempty"`
 	// Address is where other nodes reach this one, and Listen what it binds for them.
@@ -77,6 +79,7 @@ type Founder struct {
 	Name    string `json:"name"`
 	Role    Role   `json:"role"`
 	Rack    string `json:"rack"`
+	Zone    string `json:"zone,omitempty"`
 	Class   Class  `json:"class,omitempty"`
 	Address string `json:"address"`
 }

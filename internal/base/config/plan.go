@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"fernhill.example/quarry/internal/base/domain"
 )
 
 // What a plan means where it is silent.
@@ -52,6 +54,8 @@ type Host struct {
 	Bind string
 	// Rack is the failure domain; by default each host is its own.
 	Rack string
+	// Zone is the failure domain above the rack. Either all hosts have one, or none.
+	Zone string
 	// Roles has one element for each node, so a host with four disks lists four stores.
 	Roles []Role
 	// Class is that of its stores. A machine with both kinds of disk is listed twice.
@@ -77,19 +81,15 @@ func (p Plan) count(role Role) int {
 }
 
 // ProductionReplicas is five if the plan's meta nodes allow that, and otherwise zero, for the default.
-// Five must fit two to a rack, unless there are too few racks for three replicas to outlive one either.
+// Five must fit two to a rack and two to a zone, unless there are too few of those for three replicas to outlive one either.
 func (p Plan) ProductionReplicas() int {
-	const five, mostInARack = 5, 2
-	metas, fitting := map[string]int{}, 0
+	const five = 5
+	var metas []domain.Path
 	for _, host := range p.Hosts {
-		if count := (Plan{Hosts: []Host{host}}).count(Meta); count > 0 {
-			metas[cmp.Or(host.Rack, host.Host)] += count
-		}
+		path := domain.Path{host.Zone, cmp.Or(host.Rack, host.Host), host.Host}
+		metas = append(metas, slices.Repeat([]domain.Path{path}, Plan{Hosts: []Host{host}}.count(Meta))...)
 	}
-	for _, count := range metas {
-		fitting += min(count, mostInARack)
-	}
-	if p.count(Meta) >= five && (fitting >= five || len(metas) < defaultReplicas) {
+	if domain.Seats(metas, domain.MinorityCaps(metas, five)) >= five {
 		return five
 	}
 	return 0
@@ -107,7 +107,7 @@ func (p Plan) Validate() error {
 		}
 		racks[strings.ToLower(host.Rack)] = host.Rack
 	}
-	return p.validateCounts()
+	return cmp.Or(p.validateZones(), p.validateCounts())
 }
 
 func (p Plan) validateCounts() error {

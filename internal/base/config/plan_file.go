@@ -28,6 +28,7 @@ type planHost struct {
 	Host  string    `yaml:"host"`
 	Bind  string    `yaml:"bind"`
 	Rack  string    `yaml:"rack"`
+	Zone  string    `yaml:"zone"`
 	Roles []Role    `yaml:"roles"`
 	Class Class     `yaml:"class"`
 	Port  planCount `yaml:"port"`
@@ -72,7 +73,7 @@ func ReadPlan(path string) (Plan, error) {
 		Port: int(file.Port), PublicNames: file.PublicNames,
 	}
 	for _, h := range file.Hosts {
-		plan.Hosts = append(plan.Hosts, Host{Host: h.Host, Bind: h.Bind, Rack: h.Rack, Roles: h.Roles, Class: h.Class, Port: int(h.Port)})
+		plan.Hosts = append(plan.Hosts, Host{Host: h.Host, Bind: h.Bind, Rack: h.Rack, Zone: h.Zone, Roles: h.Roles, Class: h.Class, Port: int(h.Port)})
 	}
 	return plan, nil
 }

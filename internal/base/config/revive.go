@@ -22,7 +22,10 @@ func (a *Authority) Revive(dir, name, host string) (Member, error) {
 		}
 		others, lowest := slices.Clone(a.Members), a.lowestPort(host)
 		lost.Host, lost.Bind = host, place.bind()
-		lost.Rack = cmp.Or(rackOnHost(others, *lost), lost.Rack)
+		lost.Rack = cmp.Or(rackOnHost(others, Member{Name: name, Role: Meta, Host: host}), lost.Rack)
+		if i := slices.IndexFunc(others, func(m Member) bool { return m.Rack == lost.Rack && !m.Removed }); i >= 0 {
+			lost.Zone = others[i].Zone
+		}
 		if err := lost.takePorts(lowest, others); err != nil {
 			return Member{}, err
 		}

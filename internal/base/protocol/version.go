@@ -58,6 +58,9 @@ const (
 	// SlidingRules has a rule without an anchor count from a file's last append.
 	SlidingRules = LiveArchive
 
+	// Zones lets racks stand in zones.
+	Zones = LiveArchive
+
 	// PrefixFeeds has shards note the names that files lose, and tell what has changed under a prefix.
 	PrefixFeeds = LiveArchive
 

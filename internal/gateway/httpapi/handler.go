@@ -157,7 +157,7 @@ func (x *exchange) accept() (route *route, err error) {
 }
 
 // operatorPaths begin the requests by which an operator finds out what is wrong, and repairs it.
-var operatorPaths = []string{"/v1/status", "/v1/keys", "/v1/nodes", "/v1/replicas", "/v1/repack/"}
+var operatorPaths = []string{"/v1/status", "/v1/keys", "/v1/nodes", "/v1/replicas", "/v1/zones", "/v1/repack/"}
 
 // admit counts an allowed request against its key's share. The operator has room beyond that.
 func (x *exchange) admit() error {

@@ -121,6 +121,9 @@ var attempts = []attempt{
 	{"remove_node", "DELETE /v1/nodes/store-99?accept-loss", "", "", "cluster", ""},
 	{"remove_node", "DELETE /v1/nodes/store-99", "", "", "cluster", ""},
 	{"finish_upgrade", "POST /v1/upgrade?finish", "", "", "cluster", ""},
+	{"set_zones", "PUT /v1/zones", `{"zones": {"a": ["no-such-rack"]}}`, "", "cluster", ""},
+	{"set_zones", "DELETE /v1/zones", "", "", "cluster", ""},
+	{"give_up_zone", "POST /v1/zones/a?lost", "", "", "cluster", ""},
 	{"set_replicas", "PUT /v1/replicas?count=3", "", "", "cluster", ""},
 }
 

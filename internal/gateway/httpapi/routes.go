@@ -121,6 +121,11 @@ var routes = map[string][]route{
 		{"remove_node", "DELETE", "accept-loss", nil, runsTheCluster, once((*exchange).removeNodeAcceptingLoss)},
 		{"remove_node", "DELETE", "", nil, runsTheCluster, once((*exchange).removeNode)},
 	},
+	"/v1/zones": {
+		{"set_zones", "PUT", "", nil, runsTheCluster, once((*exchange).setZones)},
+		{"set_zones", "DELETE", "", nil, runsTheCluster, once((*exchange).clearZones)},
+	},
+	"/v1/zones/":   {{"give_up_zone", "POST", "lost", nil, runsTheCluster, once((*exchange).giveUpZone)}},
 	"/v1/upgrade":  {{"finish_upgrade", "POST", "finish", nil, runsTheCluster, (*exchange).finishUpgrade}},
 	"/v1/replicas": {{"set_replicas", "PUT", "count", nil, runsTheCluster, once((*exchange).setReplicas)}},
 }

@@ -41,8 +41,8 @@ func newColdStatus(nodes *roster.Roster) ColdStatus {
 	}
 	status.Reason = fmt.Sprintf("%s stripes need %d %s that are up and have room, and there are %d.", next.Label(), next.Width(), kind, len(stores))
 	if len(stores) >= next.Width() {
-		status.Reason = fmt.Sprintf("%s stripes need %d %s with at most %d in any rack, and the racks are too few for that.",
-			next.Label(), next.Width(), kind, next.FailuresTolerated())
+		status.Reason = fmt.Sprintf("%s stripes need %d %s with at most %d in any %s, and the %[5]ss are too few for that.",
+			next.Label(), next.Width(), kind, next.FailuresTolerated(), roster.Outermost(placement.BulkStores(nodes)))
 	}
 	return status
 }

@@ -438,10 +438,13 @@ type GroupReport struct {
 	// Set by the leader: the slabs that would be lost with one rack, though there are three or more.
 	RackBoundSlabs int64 `protobuf:"varint,60,opt,name=rack_bound_slabs,json=rackBoundSlabs,proto3" json:"rack_bound_slabs,omitempty"`
 	// The last entry of the replica's log.
-	LastTerm      uint64 `protobuf:"varint,1000,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,1001,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastTerm  uint64 `protobuf:"varint,1000,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,1001,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Set by the leader, with three zones or more: the slabs that would be lost with one, and that it has yet to look at them all.
+	ZoneBoundSlabs int64 `protobuf:"varint,1320,opt,name=zone_bound_slabs,json=zoneBoundSlabs,proto3" json:"zone_bound_slabs,omitempty"`
+	ZonesUnchecked bool  `protobuf:"varint,1321,opt,name=zones_unchecked,json=zonesUnchecked,proto3" json:"zones_unchecked,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -663,6 +666,20 @@ func (x *GroupReport) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *GroupReport) GetZoneBoundSlabs() int64 {
+	if x != nil {
+		return x.ZoneBoundSlabs
+	}
+	return 0
+}
+
+func (x *GroupReport) GetZonesUnchecked() bool {
+	if x != nil {
+		return x.ZonesUnchecked
+	}
+	return false
+}
+
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -772,7 +789,7 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\xb6\a\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\x8b\b\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -804,7 +821,11 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\x10rack_bound_slabs\x18< \x01(\x03R\x0erackBoundSlabs\x12\x1c\n" +
 	"\tlast_term\x18\xe8\a \x01(\x04R\blastTerm\x12\x1e\n" +
 	"\n" +
-	"last_index\x18\xe9\a \x01(\x04R\tlastIndex\"l\n" +
+	"last_index\x18\xe9\a \x01(\x04R\tlastIndex\x12)\n" +
+	"\x10zone_bound_slabs\x18\xa8\n" +
+	" \x01(\x03R\x0ezoneBoundSlabs\x12(\n" +
+	"\x0fzones_unchecked\x18\xa9\n" +
+	" \x01(\bR\x0ezonesUnchecked\"l\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

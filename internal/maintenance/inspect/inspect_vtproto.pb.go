@@ -168,6 +168,8 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.RackBoundSlabs = m.RackBoundSlabs
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
+	r.ZoneBoundSlabs = m.ZoneBoundSlabs
+	r.ZonesUnchecked = m.ZonesUnchecked
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -543,6 +545,12 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		return false
 	}
 	if this.LastIndex != that.LastIndex {
+		return false
+	}
+	if this.ZoneBoundSlabs != that.ZoneBoundSlabs {
+		return false
+	}
+	if this.ZonesUnchecked != that.ZonesUnchecked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -989,6 +997,25 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ZonesUnchecked {
+		i--
+		if m.ZonesUnchecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ZoneBoundSlabs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ZoneBoundSlabs))
+		i--
+		dAtA[i] = 0x52
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
@@ -1584,6 +1611,12 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.LastIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
+	}
+	if m.ZoneBoundSlabs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ZoneBoundSlabs))
+	}
+	if m.ZonesUnchecked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3361,6 +3394,45 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneBoundSlabs", wireType)
+			}
+			m.ZoneBoundSlabs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZoneBoundSlabs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZonesUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ZonesUnchecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5292,6 +5364,45 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneBoundSlabs", wireType)
+			}
+			m.ZoneBoundSlabs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZoneBoundSlabs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZonesUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ZonesUnchecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,7 +71,7 @@ func (o observation) unsoundPanels() []Problem {
 		return nil
 	}
 	return []Problem{{
-		fmt.Sprintf("Metadata groups are changing their panels of stores (%d of %d), and may not outlive a rack until then.", unsound, len(o.roster.Groups)),
+		fmt.Sprintf("Metadata groups are changing their panels of stores (%d of %d), and may not outlive a rack or a zone until then.", unsound, len(o.roster.Groups)),
 		"It takes a few seconds after a store has come or gone.", justWait,
 	}}
 }

@@ -25,10 +25,13 @@ func (o observation) problems() []Problem {
 	mismatches := o.mismatches()
 	problems := append([]Problem{}, mismatchProblems(mismatches)...)
 	problems = append(problems, o.objectionProblems()...)
+	problems = append(problems, o.awayZoneProblems()...)
 	problems = append(problems, o.shardProblems()...)
 	problems = append(problems, o.clockProblems()...)
 	problems = append(problems, o.slabProblems()...)
-	problems = append(problems, o.rackProblems()...)
+	problems = append(problems, o.boundGroupProblems()...)
+	problems = append(problems, o.zoneProblems()...)
+	awayZones := o.roster.AwayZones()
 	leaders := Leaders(o.reports)
 	accounts := o.withFollowers(leaders)
 	for i, node := range o.roster.Nodes {
@@ -47,6 +50,7 @@ func (o observation) problems() []Problem {
 		}
 		switch {
 		case report == nil && mismatches[node.Name] != "": // It is not down, and must not be replaced.
+		case report == nil && slices.Contains(awayZones, node.Zone): // Its zone is named for it.
 		case report == nil:
 			problems = append(problems, o.down(node))
 		case node.Disk == roster.Disk_DISK_FAILED:
@@ -176,6 +180,8 @@ func (o observation) slabScans() (sum *GroupReport, unsurveyed int64) {
 		sum.UnderReplicatedSlabs += scan.UnderReplicatedSlabs
 		sum.UnreadableSlabs += scan.UnreadableSlabs
 		sum.RackBoundSlabs += scan.RackBoundSlabs
+		sum.ZoneBoundSlabs += scan.ZoneBoundSlabs
+		sum.ZonesUnchecked = sum.ZonesUnchecked || scan.ZonesUnchecked
 		if group != roster.RootGroup && scan.ScannedEpoch != epoch {
 			unsurveyed++
 		}
@@ -207,8 +213,11 @@ func (o observation) slabProblems() (problems []Problem) {
 			advice += " Slabs that rest on these stores' marked folders count too: " + strings.Join(marked, ", ") +
 				`. Delete "slabs/WITNESS.emptied" in each folder that is the right one. Keep the wrong ones, and copy their *.slab files to the real disks, overwriting nothing.`
 		}
-		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", underReplicated),
-			"They are being copied, the most endangered first; those of a store that is down, after a minute.", advice})
+		doing := "They are being copied, the most endangered first; those of a store that is down, after a minute."
+		if len(o.roster.AwayZones()) > 0 {
+			doing += " What lies in a zone that is away is waited for."
+		}
+		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", underReplicated), doing, advice})
 	}
 	if rackBound > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs would be lost with one rack, as they date from a time of fewer racks.", rackBound),

@@ -125,7 +125,7 @@ func TestAMovingGroupIsJudgedByItsVoters(t *testing.T) {
 		for i, rack := range "aabcd" {
 			o.roster.Nodes = append(o.roster.Nodes, &roster.Node{Id: uint64(i + 1), Role: "meta", Rack: string(rack)})
 		}
-		if problems := o.rackProblems(); (problems != nil) != named {
+		if problems := o.boundGroupProblems(); (problems != nil) != named {
 			t.Errorf("with the voters %s, the status says %q", voters, problems)
 		}
 	}

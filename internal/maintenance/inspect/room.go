@@ -14,10 +14,11 @@ import (
 func (in Inspector) Room(ctx context.Context) int64 {
 	stores := slices.DeleteFunc(slices.Clone(in.Meta.Roster().WithRole(config.Store)), func(n *roster.Node) bool { return !n.Serving() || !n.TakesCopies() })
 	byRack, free := roster.Racks(stores) >= placement.Copies, map[string]int64{}
+	level := roster.Outermost(stores)
 	for i, report := range in.Reports(ctx, stores) {
 		place := stores[i].Name
 		if byRack {
-			place = stores[i].Rack
+			place = stores[i].Path()[level]
 		}
 		free[place] += report.GetFreeBytes()
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -125,34 +126,39 @@ func (o observation) slowGroups(slow []uint32, leaders map[uint32]*GroupReport) 
 	}
 }
 
-// rackProblems counts the groups that would stop with one rack, though the meta nodes stand in three or more.
-func (o observation) rackProblems() []Problem {
-	if roster.Racks(o.roster.WithRole(config.Meta)) < config.MinStores {
-		return nil
+// boundGroups counts the groups that would stop with one rack or zone, though the meta nodes stand in three or more.
+func (o observation) boundGroups(level domain.Level) (bound int) {
+	if domain.Count(roster.Paths(o.roster.WithRole(config.Meta)), level) < domain.Enough {
+		return 0
 	}
-	bound, accounts := 0, o.withFollowers(Leaders(o.reports))
+	accounts := o.withFollowers(Leaders(o.reports))
 	for i, group := range o.roster.Groups {
 		// During a move, the voters are not yet the planned ones.
-		if o.stopsWithARack(group.Replicas) || o.stopsWithARack(accounts[uint32(i)].GetVoters()) {
+		if o.stopsWithOne(level, group.Replicas) || o.stopsWithOne(level, accounts[uint32(i)].GetVoters()) {
 			bound++
 		}
 	}
-	if bound == 0 {
-		return nil
-	}
-	return []Problem{{
-		fmt.Sprintf("Metadata groups would stop with one rack, which has half of their replicas or more (%d of %d).", bound, len(o.roster.Groups)),
-		"They move apart as far as the meta nodes allow.", "If this lasts, add a meta node in a smaller rack or a new one. Five replicas must fit two to a rack.",
-	}}
+	return bound
 }
 
-// stopsWithARack leaves out a single replica, which only the operator's choice brings about.
-func (o observation) stopsWithARack(voters []uint64) bool {
-	inRack, most := map[string]int{}, 0
-	for _, id := range voters {
-		rack := o.roster.NodeByID(id).GetRack()
-		inRack[rack]++
-		most = max(most, inRack[rack])
+func (o observation) boundGroupProblems() (problems []Problem) {
+	for _, level := range []domain.Level{domain.Rack, domain.Zone} {
+		if bound := o.boundGroups(level); bound > 0 {
+			problems = append(problems, Problem{
+				fmt.Sprintf("Metadata groups would stop with one %s, which has half of their replicas or more (%d of %d).", level, bound, len(o.roster.Groups)),
+				"They move apart as far as the meta nodes allow.",
+				fmt.Sprintf("If this lasts, add a meta node in a smaller %s or a new one. Five replicas must fit two to a %[1]s.", level),
+			})
+		}
 	}
-	return len(voters) > 1 && 2*most >= len(voters)
+	return problems
+}
+
+// stopsWithOne leaves out a single replica, which only the operator's choice brings about.
+func (o observation) stopsWithOne(level domain.Level, voters []uint64) bool {
+	paths := make([]domain.Path, len(voters))
+	for i, id := range voters {
+		paths[i] = o.roster.NodeByID(id).Path()
+	}
+	return len(voters) > 1 && 2*domain.Fullest(paths)[level] >= len(voters)
 }

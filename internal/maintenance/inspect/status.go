@@ -40,6 +40,7 @@ type Status struct {
 	Backups        []client.BackupStatus `json:"backups"`
 	Version        VersionStatus         `json:"version"`
 	Cells          []client.CellStatus   `json:"cells"`
+	Zones          *client.ZonesStatus   `json:"zones,omitempty"`
 }
 
 // NodeStatus is one node.
@@ -47,6 +48,7 @@ type NodeStatus struct {
 	Name        string   `json:"name"`
 	Role        string   `json:"role"`
 	Rack        string   `json:"rack"`
+	Zone        string   `json:"zone,omitempty"`
 	Class       string   `json:"class,omitempty"` // A store's: "ssd" or "hdd".
 	Up          bool     `json:"up"`
 	Leads       int      `json:"leads"`
@@ -103,6 +105,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 	scans, _ := seen.slabScans()
 	status.EndangeredSlabs = scans.UnderReplicatedSlabs
 	status.Backups, status.Cells = backupsOf(seen.summaries[0]), cellsOf(seen.roster)
+	status.Zones = seen.zones()
 	for _, report := range Objections(seen.roster, seen.reports) {
 		if report.Objection >= timeline.Objection_OBJECTION_OUTDATED {
 			status.OutdatedGroups++
@@ -112,7 +115,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 	for i, node := range seen.roster.Nodes {
 		report := seen.reports[i]
 		line := NodeStatus{
-			Name: node.Name, Role: node.Role, Rack: node.Rack, Class: string(node.Class()), Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
+			Name: node.Name, Role: node.Role, Rack: node.Rack, Zone: node.Zone, Class: string(node.Class()), Up: report != nil, CPUSeconds: report.GetCpuSeconds(),
 			MemoryBytes: report.GetMemoryBytes(), StoredBytes: report.GetStoredBytes(), FreeBytes: report.GetFreeBytes(), ServedBytes: report.GetServedBytes(),
 			Disk: diskTrouble[diskOf(node, report)], Draining: node.Draining(), Appends: report.GetAppends(),
 			Release: report.GetRelease(), OldestVersion: report.GetOldestVersion(), NewestVersion: report.GetNewestVersion(),

@@ -97,7 +97,7 @@ func (b Balancer) planRounds(ctx context.Context) {
 		if epoch := current.StoresEpoch(); epoch != weighed {
 			weighed, nextRound, pause = epoch, 0, shortestRoundPause
 		}
-		if b.Runtime.Elapsed() < nextRound || !b.roundIsOver(ctx, current) {
+		if b.Runtime.Elapsed() < nextRound || len(current.AwayZones()) > 0 || !b.roundIsOver(ctx, current) {
 			return
 		}
 		last, usages := current.Rebalance, b.weigh(ctx, current)
@@ -143,11 +143,12 @@ func (b Balancer) roundIsOver(ctx context.Context, current *roster.Roster) bool 
 
 func (b Balancer) weigh(ctx context.Context, current *roster.Roster) (usages []placement.Usage) {
 	stores, sparing := current.Able(config.Store), placement.SparesSSDs(current)
+	level := roster.Outermost(stores)
 	for i, report := range b.Reports(ctx, stores) {
 		if report == nil {
 			continue
 		}
-		usage := placement.Usage{Store: stores[i].Name, Rack: stores[i].Rack, StoredBytes: report.StoredBytes, FreeBytes: report.FreeBytes}
+		usage := placement.Usage{Store: stores[i].Name, Domain: stores[i].Path()[level], StoredBytes: report.StoredBytes, FreeBytes: report.FreeBytes}
 		if sparing && !stores[i].HardDisk {
 			usage.Spared, usage.StagedBytes, usage.StoredBytes = true, report.StagedBytes, max(report.StoredBytes-report.StagedBytes, 0)
 		}

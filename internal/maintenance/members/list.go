@@ -39,6 +39,7 @@ type Member struct {
 	Name    string `json:"name"`
 	Role    string `json:"role"`
 	Rack    string `json:"rack"`
+	Zone    string `json:"zone,omitempty"`
 	Class   string `json:"class,omitempty"` // A store's: "ssd" or "hdd".
 	Address string `json:"address"`
 	Up      bool   `json:"up"`
@@ -97,7 +98,7 @@ func (o Operator) List(ctx context.Context) (Membership, error) {
 
 func describe(current *roster.Roster, node *roster.Node, leaders map[uint32]*inspect.GroupReport) Member {
 	m := Member{Name: node.Name, Role: node.Role, Rack: node.Rack, Address: node.Address, State: InService, Replicas: current.GroupsOn(node.Id), FolderMarked: node.Emptied}
-	m.Class = string(node.Class())
+	m.Class, m.Zone = string(node.Class()), node.Zone
 	if !node.Draining() {
 		return m
 	}

@@ -21,7 +21,7 @@ func (o Operator) Records(ctx context.Context) (config.Records, *roster.Roster) 
 	records := config.Records{Current: err == nil, Version: known.ClusterVersion}
 	for i, n := range slices.Concat(known.Nodes, known.Removed) {
 		records.Nodes = append(records.Nodes, config.NodeRecord{
-			ID: n.Id, Name: n.Name, Role: config.Role(n.Role), Rack: n.Rack, Class: n.Class(), Address: n.Address, HTTPListen: n.HttpListen,
+			ID: n.Id, Name: n.Name, Role: config.Role(n.Role), Rack: n.Rack, Zone: n.Zone, Class: n.Class(), Address: n.Address, HTTPListen: n.HttpListen,
 			Serial: n.Serial, RevivedAt: n.RevivedAt, Removed: i >= len(known.Nodes),
 		})
 	}

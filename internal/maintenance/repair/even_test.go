@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -56,7 +57,7 @@ func (w *warehouse) usages() (usages []placement.Usage) {
 		}
 	}
 	for _, n := range w.roster.Nodes {
-		usages = append(usages, placement.Usage{Store: n.Name, Rack: n.Rack, StoredBytes: stored[n.Name], FreeBytes: 64<<30 - stored[n.Name]})
+		usages = append(usages, placement.Usage{Store: n.Name, Domain: n.Rack, StoredBytes: stored[n.Name], FreeBytes: 64<<30 - stored[n.Name]})
 	}
 	return usages
 }
@@ -72,7 +73,8 @@ func (w *warehouse) carryOut(t *testing.T, round placement.Round) (moved int64) 
 			if bins := round.GivingBins(m.from.Store, 1); round.Gives(m.from.Store, m.slab.Id, m.slab.Length) && !bins.Has(m.slab.Id) {
 				t.Fatalf("a scan would not have found slab %d on %s", m.slab.Id, m.from.Store)
 			}
-			if slices.Contains(m.slab.Stores(), m.to) || plan.racks > 1 && plan.inRackOf(m.to, m.slab, m.from) >= m.slab.Code.FailuresTolerated() {
+			if slices.Contains(m.slab.Stores(), m.to) || roster.Racks(w.roster.Nodes) > 1 &&
+				w.roster.Node(m.to).Path().Beside(w.roster.PathsOf(keptBeside(m.slab, m.from)))[domain.Rack] >= m.slab.Code.FailuresTolerated() {
 				t.Fatalf("%s, or its rack, cannot take another fragment of %v", m.to, m.slab)
 			}
 			m.from.Store, moved = m.to, moved+m.slab.Length

@@ -86,6 +86,9 @@ func (r *Repairer) diagnose(ctx context.Context, slab *catalog.Slab, length int6
 			p.good++
 		}
 	}
+	if spare := r.toSpareLastCopy(p); spare != nil {
+		p.bad = append(p.bad, spare)
+	}
 	return p
 }
 

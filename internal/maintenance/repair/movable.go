@@ -57,20 +57,20 @@ func (s *scan) planGiving(ctx context.Context, store string) error {
 	})
 }
 
-// rackScan goes through all records, a few pages at a time, for the slabs that crowd a rack or rest on marked folders:
-// a shard knows neither, and so cannot find those. A round of two million takes about an hour.
+// rackScan goes through all records, a few pages at a time, for the slabs that crowd a rack or a zone, wait for one, or rest on marked folders:
+// a shard knows none of these, and so cannot find those. A round of two million takes about an hour.
 func (s *scan) rackScan(ctx context.Context, after uint64) error {
 	pages := 0
 	return s.EachPageAfter(ctx, s.shard, after, func(slabs []*catalog.Slab) error {
-		s.considerWhole(slabs)
+		s.considerWhole(s.setAsideAwaiting(ctx, slabs))
 		for _, slab := range slabs {
 			// The slab of an unfinished upload holds nothing that was acknowledged, and cannot be moved.
 			if (slab.Final() || slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING) && placement.RestsOnEmptied(s.plan.roster, slab.Code, slab.Stores()) {
 				s.unanchored++
 			}
 		}
-		bound := rackBound(s.plan.roster, slabs)
-		s.rackBound += int64(len(bound))
+		bound, toRacks, toZones := boundSlabs(s.plan.roster, slabs)
+		s.rackBound, s.zoneBound = s.rackBound+toRacks, s.zoneBound+toZones
 		_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byRacks(bound)) // The next round tries again.
 		if pages++; pages < rackScanPages || len(slabs) == 0 {
 			return nil

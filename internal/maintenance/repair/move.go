@@ -27,7 +27,9 @@ type movePlan struct {
 	roster *roster.Roster
 	picker *placement.Picker
 	round  placement.Round
-	racks  int
+	spread placement.Spread
+	// zoneAway holds back all moves but drains: they would shift data between the zones that are left, and back again.
+	zoneAway bool
 
 	badTargets *badTargets
 
@@ -70,10 +72,9 @@ func (r *Repairer) beginPlan(ctx context.Context, shard uint32) (*movePlan, erro
 }
 
 func newMovePlan(current *roster.Roster, picker *placement.Picker, round placement.Round) *movePlan {
-	takers := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !placement.TakesSlabs(n) })
 	givers := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !n.Draining() && !round.HasSurplus(n.Name) })
 	return &movePlan{
-		roster: current, picker: picker, round: round, racks: roster.Racks(takers),
+		roster: current, picker: picker, round: round, spread: placement.NewSpread(current), zoneAway: len(current.AwayZones()) > 0,
 		moving: map[uint64]bool{}, movesFrom: map[string]int{}, share: 1 + mostMoves/max(len(givers), 1),
 	}
 }
@@ -94,7 +95,7 @@ func (p *movePlan) awaitsSlabs() bool {
 }
 
 // consider plans at most one move for a whole slab: off a draining store, off a marked folder, out of a
-// crowded rack, or from a full store to an empty one.
+// crowded domain, or from a full store to an empty one.
 func (p *movePlan) consider(slab *catalog.Slab) {
 	if p.moving[slab.Id] {
 		return
@@ -120,7 +121,7 @@ func (p *movePlan) toDrain(slab *catalog.Slab, held *catalog.Copy) string {
 	if !p.roster.Node(held.Store).Draining() {
 		return ""
 	}
-	return p.target(slab, held, anyStore, len(slab.Copies))
+	return p.target(slab, held, anyStore)
 }
 
 // toAnchor undoes what was written or repaired while only marked stores could take it.
@@ -129,26 +130,27 @@ func (p *movePlan) toAnchor(slab *catalog.Slab, held *catalog.Copy) string {
 	if trusted(held.Store) || !placement.RestsOnEmptied(p.roster, slab.Code, slab.Stores()) {
 		return ""
 	}
-	return p.target(slab, held, trusted, len(slab.Copies))
+	return p.target(slab, held, trusted)
 }
 
-// toSpread undoes what was written or repaired while a rack was away.
+// toSpread undoes what was written or repaired while a rack or a zone was away, or before there were zones.
 func (p *movePlan) toSpread(slab *catalog.Slab, held *catalog.Copy) string {
-	beside := p.inRackOf(held.Store, slab, held)
-	if beside*p.racks < len(slab.Copies) {
+	crowding := p.spread.Beside(slab.Code, keptBeside(slab, held))
+	now := crowding(held.Store)
+	if p.zoneAway || !now.Uneven {
 		return ""
 	}
-	// The few SSDs of a rack cannot stand in for its hard disks, unless the slab would be lost with one rack.
+	// The few SSDs of a rack cannot stand in for its hard disks, unless the slab would be lost with one rack or zone.
 	suits := anyStore
-	if beside < slab.Code.FailuresTolerated() {
+	if !now.Exposed() {
 		suits = p.picker.Suits(slab.Code)
 	}
-	return p.target(slab, held, suits, beside-1)
+	return p.target(slab, held, func(store string) bool { return suits(store) && crowding(store).Compare(now) < 0 })
 }
 
 // toEven leaves staging slabs, which the repacker is about to empty.
 func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
-	if slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING || !p.round.Gives(held.Store, slab.Id, slab.Length) {
+	if p.zoneAway || slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING || !p.round.Gives(held.Store, slab.Id, slab.Length) {
 		return ""
 	}
 	takes := func(store string) bool { return p.round.Takes(store, slab.Id, slab.Length) }
@@ -156,14 +158,16 @@ func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
 		takes = suits // What a few SSDs give may be less than a slab for each hard disk.
 	}
 	// A rack may take as many as toSpread would leave there, or a large one never got its share of the stripes.
-	return p.target(slab, held, takes, max(p.inRackOf(held.Store, slab, held), (len(slab.Copies)-1)/max(p.racks, 1)))
+	crowding := p.spread.Beside(slab.Code, keptBeside(slab, held))
+	now := crowding(held.Store)
+	return p.target(slab, held, func(store string) bool { return takes(store) && crowding(store).Compare(now) <= 0 })
 }
 
-// target returns a willing store whose rack has at most so many of the other copies, or "".
-func (p *movePlan) target(slab *catalog.Slab, held *catalog.Copy, willing func(string) bool, mostBeside int) string {
+// target returns a willing store, or "".
+func (p *movePlan) target(slab *catalog.Slab, held *catalog.Copy, willing func(string) bool) string {
 	return p.badTargets.choose(slab.Length, func(hopeful func(string) bool) string {
 		return p.picker.PickWilling(slab.Code, keptBeside(slab, held), func(store string) bool {
-			return store != held.Store && willing(store) && p.inRackOf(store, slab, held) <= mostBeside && hopeful(store) && !exposes(p.roster, slab, held, store)
+			return store != held.Store && willing(store) && hopeful(store) && !exposes(p.roster, slab, held, store)
 		})
 	})
 }
@@ -172,17 +176,6 @@ func (p *movePlan) target(slab *catalog.Slab, held *catalog.Copy, willing func(s
 func exposes(nodes *roster.Roster, slab *catalog.Slab, held *catalog.Copy, to string) bool {
 	return nodes.Node(to).GetEmptied() && !nodes.Node(held.Store).GetEmptied() &&
 		placement.RestsOnEmptied(nodes, slab.Code, append(keptBeside(slab, held), to))
-}
-
-// inRackOf counts the copies, but for one, that stand in a store's rack.
-func (p *movePlan) inRackOf(store string, slab *catalog.Slab, but *catalog.Copy) (count int) {
-	rack := p.roster.Node(store).GetRack()
-	for _, held := range slab.Copies {
-		if held != but && p.roster.Node(held.Store).GetRack() == rack {
-			count++
-		}
-	}
-	return count
 }
 
 func keptBeside(slab *catalog.Slab, old *catalog.Copy) (kept []string) {

@@ -42,7 +42,7 @@ func (r *Repairer) mayHaveLostChunks(slab *catalog.Slab, infos []*store.CopyInfo
 		name := slab.Copies[i].Store
 		restarted := i < len(slab.Incarnations) && slab.Incarnations[i] != r.Meta.Roster().Node(name).GetIncarnation()
 		firstBytesAwaited := info.GetUnbegun() && !restarted
-		if info == nil && r.lost(name) || info != nil && !info.Uninterrupted && !firstBytesAwaited {
+		if info == nil && r.overdue(name) || info != nil && !info.Uninterrupted && !firstBytesAwaited {
 			return true
 		}
 	}

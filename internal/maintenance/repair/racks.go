@@ -5,33 +5,36 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/storage/placement"
 )
 
-// rackBound returns the slabs that would be lost with one rack. With fewer than three racks,
-// nothing is promised to outlive one.
-func rackBound(current *roster.Roster, slabs []*catalog.Slab) (bound []*catalog.Slab) {
+// boundSlabs returns the slabs that would be lost with one rack or one zone, and counts each kind. With fewer
+// than three racks or zones, nothing is promised to outlive one.
+func boundSlabs(current *roster.Roster, slabs []*catalog.Slab) (bound []*catalog.Slab, toRacks, toZones int64) {
 	stores := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !n.InService() })
-	if roster.Racks(stores) < placement.Copies {
-		return nil
+	if roster.Racks(stores) < domain.Enough {
+		return nil, 0, 0
 	}
-	inRack := map[string]int{}
+	zoned := roster.SpanZones(stores)
 	for _, slab := range slabs {
-		clear(inRack)
-		most := 0
-		for _, held := range slab.Copies {
-			if node := current.Node(held.Store); node != nil { // Removed stores are in no rack.
-				inRack[node.Rack]++
-				most = max(most, inRack[node.Rack])
-			}
+		if !slab.Final() && (!zoned || slab.State != catalog.SlabState_SLAB_STATE_OPEN) {
+			continue
 		}
-		if slab.Final() && most > slab.Code.FailuresTolerated() {
+		most := domain.Fullest(current.PathsOf(slab.Stores()))
+		toRack, toZone := most[domain.Rack] > slab.Code.FailuresTolerated(), zoned && most[domain.Zone] > slab.Code.FailuresTolerated()
+		if toRack && slab.Final() {
+			toRacks++
+		}
+		if toZone { // An open slab has acknowledged bytes too, though it cannot move yet.
+			toZones++
+		}
+		if slab.Final() && (toRack || toZone) {
 			bound = append(bound, slab)
 		}
 	}
-	return bound
+	return bound, toRacks, toZones
 }
 
 // rackCounts holds how many such slabs each stretch of the rack scan has found, by the

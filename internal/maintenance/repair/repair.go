@@ -34,9 +34,11 @@ type Health struct {
 	Epoch uint64
 	// UnderReplicated slabs lack a good copy, and unreadable ones have no sound one within reach.
 	UnderReplicated, Unreadable int64
-	// RackBound slabs would be lost with one rack, though there are three or more.
-	RackBound  int64
-	Remainders []Remainder
+	// RackBound slabs would be lost with one rack, though there are three or more, and ZoneBound ones with one zone.
+	RackBound, ZoneBound int64
+	// ZonesUnchecked says that this leader has yet to compare all slabs with the present zones.
+	ZonesUnchecked bool
+	Remainders     []Remainder
 	// RebalancedRound is the last round of rebalancing of which the shard has done its part.
 	RebalancedRound uint64
 
@@ -59,6 +61,8 @@ type Repairer struct {
 	recounts uint64
 	outSince map[string]time.Duration
 	silent   map[string]silence
+	// awaited are the stores of the zones that are away.
+	awaited map[string]bool
 }
 
 // New returns a Repairer.
@@ -106,15 +110,17 @@ func (r *Repairer) observeStores() topology {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if current := r.Meta.Roster(); current != r.seen {
-		outSince := map[string]time.Duration{}
+		outSince, awaited := map[string]time.Duration{}, current.AwaitedStores()
 		for _, node := range current.WithRole(config.Store) {
-			if since, known := r.outSince[node.Name]; !node.Serving() && known {
+			// A zone's machines come back one by one, so the graces of the others begin with the first.
+			returning := r.awaited[node.Name] && !awaited[node.Name] && node.Stays()
+			if since, known := r.outSince[node.Name]; !node.Serving() && known && !returning {
 				outSince[node.Name] = since
 			} else if !node.Serving() {
 				outSince[node.Name] = r.Runtime.Elapsed()
 			}
 		}
-		r.seen, r.epoch, r.outSince = current, current.StoresEpoch(), outSince
+		r.seen, r.epoch, r.outSince, r.awaited = current, current.StoresEpoch(), outSince, awaited
 	}
 	now := topology{epoch: r.epoch, round: r.seen.Rebalance.GetRound(), recounts: r.recounts}
 	for store := range r.outSince {
@@ -132,16 +138,26 @@ func (r *Repairer) outFor(store string, span time.Duration) bool {
 }
 
 // lost reports whether a store's copies are no longer worth waiting for.
-func (r *Repairer) lost(store string) bool {
+func (r *Repairer) lost(store string) bool { return r.overdue(store) && !r.awaits(store) }
+
+// awaits reports whether a store is away with its whole zone. Replacing all that a zone has would fill the other ones.
+func (r *Repairer) awaits(store string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.awaited[store]
+}
+
+// overdue reports whether a store may well be gone for good.
+func (r *Repairer) overdue(store string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	node := r.seen.Node(store)
-	return r.outFor(store, Grace) || r.outFor(store, 0) && node.Draining() || node.GetDisk().OutOfService() || r.seen.Gone(store)
+	return r.outFor(store, Grace) || r.outFor(store, 0) && node.Draining() || node.GetGivenUp() || node.GetDisk().OutOfService() || r.seen.Gone(store)
 }
 
 // dead reports whether a store is no longer worth keeping a stripe's width for.
 func (r *Repairer) dead(store string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.outFor(store, StripeGrace) || r.seen.Gone(store)
+	return r.outFor(store, StripeGrace) && !r.awaited[store] || r.seen.Node(store).GetGivenUp() || r.seen.Gone(store)
 }

@@ -93,8 +93,8 @@ func (r *restripePlan) byLoss(slabs []checkedSlab) (commands []*catalog.Command)
 	return commands
 }
 
-// byRacks takes slabs that would be lost with one rack. A stripe from the time when there was
-// only one may be too wide for the other racks, and then no move of fragments can save it.
+// byRacks takes slabs that would be lost with one rack or zone. A stripe from the time when there was
+// only one may be too wide for the others, and then no move of fragments can save it.
 func (r *restripePlan) byRacks(slabs []*catalog.Slab) (commands []*catalog.Command) {
 	for _, slab := range slabs {
 		if r.shortLeft > 0 && slab.Code > r.afterLosses {

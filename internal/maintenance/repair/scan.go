@@ -30,10 +30,10 @@ type scan struct {
 	// passedOver are the open slabs that were met since.
 	passedOver []*catalog.Slab
 
-	underReplicated, unreadable int64
-	rackBound, unanchored       int64
-	waiting                     waitingList
-	plan                        *movePlan
+	underReplicated, unreadable                int64
+	rackBound, zoneBound, unanchored, awaiting int64
+	waiting                                    waitingList
+	plan                                       *movePlan
 }
 
 func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64) (*scan, error) {
@@ -54,7 +54,8 @@ func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64)
 	s := &scan{Repairer: r, shard: shard, examined: map[string]*entry.BinSet{}, plan: plan, restripes: r.planRestripes(ctx, plan.roster, comparisons)}
 	var differing []inventory.StoreBins
 	for i, node := range stores {
-		if bins := comparisons[i].DifferingBins; !bins.Empty() {
+		// A zone has a part of every slab, and reading all their records would hold up the repairs that cannot wait.
+		if bins := comparisons[i].DifferingBins; !bins.Empty() && !r.awaits(node.Name) {
 			differing = append(differing, inventory.StoreBins{Store: node.Name, Bins: bins})
 		}
 	}

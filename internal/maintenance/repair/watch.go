@@ -36,12 +36,15 @@ type watch struct {
 	rackCounts  rackCounts
 	// unanchored counts the slabs that rest on marked folders.
 	unanchored rackCounts
+	// These count the slabs that would be lost with one zone, and those that wait for one.
+	zoneBound, awaiting rackCounts
+	zones               zoneCheck
 }
 
 func (r *Repairer) watchShards(ctx context.Context) {
 	watches := make([]watch, r.Meta.Shards())
 	for i := range watches {
-		watches[i] = watch{Repairer: r, shard: uint32(i + 1), rackCounts: rackCounts{}, unanchored: rackCounts{}}
+		watches[i] = watch{Repairer: r, shard: uint32(i + 1), rackCounts: rackCounts{}, unanchored: rackCounts{}, zoneBound: rackCounts{}, awaiting: rackCounts{}}
 	}
 	task.Poll(ctx, r.Runtime, checkPause, len(watches), func(i int) func() {
 		if !watches[i].due() {
@@ -60,6 +63,9 @@ func (w *watch) due() bool {
 			w.setHealth(w.shard, Health{})
 			clear(w.rackCounts)
 			clear(w.unanchored)
+			clear(w.zoneBound)
+			clear(w.awaiting)
+			w.zones = zoneCheck{}
 		}
 		return false
 	}
@@ -96,14 +102,24 @@ func (w *watch) check(ctx context.Context) {
 
 func (w *watch) scanAnew(ctx context.Context, now topology) error {
 	began := w.Runtime.Elapsed()
+	if w.zones.follow(w.Meta.Roster()) {
+		w.moves.rackScannedTo, w.moves.plan = 0, nil
+	}
 	found, err := w.scan(ctx, w.shard, w.moves.rackScannedTo)
 	if err != nil {
 		return err
 	}
-	unanchored := w.unanchored.record(w.moves.rackScannedTo, found.plan.rackScannedTo, found.unanchored)
+	sum := func(counts rackCounts, count int64) int64 {
+		return counts.record(w.moves.rackScannedTo, found.plan.rackScannedTo, count)
+	}
+	if !found.plan.zoneAway {
+		clear(w.awaiting)
+	}
+	unanchored, awaiting := sum(w.unanchored, found.unanchored), sum(w.awaiting, found.awaiting)
+	w.zones.done = w.zones.done || found.plan.rackScannedTo == 0
 	w.setHealth(w.shard, Health{
-		Epoch: now.epoch, UnderReplicated: max(found.underReplicated, unanchored, w.suspects.unrepaired()), Unreadable: max(found.unreadable, w.suspects.unreadable()),
-		RackBound:  w.rackCounts.record(w.moves.rackScannedTo, found.plan.rackScannedTo, found.rackBound),
+		Epoch: now.epoch, UnderReplicated: max(found.underReplicated, unanchored, awaiting, w.suspects.unrepaired()), Unreadable: max(found.unreadable, w.suspects.unreadable()),
+		RackBound: sum(w.rackCounts, found.rackBound), ZoneBound: sum(w.zoneBound, found.zoneBound), ZonesUnchecked: w.zones.pending(),
 		Remainders: found.plan.remainders, RebalancedRound: w.Health(w.shard).RebalancedRound, recounts: now.recounts,
 	})
 	now.round = found.plan.roster.Rebalance.GetRound()
@@ -112,7 +128,7 @@ func (w *watch) scanAnew(ctx context.Context, now topology) error {
 	}
 	w.scannedAt, w.scanTook = now, w.Runtime.Elapsed()-began
 	w.waiting, w.repairedAny, w.moves.plan = found.waiting, false, found.plan
-	if len(w.waiting) == 0 && (w.Health(w.shard).UnderReplicated > 0 || found.plan.awaitsSlabs()) {
+	if len(w.waiting) == 0 && (w.Health(w.shard).UnderReplicated > 0 || found.plan.awaitsSlabs() || w.zones.pending()) {
 		w.postpone(troubledScanPause, 10)
 	} else {
 		w.postpone(quietScanPause, 100)

@@ -75,6 +75,10 @@ func (r *Roster) change(command *Command) bool {
 	case *Command_Replicas:
 		r.Replicas = c.Replicas
 		return r.CheckReplicas(int(c.Replicas)) == nil
+	case *Command_SetZones:
+		return r.setZones(c.SetZones)
+	case *Command_GiveUpZone:
+		return r.giveUpZone(c.GiveUpZone)
 	case *Command_RaiseVersion:
 		return r.raiseVersion(c.RaiseVersion)
 	case *Command_Moves:

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 )
 
 var (
@@ -37,9 +38,15 @@ func (r *Roster) CheckDrain(name string) error {
 	case Racks(left) < min(Racks(before), needed, config.MinStores):
 		return fmt.Errorf("%w: %s is the last %s node of rack %s, and the %d racks left could not each be lost without harm: add one there first",
 			ErrRefused, name, role, node.Rack, Racks(left))
-	case role == config.Meta && outliveARack(before, needed) && !outliveARack(left, needed):
-		return fmt.Errorf("%w: without %s, one rack would have most of the %d replicas: first add a meta node in rack %s or in a new one",
-			ErrRefused, name, needed, node.Rack)
+	case role.NeedsZone() && SpanZones(before) && !SpanZones(left):
+		return fmt.Errorf(`%w: %s is the last %s node of zone %s, and the two zones left could not each be lost without harm: add one there first, or run "quarry zone clear"`,
+			ErrRefused, name, role, node.Zone)
+	}
+	for _, level := range []domain.Level{domain.Rack, domain.Zone} {
+		if role == config.Meta && Outlive(before, needed, level) && !Outlive(left, needed, level) {
+			return fmt.Errorf("%w: without %s, one %s would have most of the %d replicas: first add a meta node in %[3]s %[5]s or in a new one",
+				ErrRefused, name, level, needed, node.Path()[level])
+		}
 	}
 	return nil
 }
@@ -58,9 +65,11 @@ func (r *Roster) adviceOnOthersDown(node *Node) string {
 	return fmt.Sprintf(", or start or replace those that are down too (%s), and then run this again", strings.Join(down, ", "))
 }
 
-// outliveARack reports whether so many replicas fit on some nodes with no majority in one rack.
-func outliveARack(nodes []*Node, replicas int) bool {
-	return Seats(nodes, replicas/2) >= replicas
+// Outlive reports whether so many replicas fit on some nodes with no majority in one domain of a level.
+func Outlive(nodes []*Node, replicas int, level domain.Level) bool {
+	caps := domain.Caps(domain.Uncapped, domain.Uncapped)
+	caps[level] = replicas / 2
+	return domain.Seats(Paths(nodes), caps) >= replicas
 }
 
 // CheckReplicas says why the groups cannot have so many replicas.

@@ -72,6 +72,10 @@ func (r *Roster) record(account *Node) bool {
 	if i, known := r.find(account.Name); known {
 		r.Nodes[i] = r.asRecorded(account, r.Nodes[i])
 	} else {
+		if zone := r.zoneFor(account); account.Zone != zone || account.GivenUp {
+			account = account.CloneVT()
+			account.Zone, account.GivenUp = zone, false
+		}
 		r.Nodes = slices.Insert(r.Nodes, i, account)
 	}
 	return true
@@ -84,15 +88,20 @@ func (r *Roster) asRecorded(account, known *Node) *Node {
 	if known.Role == string(config.Store) {
 		rack = known.Rack
 	}
+	zone, givenUp := known.Zone, known.GivenUp && account.Down
+	if rack != known.Rack {
+		zone = r.zoneFor(account)
+	}
 	var emptiedAt uint64
 	if account.Emptied {
 		if emptiedAt = known.EmptiedAt; emptiedAt == 0 || account.EmptiedFolder != known.EmptiedFolder {
 			emptiedAt = r.Version
 		}
 	}
-	if account.DrainedAt != known.DrainedAt || account.Rack != rack || account.EmptiedAt != emptiedAt {
+	if account.DrainedAt != known.DrainedAt || account.Rack != rack || account.EmptiedAt != emptiedAt || account.Zone != zone || account.GivenUp != givenUp {
 		account = account.CloneVT()
 		account.DrainedAt, account.Rack, account.EmptiedAt = known.DrainedAt, rack, emptiedAt
+		account.Zone, account.GivenUp = zone, givenUp
 	}
 	return account
 }

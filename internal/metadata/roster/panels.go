@@ -43,7 +43,7 @@ func (r *Roster) PanelCandidates(cell uint32, judge func(*Node) witness.Fitness)
 			fitness = max(fitness, witness.Leaving)
 		}
 		candidates = append(candidates, witness.Candidate{
-			Name: store.Name, Rack: store.Rack, Fitness: fitness, OtherSeats: otherSeats[store.Name], HardDisk: store.HardDisk,
+			Name: store.Name, Path: store.Path(), Fitness: fitness, OtherSeats: otherSeats[store.Name], HardDisk: store.HardDisk,
 			BesideReplica: store.host() != "" && metaHosts[store.host()],
 		})
 	}

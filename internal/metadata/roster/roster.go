@@ -32,10 +32,10 @@ const (
 func Founding(cluster config.Cluster) *Roster {
 	r := &Roster{Buckets: []string{DefaultBucket}}
 	for _, f := range cluster.Founders {
-		r.Nodes = append(r.Nodes, &Node{Id: f.ID, Name: f.Name, Role: string(f.Role), Rack: f.Rack, Address: f.Address, HardDisk: f.Class == config.HDD})
+		r.Nodes = append(r.Nodes, &Node{Id: f.ID, Name: f.Name, Role: string(f.Role), Zone: f.Zone, Rack: f.Rack, Address: f.Address, HardDisk: f.Class == config.HDD})
 	}
 	slices.SortFunc(r.Nodes, func(a, b *Node) int { return cmp.Compare(a.Name, b.Name) })
-	metas := AlternateRacks(r.WithRole(config.Meta))
+	metas := Alternate(r.WithRole(config.Meta))
 	for group := range cluster.Shards + 1 {
 		replicas := make([]uint64, cluster.Replicas)
 		for i := range replicas {
@@ -95,12 +95,15 @@ func (r *Roster) Count(roles ...config.Role) (count int) {
 // Shards is how many shards the cluster has.
 func (r *Roster) Shards() int { return len(r.Groups) - 1 }
 
-// StoresEpoch changes whenever a store starts, stops, drains or loses its disk: whenever
+// StoresEpoch changes whenever a store starts, stops, drains, loses its disk or changes its zone: whenever
 // what was known about the copies may have become untrue.
 func (r *Roster) StoresEpoch() uint64 {
 	hash := xxhash.New()
 	for _, n := range r.WithRole(config.Store) {
 		_, _ = fmt.Fprintln(hash, n.Id, n.Incarnation, n.Serving(), n.DrainedAt) // It cannot fail.
+		if n.Zone != "" {                                                        // Older programs must get the same sum.
+			_, _ = fmt.Fprintln(hash, n.Zone, n.GivenUp)
+		}
 	}
 	return hash.Sum64()
 }

@@ -832,7 +832,11 @@ type Node struct {
 	// The newest version that its program speaks. Zero until it has said so.
 	NewestVersion uint32 `protobuf:"varint,200,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	// A store of class hdd.
-	HardDisk      bool `protobuf:"varint,210,opt,name=hard_disk,json=hardDisk,proto3" json:"hard_disk,omitempty"`
+	HardDisk bool `protobuf:"varint,210,opt,name=hard_disk,json=hardDisk,proto3" json:"hard_disk,omitempty"`
+	// Empty in a cluster without zones. It needs protocol.Zones.
+	Zone string `protobuf:"bytes,1320,opt,name=zone,proto3" json:"zone,omitempty"`
+	// A store that has been down since the operator said that its zone is lost.
+	GivenUp       bool `protobuf:"varint,1321,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +1000,20 @@ func (x *Node) GetNewestVersion() uint32 {
 func (x *Node) GetHardDisk() bool {
 	if x != nil {
 		return x.HardDisk
+	}
+	return false
+}
+
+func (x *Node) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Node) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
 	}
 	return false
 }
@@ -1331,6 +1349,8 @@ type Command struct {
 	//	*Command_PlanCells
 	//	*Command_RevokeIdentity
 	//	*Command_RaiseVersion
+	//	*Command_SetZones
+	//	*Command_GiveUpZone
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// Beside a node's account: the newest and the oldest version that the leader speaks. A cluster without
 	// a version takes the first. One that is below the second has been restarted whole, and takes that.
@@ -1621,6 +1641,24 @@ func (x *Command) GetRaiseVersion() uint32 {
 	return 0
 }
 
+func (x *Command) GetSetZones() *SetZones {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetZones); ok {
+			return x.SetZones
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetGiveUpZone() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_GiveUpZone); ok {
+			return x.GiveUpZone
+		}
+	}
+	return ""
+}
+
 func (x *Command) GetFoundingVersion() uint32 {
 	if x != nil {
 		return x.FoundingVersion
@@ -1866,6 +1904,15 @@ type Command_RaiseVersion struct {
 	RaiseVersion uint32 `protobuf:"varint,200,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
 }
 
+type Command_SetZones struct {
+	// These two need protocol.Zones. The second names a zone whose stores are all down.
+	SetZones *SetZones `protobuf:"bytes,1320,opt,name=set_zones,json=setZones,proto3,oneof"`
+}
+
+type Command_GiveUpZone struct {
+	GiveUpZone string `protobuf:"bytes,1321,opt,name=give_up_zone,json=giveUpZone,proto3,oneof"`
+}
+
 func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_PutBucket) isCommand_Kind() {}
@@ -1914,6 +1961,55 @@ func (*Command_RevokeIdentity) isCommand_Kind() {}
 
 func (*Command_RaiseVersion) isCommand_Kind() {}
 
+func (*Command_SetZones) isCommand_Kind() {}
+
+func (*Command_GiveUpZone) isCommand_Kind() {}
+
+// SetZones puts racks into zones, and leaves the others where they are. Without any, it takes all out of their zones.
+type SetZones struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Racks         []*SetZones_Rack       `protobuf:"bytes,1320,rep,name=racks,proto3" json:"racks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetZones) Reset() {
+	*x = SetZones{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetZones) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetZones) ProtoMessage() {}
+
+func (x *SetZones) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetZones.ProtoReflect.Descriptor instead.
+func (*SetZones) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetZones) GetRacks() []*SetZones_Rack {
+	if x != nil {
+		return x.Racks
+	}
+	return nil
+}
+
 // CellPlan divides the meta nodes and the groups into cells. Without any, the cluster is one cell.
 type CellPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1928,7 +2024,7 @@ type CellPlan struct {
 
 func (x *CellPlan) Reset() {
 	*x = CellPlan{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2036,7 @@ func (x *CellPlan) String() string {
 func (*CellPlan) ProtoMessage() {}
 
 func (x *CellPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2049,7 @@ func (x *CellPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPlan.ProtoReflect.Descriptor instead.
 func (*CellPlan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CellPlan) GetRound() uint64 {
@@ -1987,7 +2083,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2095,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2108,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cell) GetNodes() []uint64 {
@@ -2034,7 +2130,7 @@ type PanelPlan struct {
 
 func (x *PanelPlan) Reset() {
 	*x = PanelPlan{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2142,7 @@ func (x *PanelPlan) String() string {
 func (*PanelPlan) ProtoMessage() {}
 
 func (x *PanelPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2155,7 @@ func (x *PanelPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelPlan.ProtoReflect.Descriptor instead.
 func (*PanelPlan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PanelPlan) GetCell() uint32 {
@@ -2088,7 +2184,7 @@ type ExcuseWitnesses struct {
 
 func (x *ExcuseWitnesses) Reset() {
 	*x = ExcuseWitnesses{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2196,7 @@ func (x *ExcuseWitnesses) String() string {
 func (*ExcuseWitnesses) ProtoMessage() {}
 
 func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2209,7 @@ func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcuseWitnesses.ProtoReflect.Descriptor instead.
 func (*ExcuseWitnesses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExcuseWitnesses) GetStores() []string {
@@ -2150,7 +2246,7 @@ type LostRosters struct {
 
 func (x *LostRosters) Reset() {
 	*x = LostRosters{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2258,7 @@ func (x *LostRosters) String() string {
 func (*LostRosters) ProtoMessage() {}
 
 func (x *LostRosters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2271,7 @@ func (x *LostRosters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRosters.ProtoReflect.Descriptor instead.
 func (*LostRosters) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LostRosters) GetRosters() []*Roster {
@@ -2206,7 +2302,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2314,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2327,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Receipt) GetKey() []byte {
@@ -2276,7 +2372,7 @@ type PutBucket struct {
 
 func (x *PutBucket) Reset() {
 	*x = PutBucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2384,7 @@ func (x *PutBucket) String() string {
 func (*PutBucket) ProtoMessage() {}
 
 func (x *PutBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2397,7 @@ func (x *PutBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucket.ProtoReflect.Descriptor instead.
 func (*PutBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutBucket) GetBucket() string {
@@ -2364,7 +2460,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2472,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2485,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Remove) GetName() string {
@@ -2415,7 +2511,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2523,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2536,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Moves) GetMoves() []*Move {
@@ -2463,7 +2559,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2571,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2584,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Move) GetGroup() uint32 {
@@ -2526,7 +2622,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2634,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2647,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Progress) GetGroup() uint32 {
@@ -2592,7 +2688,7 @@ type Charges struct {
 
 func (x *Charges) Reset() {
 	*x = Charges{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2700,7 @@ func (x *Charges) String() string {
 func (*Charges) ProtoMessage() {}
 
 func (x *Charges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2713,7 @@ func (x *Charges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charges.ProtoReflect.Descriptor instead.
 func (*Charges) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Charges) GetShards() []*Charges_Shard {
@@ -2625,6 +2721,58 @@ func (x *Charges) GetShards() []*Charges_Shard {
 		return x.Shards
 	}
 	return nil
+}
+
+type SetZones_Rack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rack          string                 `protobuf:"bytes,1320,opt,name=rack,proto3" json:"rack,omitempty"`
+	Zone          string                 `protobuf:"bytes,1321,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetZones_Rack) Reset() {
+	*x = SetZones_Rack{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetZones_Rack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetZones_Rack) ProtoMessage() {}
+
+func (x *SetZones_Rack) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetZones_Rack.ProtoReflect.Descriptor instead.
+func (*SetZones_Rack) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *SetZones_Rack) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *SetZones_Rack) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type Charges_Bucket struct {
@@ -2637,7 +2785,7 @@ type Charges_Bucket struct {
 
 func (x *Charges_Bucket) Reset() {
 	*x = Charges_Bucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2797,7 @@ func (x *Charges_Bucket) String() string {
 func (*Charges_Bucket) ProtoMessage() {}
 
 func (x *Charges_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2810,7 @@ func (x *Charges_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charges_Bucket.ProtoReflect.Descriptor instead.
 func (*Charges_Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *Charges_Bucket) GetName() string {
@@ -2690,7 +2838,7 @@ type Charges_Shard struct {
 
 func (x *Charges_Shard) Reset() {
 	*x = Charges_Shard{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2850,7 @@ func (x *Charges_Shard) String() string {
 func (*Charges_Shard) ProtoMessage() {}
 
 func (x *Charges_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2863,7 @@ func (x *Charges_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charges_Shard.ProtoReflect.Descriptor instead.
 func (*Charges_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{23, 1}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{24, 1}
 }
 
 func (x *Charges_Shard) GetNumber() uint32 {
@@ -2795,7 +2943,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\tImbalance\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xa8\x04\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xd9\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2820,7 +2968,11 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x0eemptied_folder\x18\xab\x01 \x01(\x04R\remptiedFolder\x12(\n" +
 	"\x10slab_limit_bytes\x182 \x01(\x03R\x0eslabLimitBytes\x12&\n" +
 	"\x0enewest_version\x18\xc8\x01 \x01(\rR\rnewestVersion\x12\x1c\n" +
-	"\thard_disk\x18\xd2\x01 \x01(\bR\bhardDisk\"\xdb\x01\n" +
+	"\thard_disk\x18\xd2\x01 \x01(\bR\bhardDisk\x12\x13\n" +
+	"\x04zone\x18\xa8\n" +
+	" \x01(\tR\x04zone\x12\x1a\n" +
+	"\bgiven_up\x18\xa9\n" +
+	" \x01(\bR\agivenUp\"\xdb\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
@@ -2845,7 +2997,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xcb\x0e\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xa9\x0f\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -2875,7 +3027,12 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
 	"plan_cells\x18\x84\x01 \x01(\v2\x17.quarry.roster.CellPlanH\x00R\tplanCells\x12>\n" +
 	"\x0frevoke_identity\x18P \x01(\v2\x13.quarry.roster.NodeH\x00R\x0erevokeIdentity\x12&\n" +
-	"\rraise_version\x18\xc8\x01 \x01(\rH\x00R\fraiseVersion\x12*\n" +
+	"\rraise_version\x18\xc8\x01 \x01(\rH\x00R\fraiseVersion\x127\n" +
+	"\tset_zones\x18\xa8\n" +
+	" \x01(\v2\x17.quarry.roster.SetZonesH\x00R\bsetZones\x12#\n" +
+	"\fgive_up_zone\x18\xa9\n" +
+	" \x01(\tH\x00R\n" +
+	"giveUpZone\x12*\n" +
 	"\x10founding_version\x18\xc9\x01 \x01(\rR\x0ffoundingVersion\x12$\n" +
 	"\rleast_version\x18\xca\x01 \x01(\rR\fleastVersion\x120\n" +
 	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12 \n" +
@@ -2900,7 +3057,15 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\aawaited\x18~ \x01(\x03R\aawaited\x12\x1c\n" +
 	"\tstored_at\x18\xf2\a \x01(\x03R\bstoredAt\x12\"\n" +
 	"\fstored_doubt\x18\x9a\b \x01(\x03R\vstoredDoubtB\x06\n" +
-	"\x04kind\"a\n" +
+	"\x04kind\"q\n" +
+	"\bSetZones\x123\n" +
+	"\x05racks\x18\xa8\n" +
+	" \x03(\v2\x1c.quarry.roster.SetZones.RackR\x05racks\x1a0\n" +
+	"\x04Rack\x12\x13\n" +
+	"\x04rack\x18\xa8\n" +
+	" \x01(\tR\x04rack\x12\x13\n" +
+	"\x04zone\x18\xa9\n" +
+	" \x01(\tR\x04zone\"a\n" +
 	"\bCellPlan\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12)\n" +
 	"\x05cells\x18\x02 \x03(\v2\x13.quarry.roster.CellR\x05cells\x12\x14\n" +
@@ -2995,7 +3160,7 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(Disk)(0),                    // 0: quarry.roster.Disk
 	(Right)(0),                   // 1: quarry.roster.Right
@@ -3012,22 +3177,24 @@ var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(*ClusterKey)(nil),           // 12: quarry.roster.ClusterKey
 	(*SetClusterKey)(nil),        // 13: quarry.roster.SetClusterKey
 	(*Command)(nil),              // 14: quarry.roster.Command
-	(*CellPlan)(nil),             // 15: quarry.roster.CellPlan
-	(*Cell)(nil),                 // 16: quarry.roster.Cell
-	(*PanelPlan)(nil),            // 17: quarry.roster.PanelPlan
-	(*ExcuseWitnesses)(nil),      // 18: quarry.roster.ExcuseWitnesses
-	(*LostRosters)(nil),          // 19: quarry.roster.LostRosters
-	(*Receipt)(nil),              // 20: quarry.roster.Receipt
-	(*PutBucket)(nil),            // 21: quarry.roster.PutBucket
-	(*Remove)(nil),               // 22: quarry.roster.Remove
-	(*Moves)(nil),                // 23: quarry.roster.Moves
-	(*Move)(nil),                 // 24: quarry.roster.Move
-	(*Progress)(nil),             // 25: quarry.roster.Progress
-	(*Charges)(nil),              // 26: quarry.roster.Charges
-	(*Charges_Bucket)(nil),       // 27: quarry.roster.Charges.Bucket
-	(*Charges_Shard)(nil),        // 28: quarry.roster.Charges.Shard
-	(*entry.RuleSet)(nil),        // 29: quarry.entry.RuleSet
-	(*entry.BucketSettings)(nil), // 30: quarry.entry.BucketSettings
+	(*SetZones)(nil),             // 15: quarry.roster.SetZones
+	(*CellPlan)(nil),             // 16: quarry.roster.CellPlan
+	(*Cell)(nil),                 // 17: quarry.roster.Cell
+	(*PanelPlan)(nil),            // 18: quarry.roster.PanelPlan
+	(*ExcuseWitnesses)(nil),      // 19: quarry.roster.ExcuseWitnesses
+	(*LostRosters)(nil),          // 20: quarry.roster.LostRosters
+	(*Receipt)(nil),              // 21: quarry.roster.Receipt
+	(*PutBucket)(nil),            // 22: quarry.roster.PutBucket
+	(*Remove)(nil),               // 23: quarry.roster.Remove
+	(*Moves)(nil),                // 24: quarry.roster.Moves
+	(*Move)(nil),                 // 25: quarry.roster.Move
+	(*Progress)(nil),             // 26: quarry.roster.Progress
+	(*Charges)(nil),              // 27: quarry.roster.Charges
+	(*SetZones_Rack)(nil),        // 28: quarry.roster.SetZones.Rack
+	(*Charges_Bucket)(nil),       // 29: quarry.roster.Charges.Bucket
+	(*Charges_Shard)(nil),        // 30: quarry.roster.Charges.Shard
+	(*entry.RuleSet)(nil),        // 31: quarry.entry.RuleSet
+	(*entry.BucketSettings)(nil), // 32: quarry.entry.BucketSettings
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	9,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
@@ -3036,10 +3203,10 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	7,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
 	10, // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
 	5,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
-	29, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
+	31, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
 	12, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
-	15, // 8: quarry.roster.Roster.cell_plan:type_name -> quarry.roster.CellPlan
-	17, // 9: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
+	16, // 8: quarry.roster.Roster.cell_plan:type_name -> quarry.roster.CellPlan
+	18, // 9: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
 	5,  // 10: quarry.roster.Roster.leftovers:type_name -> quarry.roster.DeleteIntent
 	4,  // 11: quarry.roster.Roster.former_access:type_name -> quarry.roster.FormerAccess
 	9,  // 12: quarry.roster.FormerAccess.removed:type_name -> quarry.roster.Node
@@ -3049,36 +3216,38 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	10, // 16: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
 	12, // 17: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
 	9,  // 18: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	21, // 19: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
+	22, // 19: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
 	5,  // 20: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
 	5,  // 21: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
-	26, // 22: quarry.roster.Command.note_charges:type_name -> quarry.roster.Charges
-	22, // 23: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	23, // 24: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	27, // 22: quarry.roster.Command.note_charges:type_name -> quarry.roster.Charges
+	23, // 23: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	24, // 24: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
 	7,  // 25: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	25, // 26: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	26, // 26: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
 	11, // 27: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
 	13, // 28: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
-	19, // 29: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
-	18, // 30: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
-	17, // 31: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
-	15, // 32: quarry.roster.Command.plan_cells:type_name -> quarry.roster.CellPlan
+	20, // 29: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
+	19, // 30: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
+	18, // 31: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
+	16, // 32: quarry.roster.Command.plan_cells:type_name -> quarry.roster.CellPlan
 	9,  // 33: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
-	20, // 34: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	16, // 35: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
-	3,  // 36: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
-	3,  // 37: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
-	2,  // 38: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	29, // 39: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	30, // 40: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
-	24, // 41: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	28, // 42: quarry.roster.Charges.shards:type_name -> quarry.roster.Charges.Shard
-	27, // 43: quarry.roster.Charges.Shard.buckets:type_name -> quarry.roster.Charges.Bucket
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	15, // 34: quarry.roster.Command.set_zones:type_name -> quarry.roster.SetZones
+	21, // 35: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	28, // 36: quarry.roster.SetZones.racks:type_name -> quarry.roster.SetZones.Rack
+	17, // 37: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
+	3,  // 38: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 39: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 40: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	31, // 41: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	32, // 42: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
+	25, // 43: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	30, // 44: quarry.roster.Charges.shards:type_name -> quarry.roster.Charges.Shard
+	29, // 45: quarry.roster.Charges.Shard.buckets:type_name -> quarry.roster.Charges.Bucket
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -3111,6 +3280,8 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_PlanCells)(nil),
 		(*Command_RevokeIdentity)(nil),
 		(*Command_RaiseVersion)(nil),
+		(*Command_SetZones)(nil),
+		(*Command_GiveUpZone)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3118,7 +3289,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_roster_roster_proto_rawDesc), len(file_internal_metadata_roster_roster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,8 @@ package witness
 import (
 	"cmp"
 	"slices"
+
+	"fernhill.example/quarry/internal/base/domain"
 )
 
 const (
@@ -29,8 +31,9 @@ const (
 
 // Candidate is a store.
 type Candidate struct {
-	Name, Rack string
-	Fitness    Fitness
+	Name    string
+	Path    domain.Path
+	Fitness Fitness
 	// OtherSeats counts the panels of other cells that it is in.
 	OtherSeats int
 	HardDisk   bool
@@ -38,23 +41,23 @@ type Candidate struct {
 	BesideReplica bool
 }
 
-// Choose returns the sorted members of the best panel. It is odd, as large as can be, and spread evenly over the racks.
-// With three racks or more it has a majority without any one of them, even if that leaves stores out.
+// Choose returns the sorted members of the best panel. It is odd, as large as can be, and spread evenly over the zones, racks and hosts.
+// With three racks or more, and likewise zones, it has a majority without any one of them, even if that leaves stores out.
 // Within that bound it shares as few stores with other cells as it can. Where all else is equal it keeps the current members.
 func Choose(current []string, candidates []Candidate) (members []string) {
 	candidates = apart(candidates)
-	size, mostInRack, sparing := dimensions(candidates)
+	size, caps, sparing := dimensions(candidates)
 	lastResort := func(c Candidate) int { return oneIf(c.Fitness > Slow || sparing && c.HardDisk) }
-	left, inRack := slices.Clone(candidates), map[string]int{}
+	left, taken := slices.Clone(candidates), []domain.Path(nil)
 	newcomer := func(c Candidate) int { return oneIf(!slices.Contains(current, c.Name)) }
 	for len(members) < size && len(left) > 0 {
 		best := slices.MinFunc(left, func(a, b Candidate) int {
 			return cmp.Or(lastResort(a)-lastResort(b), cmp.Compare(a.Fitness, b.Fitness), oneIf(a.HardDisk)-oneIf(b.HardDisk),
-				oneIf(a.BesideReplica)-oneIf(b.BesideReplica), a.OtherSeats-b.OtherSeats, inRack[a.Rack]-inRack[b.Rack], newcomer(a)-newcomer(b), cmp.Compare(a.Name, b.Name))
+				oneIf(a.BesideReplica)-oneIf(b.BesideReplica), a.OtherSeats-b.OtherSeats,
+				domain.Compare(a.Path.Beside(taken), b.Path.Beside(taken)), newcomer(a)-newcomer(b), cmp.Compare(a.Name, b.Name))
 		})
-		members = append(members, best.Name)
-		inRack[best.Rack]++
-		left = slices.DeleteFunc(left, func(c Candidate) bool { return c == best || inRack[c.Rack] == mostInRack })
+		members, taken = append(members, best.Name), append(taken, best.Path)
+		left = slices.DeleteFunc(left, func(c Candidate) bool { return c == best || !c.Path.Beside(taken).Below(caps) })
 	}
 	slices.Sort(members)
 	return members
@@ -72,27 +75,27 @@ func ChooseAnswering(current []string, candidates []Candidate) []string {
 	}
 }
 
-// IsSound reports whether a panel outlives as many stores, and a rack, as one from Choose would.
+// IsSound reports whether a panel outlives as many stores, and a rack or a zone, as one from Choose would.
 func IsSound(members []string, candidates []Candidate) bool {
 	candidates = apart(candidates)
-	size, mostInRack, _ := dimensions(candidates)
+	size, caps, _ := dimensions(candidates)
 	own := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return !slices.Contains(members, c.Name) })
-	return len(members) == min(size, len(candidates)) && seats(usableByRack(own), mostInRack) >= min(size, seats(usableByRack(candidates), mostInRack))
+	return len(members) == min(size, len(candidates)) && domain.Seats(usable(own), caps) >= min(size, domain.Seats(usable(candidates), caps))
 }
 
 // apart leaves out the stores on the meta nodes' machines, if the others can make a panel.
 // A machine that resumes from a snapshot would otherwise forget a write both as a replica and as a witness.
 func apart(candidates []Candidate) []Candidate {
 	others := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.BesideReplica })
-	if suffice(usableByRack(others), usableByRack(candidates)) {
+	if suffice(usable(others), usable(candidates)) {
 		return others
 	}
 	return candidates
 }
 
-// suffice reports whether some of the stores make a panel that outlives a rack as well as one of all would.
-func suffice(some, all map[string]int) bool {
-	return seats(some, smallestPanel) >= smallestPanel && len(some) >= min(len(all), smallestPanel)
+// suffice reports whether some of the stores make a panel that outlives a rack or a zone as well as one of all would.
+func suffice(some, all []domain.Path) bool {
+	return len(some) >= smallestPanel && domain.SpanLike(some, all)
 }
 
 func oneIf(holds bool) int {
@@ -102,42 +105,31 @@ func oneIf(holds bool) int {
 	return 0
 }
 
-// dimensions returns how many members a panel is to have, and how many of them may stand in one rack.
+// dimensions returns how many members a panel is to have, and how many of them may stand in one zone or rack.
 // It spares the hard disks if the other stores outlive a rack as well. They then only fill up a sturdyPanel, whose majority needs none of them.
-func dimensions(candidates []Candidate) (size, mostInRack int, sparing bool) {
-	all, quick := usableByRack(candidates), usableByRack(slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.HardDisk }))
+func dimensions(candidates []Candidate) (size int, caps domain.Counts, sparing bool) {
+	all, quick := usable(candidates), usable(slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.HardDisk }))
 	largest := LargestPanel
 	if sparing = suffice(quick, all); sparing {
 		largest, _ = fit(quick, LargestPanel)
 	}
-	size, mostInRack = fit(all, max(largest, sturdyPanel))
-	return size, mostInRack, sparing
+	size, caps = fit(all, max(largest, sturdyPanel))
+	return size, caps, sparing
 }
 
-func fit(racks map[string]int, largest int) (size, mostInRack int) {
+func fit(stores []domain.Path, largest int) (size int, caps domain.Counts) {
 	for size = largest; ; size -= 2 {
-		if mostInRack = size; len(racks) >= 3 {
-			mostInRack = size / 2
-		}
-		if size == smallestPanel || seats(racks, mostInRack) >= size {
-			return size, mostInRack
+		if caps = domain.MinorityCaps(stores, size); size == smallestPanel || domain.Seats(stores, caps) >= size {
+			return size, caps
 		}
 	}
 }
 
-func usableByRack(candidates []Candidate) map[string]int {
-	racks := map[string]int{}
+func usable(candidates []Candidate) (paths []domain.Path) {
 	for _, c := range candidates {
 		if c.Fitness <= Slow {
-			racks[c.Rack]++
+			paths = append(paths, c.Path)
 		}
 	}
-	return racks
-}
-
-func seats(racks map[string]int, mostInRack int) (count int) {
-	for _, stores := range racks {
-		count += min(stores, mostInRack)
-	}
-	return count
+	return paths
 }

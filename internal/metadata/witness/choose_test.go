@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"fernhill.example/quarry/internal/base/domain"
 )
 
 func storesInRacks(count, racks int) (stores []Candidate) {
 	for i := range count {
-		stores = append(stores, Candidate{Name: fmt.Sprintf("%03d", i), Rack: fmt.Sprint(i % racks)})
+		stores = append(stores, Candidate{Name: fmt.Sprintf("%03d", i), Path: domain.Path{"", fmt.Sprint(i % racks)}})
 	}
 	return stores
 }

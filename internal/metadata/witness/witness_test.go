@@ -5,12 +5,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"fernhill.example/quarry/internal/base/domain"
 )
 
 func inRacks(counts ...int) (candidates []Candidate) {
 	for rack, count := range counts {
 		for i := range count {
-			candidates = append(candidates, Candidate{Name: fmt.Sprintf("%c%d", 'a'+rack, i), Rack: fmt.Sprint(rack)})
+			candidates = append(candidates, Candidate{Name: fmt.Sprintf("%c%d", 'a'+rack, i), Path: domain.Path{"", fmt.Sprint(rack)}})
 		}
 	}
 	return candidates
@@ -61,7 +63,7 @@ func TestEveryPanelIsOddAndSettledAndOutlivesARack(t *testing.T) {
 		racks := 1 + random.IntN(6)
 		for i := range 3 + random.IntN(20) {
 			candidates = append(candidates, Candidate{
-				Name: fmt.Sprint(i), Rack: fmt.Sprint(random.IntN(1 + random.IntN(racks))), Fitness: Fitness(max(random.IntN(8)-4, 0)), OtherSeats: i % racks,
+				Name: fmt.Sprint(i), Path: domain.Path{"", fmt.Sprint(random.IntN(1 + random.IntN(racks)))}, Fitness: Fitness(max(random.IntN(8)-4, 0)), OtherSeats: i % racks,
 			})
 			if random.IntN(2) == 0 {
 				current = append(current, fmt.Sprint(i))
@@ -71,10 +73,15 @@ func TestEveryPanelIsOddAndSettledAndOutlivesARack(t *testing.T) {
 		if len(members)%2 == 0 || len(members) < 3 || len(members) > LargestPanel || !slices.Equal(Choose(members, candidates), members) || !IsSound(members, candidates) {
 			t.Fatalf("%v get %v", candidates, members)
 		}
-		usable := usableByRack(candidates)
+		usable := map[string]int{}
+		for _, c := range candidates {
+			if c.Fitness <= Slow {
+				usable[c.Path[domain.Rack]]++
+			}
+		}
 		for rack := range usable {
 			if len(usable) >= 3 && !(Quorum{members}).MetBy(func(store string) bool {
-				return slices.ContainsFunc(candidates, func(c Candidate) bool { return c.Name == store && c.Rack != rack && c.Fitness <= Slow })
+				return slices.ContainsFunc(candidates, func(c Candidate) bool { return c.Name == store && c.Path[domain.Rack] != rack && c.Fitness <= Slow })
 			}) {
 				t.Fatalf("%v get %v, which needs rack %s", candidates, members, rack)
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -12,10 +13,10 @@ import (
 const CellNodes = 5
 
 // PlanCells returns a better division of the meta nodes and groups, or nil if the roster's will do. There are as many cells as
-// the nodes in service allow, provided that each stands the loss of a rack as well as the whole cluster would. A node that is down
+// the nodes in service allow, provided that each stands the loss of a rack or a zone as well as the whole cluster would. A node that is down
 // keeps its place, so that no failure reshapes the cluster, but no new cell is made for its sake.
 func PlanCells(r *roster.Roster) *roster.CellPlan {
-	nodes := roster.AlternateRacks(slices.DeleteFunc(r.WithRole(config.Meta), (*roster.Node).Draining))
+	nodes := roster.Alternate(slices.DeleteFunc(r.WithRole(config.Meta), (*roster.Node).Draining))
 	plan := &roster.CellPlan{Round: r.CellPlan.GetRound()}
 	most := min(len(nodes)/CellNodes, r.Shards(), max(int(r.Cells()), len(r.Able(config.Meta))/CellNodes))
 	for cells := most; cells > 1 && plan.Cells == nil; cells-- {
@@ -35,15 +36,17 @@ func PlanCells(r *roster.Roster) *roster.CellPlan {
 type division struct {
 	roster *roster.Roster
 	cells  [][]*roster.Node
-	// mostInRack is how many replicas of a group one rack may have: a minority, or else as few as the cluster allows.
-	mostInRack int
+	// caps are how many replicas of a group one zone or rack may have: a minority, or else as few as the cluster allows.
+	caps domain.Counts
 }
 
-// divideNodes returns nil if it finds no division whose cells all have enough racks.
+// divideNodes returns nil if it finds no division whose cells all have enough racks and zones.
 func divideNodes(r *roster.Roster, nodes []*roster.Node, count int) (cells []*roster.Cell) {
-	d := division{roster: r, cells: make([][]*roster.Node, count), mostInRack: r.WantedReplicas() / 2}
-	for roster.Seats(nodes, d.mostInRack) < min(r.WantedReplicas(), len(nodes)) {
-		d.mostInRack++
+	d := division{roster: r, cells: make([][]*roster.Node, count), caps: domain.Caps(domain.Uncapped, domain.Uncapped)}
+	for _, level := range []domain.Level{domain.Rack, domain.Zone} {
+		for d.caps[level] = r.WantedReplicas() / 2; domain.Seats(roster.Paths(nodes), d.caps) < min(r.WantedReplicas(), len(nodes)); {
+			d.caps[level]++
+		}
 	}
 	d.seat(nodes)
 	for improved := true; improved; {
@@ -116,22 +119,17 @@ func (d *division) trade(a, b int) bool {
 // flaws returns those of a cell, the gravest first. A sum of squares is least where its terms are even.
 // A newcomer must copy all its replicas, which is too much to pay for racks beyond those that are needed.
 func (d *division) flaws(cell int, members []*roster.Node) []int {
-	newcomers, sharedRacks := 0, 0
-	for i, n := range members {
+	newcomers, shared := 0, domain.Pairs(roster.Paths(members))
+	for _, n := range members {
 		if !d.wasIn(n, cell) {
 			newcomers++
 		}
-		for _, other := range members[:i] {
-			if other.Rack == n.Rack {
-				sharedRacks++
-			}
-		}
 	}
-	return []int{len(members) * len(members), d.missingSeats(members), newcomers, sharedRacks}
+	return []int{len(members) * len(members), d.missingSeats(members), newcomers, shared[domain.Rack], shared[domain.Zone]}
 }
 
 func (d *division) missingSeats(members []*roster.Node) int {
-	return max(d.roster.WantedReplicas()-roster.Seats(members, d.mostInRack), 0)
+	return max(d.roster.WantedReplicas()-domain.Seats(roster.Paths(members), d.caps), 0)
 }
 
 // divideGroups gives each cell shards in proportion to its nodes. A group keeps its home if it can,

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/placement"
 )
@@ -33,7 +34,7 @@ func requireAllAtHome(t rapid.TB, r *roster.Roster) {
 		if len(holders) != replicas || r.AwayFromHome(uint32(group), g.Replicas) > 0 || r.CellOf(uint32(group)) != r.HomeOf(uint32(group)) {
 			t.Fatalf("group %d is %v under %v", group, g, r.CellPlan)
 		}
-		if roster.Seats(able, replicas/2) >= replicas && roster.Seats(holders, replicas/2) < replicas {
+		if roster.Outlive(able, replicas, domain.Rack) && !roster.Outlive(holders, replicas, domain.Rack) {
 			t.Fatalf("group %d would stop with a rack: %v", group, holders)
 		}
 	}

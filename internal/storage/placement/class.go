@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -12,13 +13,13 @@ import (
 // That is a preference. A slab goes to the other class rather than wait for its own.
 
 // suited returns the stores that a class's slabs should go to. Those are all, unless the stores of that class
-// could hold a slab over as many racks as all could.
+// could hold a slab over as many racks and zones as all could.
 func suited(current *roster.Roster, class config.Class) []*roster.Node {
 	stores := current.WithRole(config.Store)
 	otherClass := func(n *roster.Node) bool { return n.Class() != class }
-	inService := slices.DeleteFunc(slices.Clone(stores), (*roster.Node).Draining)
-	racks := min(roster.Racks(inService), Copies)
-	if own := slices.DeleteFunc(inService, otherClass); len(own) < Copies || roster.Racks(own) < racks {
+	staying := slices.DeleteFunc(slices.Clone(stores), func(n *roster.Node) bool { return !n.Stays() })
+	own := slices.DeleteFunc(slices.Clone(staying), otherClass)
+	if len(own) < Copies || len(own) < len(staying) && !domain.SpanLike(roster.Paths(own), roster.Paths(staying)) {
 		return stores
 	}
 	return slices.DeleteFunc(stores, otherClass)
@@ -50,7 +51,7 @@ func (p *Picker) Suits(code entry.Code) func(store string) bool {
 
 // classSuffices is called under the mutex.
 func (p *Picker) classSuffices(code entry.Code) bool {
-	return places(p.suited.stores, p.mostPerRack(code), TakesSlabs) >= code.Width()
+	return hasPlaces(code.Width(), p.suited.stores, p.caps(code), TakesSlabs)
 }
 
 // sharesByClass moves what the spared stores hold to the others, until those are crowded. Nothing moves the other way.

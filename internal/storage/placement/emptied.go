@@ -49,7 +49,7 @@ func RepackCode(current *roster.Roster) entry.Code {
 	code, emptied := ColdCode(current), Emptied(current)
 	for ; code.Striped() && RestsOnEmptied(current, code, emptied); code-- {
 		stores := current.WithRole(config.Store)
-		if places(stores, perRack(code, stores), func(n *roster.Node) bool { return TakesSlabs(n) && !n.Emptied }) >= code.Needed() {
+		if hasPlaces(code.Needed(), stores, stripeCaps(code, stores), func(n *roster.Node) bool { return TakesSlabs(n) && !n.Emptied }) {
 			break
 		}
 	}

@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // Forecast plays a drain through on paper. The sum of the free space says little: a
-// store may hold only one copy of a slab, and a rack only a few.
+// store may hold only one copy of a slab, and a rack or a zone only a few.
 type Forecast struct {
 	planned *roster.Roster
 	stores  []*roster.Node
@@ -41,16 +42,16 @@ func (f *Forecast) Move(code entry.Code, stores []string, from string, bytes int
 }
 
 func (f *Forecast) place(code entry.Code, kept []string, count int, bytes int64) bool {
-	most, inRack := f.perRack(code), map[string]int{}
+	caps, paths := Caps(f.planned, code), []domain.Path(nil)
 	for _, store := range kept {
 		if n := f.planned.Node(store); !n.Draining() {
-			inRack[n.GetRack()]++
+			paths = append(paths, n.Path())
 		}
 	}
 	for range count {
 		var roomiest *roster.Node
 		for _, n := range f.stores {
-			if hasReserve(n) && inRack[n.Rack] < most && !slices.Contains(kept, n.Name) && (roomiest == nil || f.room[n.Name] > f.room[roomiest.Name]) {
+			if hasReserve(n) && (roomiest == nil || f.room[n.Name] > f.room[roomiest.Name]) && n.Path().Beside(paths).Below(caps) && !slices.Contains(kept, n.Name) {
 				roomiest = n
 			}
 		}
@@ -60,20 +61,12 @@ func (f *Forecast) place(code entry.Code, kept []string, count int, bytes int64)
 		if f.room[roomiest.Name] -= bytes; f.room[roomiest.Name] < 0 {
 			return false
 		}
-		kept = append(kept, roomiest.Name)
-		inRack[roomiest.Rack]++
+		kept, paths = append(kept, roomiest.Name), append(paths, roomiest.Path())
 	}
 	return true
 }
 
-func (f *Forecast) perRack(code entry.Code) int {
-	if code.Striped() {
-		return perRack(code, f.stores)
-	}
-	return copiesPerRack(f.planned)
-}
-
 // LeavesRoom reports whether enough stores still have room for a user's write.
 func (f *Forecast) LeavesRoom() bool {
-	return places(f.stores, f.perRack(entry.Code_CODE_COPIES), func(n *roster.Node) bool { return hasReserve(n) && f.room[n.Name] > 0 }) >= Copies
+	return hasPlaces(Copies, f.stores, copyCaps(f.planned), func(n *roster.Node) bool { return hasReserve(n) && f.room[n.Name] > 0 })
 }

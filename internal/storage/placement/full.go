@@ -15,7 +15,7 @@ import (
 
 // Full reports whether full disks leave no place for a user's write.
 func Full(current *roster.Roster) bool {
-	return AnyFull(current) && places(current.WithRole(config.Store), copiesPerRack(current), TakesSlabs) < Copies
+	return AnyFull(current) && !hasPlaces(Copies, current.WithRole(config.Store), copyCaps(current), TakesSlabs)
 }
 
 // AnyFull reports whether some store has no room for a user's write.

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -19,7 +20,7 @@ func TestGroupsOutliveAnyOfLopsidedRacksWhileNodesComeAndGo(t *testing.T) {
 			able, wanted := r.Able(config.Meta), r.WantedReplicas()
 			for _, g := range r.Groups {
 				holders := slices.DeleteFunc(slices.Clone(able), func(n *roster.Node) bool { return !g.Involves(n.Id) })
-				if len(holders) != wanted || roster.Seats(holders, wanted/2) < wanted && roster.Seats(able, wanted/2) >= wanted {
+				if len(holders) != wanted || !roster.Outlive(holders, wanted, domain.Rack) && roster.Outlive(able, wanted, domain.Rack) {
 					t.Fatalf("%v among %v, with %v", g, able, r.CellPlan)
 				}
 			}

@@ -2,7 +2,7 @@
 // groups' replicas and the stores' bytes should move.
 //
 // The stores stand in a few fixed rings, in which neighbours are in different
-// racks, and a slab goes to neighbours in one ring. So a cluster of n stores uses
+// zones and racks, and a slab goes to neighbours in one ring. So a cluster of n stores uses
 // about 4n copysets instead of n³/6, and three disks that fail together rarely
 // share a slab; yet each store has enough partners to be repaired from.
 package placement
@@ -17,6 +17,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/task"
@@ -46,8 +47,9 @@ type Picker struct {
 	ringsOf *roster.Roster
 	// suited is nil if all stores are.
 	all, suited *rings
-	// copiesPerRack goes with the rings.
-	copiesPerRack int
+	// These go with the rings.
+	zones    []string
+	copyCaps domain.Counts
 }
 
 // NewPicker returns a Picker over whatever roster is current, for all but staging slabs.
@@ -87,19 +89,20 @@ func (p *Picker) PickWilling(code entry.Code, kept []string, willing func(store 
 }
 
 // PickAround is Pick for a write that some stores keep waiting. Where several of those
-// share a rack, the rest of that rack is likely silent too. And a store that was slow
+// share a rack or a zone, the rest of that is likely silent too. And a store that was slow
 // a while ago is a better hope than one that is silent now.
 func (p *Picker) PickAround(code entry.Code, silent []string) []string {
-	current, silentIn := p.roster(), map[string]int{}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(silent))) {
-		silentIn[current.Node(name).GetRack()]++
+	paths := p.roster().PathsOf(slices.Compact(slices.Sorted(slices.Values(silent))))
+	elsewhere := func(n *roster.Node) bool {
+		beside := n.Path().Beside(paths)
+		return beside[domain.Rack] < 2 && (n.Zone == "" || beside[domain.Zone] < 2)
 	}
 	usable := func(hopeful test) test {
 		return func(n *roster.Node) bool { return TakesSlabs(n) && !slices.Contains(silent, n.Name) && hopeful(n) }
 	}
 	return p.pick(code, code.Width(), nil,
-		usable(func(n *roster.Node) bool { return silentIn[n.Rack] < 2 && p.responsive(n) }),
-		usable(func(n *roster.Node) bool { return silentIn[n.Rack] < 2 }),
+		usable(func(n *roster.Node) bool { return elsewhere(n) && p.responsive(n) }),
+		usable(elsewhere),
 		usable(p.responsive),
 		usable((*roster.Node).Serving))
 }
@@ -145,33 +148,46 @@ func (p *Picker) pickFrom(from []*rings, code entry.Code, count int, kept []stri
 	for _, r := range from {
 		order = r.appendTurn(order, p.rt, kept)
 	}
-	chosen, inRack := slices.Clone(kept), map[string]int{}
-	for _, name := range kept {
-		inRack[p.ringsOf.Node(name).GetRack()]++
+	chosen, paths, caps := slices.Clone(kept), p.ringsOf.PathsOf(kept), p.caps(code)
+	for level, most := range domain.Fullest(paths) {
+		if most > caps[level] {
+			caps[level] = domain.Uncapped // The slab dates from a time of fewer zones or racks, and must still be repaired.
+		}
 	}
-	// Racks are shared only as far as they must be.
-	most := p.mostPerRack(code)
-	if slices.ContainsFunc(kept, func(name string) bool { return inRack[p.ringsOf.Node(name).GetRack()] > most }) {
-		most = code.Width() // The stripe dates from when there was one rack, and must still be repaired.
-	}
-	for sharing := 1; sharing <= most; sharing++ {
+	// Domains are shared only as far as they must be.
+	for range count {
+		var best *roster.Node
+		var least domain.Counts
 		for _, n := range order {
-			if inRack[n.Rack] < sharing && !slices.Contains(chosen, n.Name) && usable(n) {
-				inRack[n.Rack]++
-				if chosen = append(chosen, n.Name); len(chosen) == len(kept)+count {
-					return chosen[len(kept):]
+			beside := n.Path().Beside(paths)
+			if (best == nil || domain.Compare(beside, least) < 0) && beside.Below(caps) && !slices.Contains(chosen, n.Name) && usable(n) {
+				if best, least = n, beside; least == p.leastBeside(paths) {
+					break
 				}
 			}
 		}
+		if best == nil {
+			return nil
+		}
+		chosen, paths = append(chosen, best.Name), append(paths, best.Path())
 	}
-	return nil
+	return chosen[len(kept):]
 }
 
-func (p *Picker) mostPerRack(code entry.Code) int {
-	if code.Striped() {
-		return perRack(code, p.all.stores)
+// leastBeside is what no store can better: a rack to itself, in one of the emptiest zones. It ends the search early.
+func (p *Picker) leastBeside(paths []domain.Path) domain.Counts {
+	least := len(paths)
+	for _, zone := range p.zones {
+		least = min(least, domain.Path{zone}.Beside(paths)[domain.Zone])
 	}
-	return p.copiesPerRack
+	return domain.Counts{domain.Zone: least}
+}
+
+func (p *Picker) caps(code entry.Code) domain.Counts {
+	if code.Striped() {
+		return stripeCaps(code, p.all.stores)
+	}
+	return p.copyCaps
 }
 
 func (p *Picker) refresh() {
@@ -179,7 +195,8 @@ func (p *Picker) refresh() {
 	if current == p.ringsOf {
 		return
 	}
-	p.ringsOf, p.all, p.suited, p.copiesPerRack = current, &rings{stores: current.WithRole(config.Store)}, nil, copiesPerRack(current)
+	p.ringsOf, p.all, p.suited, p.copyCaps = current, &rings{stores: current.WithRole(config.Store)}, nil, copyCaps(current)
+	p.zones = roster.Zones(p.all.stores)
 	if stores := suited(current, p.class); len(stores) < len(p.all.stores) {
 		p.suited = &rings{stores: stores}
 	}
@@ -199,7 +216,7 @@ func (r *rings) appendTurn(to []*roster.Node, rt task.Runtime, kept []string) []
 	i := rt.Random() % ringCount
 	if r.orders[i] == nil {
 		place := func(n *roster.Node) uint64 { return xxhash.Sum64String(n.Name + "/" + strconv.FormatUint(i, 10)) }
-		r.orders[i] = roster.AlternateRacks(slices.SortedFunc(slices.Values(r.stores), func(a, b *roster.Node) int { return cmp.Compare(place(a), place(b)) }))
+		r.orders[i] = roster.Alternate(slices.SortedFunc(slices.Values(r.stores), func(a, b *roster.Node) int { return cmp.Compare(place(a), place(b)) }))
 	}
 	ring, start := r.orders[i], int(rt.Random()%uint64(len(r.stores)))
 	for _, name := range kept {
@@ -208,15 +225,4 @@ func (r *rings) appendTurn(to []*roster.Node, rt task.Runtime, kept []string) []
 		}
 	}
 	return slices.Concat(to, ring[start:], ring[:start])
-}
-
-// copiesPerRack keeps a slab from lying wholly in one rack, however slow the others
-// are: a write may wait, but must outlive the rack. Only a cluster of fewer than
-// three racks, which cannot promise that, goes on in the last one that is up.
-func copiesPerRack(current *roster.Roster) int {
-	stores := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !n.InService() })
-	if roster.Racks(stores) >= Copies || roster.Racks(slices.DeleteFunc(stores, func(n *roster.Node) bool { return !TakesSlabs(n) })) > 1 {
-		return Copies - 1
-	}
-	return Copies
 }

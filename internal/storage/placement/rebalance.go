@@ -30,7 +30,8 @@ const (
 
 // Usage is how full a store is.
 type Usage struct {
-	Store, Rack            string
+	// Domain is its zone if the stores span three, and otherwise its rack.
+	Store, Domain          string
 	StoredBytes, FreeBytes int64
 	// Spared is an SSD that should hold only its StagedBytes, which StoredBytes then leaves out.
 	Spared      bool
@@ -118,29 +119,29 @@ func fairShares(stores []Usage) []int64 {
 	return shares
 }
 
-// sharesBySize gives no rack more than one copy of everything, if there are racks enough for that.
+// sharesBySize gives no domain more than one copy of everything, if there are enough for that.
 func sharesBySize(stores []Usage, sizes []float64) []int64 {
 	var stored, capacity float64
-	var racks []string
-	ofRack := map[string]float64{}
+	var domains []string
+	ofDomain := map[string]float64{}
 	for i, s := range stores {
-		if _, seen := ofRack[s.Rack]; !seen {
-			racks = append(racks, s.Rack)
+		if _, seen := ofDomain[s.Domain]; !seen {
+			domains = append(domains, s.Domain)
 		}
-		stored, capacity, ofRack[s.Rack] = stored+float64(s.StoredBytes), capacity+sizes[i], ofRack[s.Rack]+sizes[i]
+		stored, capacity, ofDomain[s.Domain] = stored+float64(s.StoredBytes), capacity+sizes[i], ofDomain[s.Domain]+sizes[i]
 	}
-	slices.SortStableFunc(racks, func(a, b string) int { return cmp.Compare(ofRack[b], ofRack[a]) })
+	slices.SortStableFunc(domains, func(a, b string) int { return cmp.Compare(ofDomain[b], ofDomain[a]) })
 	most, fullness := stored, map[string]float64{}
-	if len(racks) >= Copies {
+	if len(domains) >= Copies {
 		most = stored / Copies
 	}
-	for _, rack := range racks {
-		share := min(most, stored*ofRack[rack]/max(capacity, 1))
-		fullness[rack], stored, capacity = share/ofRack[rack], stored-share, capacity-ofRack[rack]
+	for _, own := range domains {
+		share := min(most, stored*ofDomain[own]/max(capacity, 1))
+		fullness[own], stored, capacity = share/ofDomain[own], stored-share, capacity-ofDomain[own]
 	}
 	shares := make([]int64, len(stores))
 	for i, s := range stores {
-		shares[i] = int64(fullness[s.Rack] * sizes[i])
+		shares[i] = int64(fullness[s.Domain] * sizes[i])
 	}
 	return shares
 }

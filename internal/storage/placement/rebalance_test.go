@@ -11,7 +11,7 @@ import (
 // usages are of disks of 1,000 GB, in the racks of these letters.
 func usages(racks string, gigabytes ...int64) (all []placement.Usage) {
 	for i, stored := range gigabytes {
-		all = append(all, placement.Usage{Store: fmt.Sprint("store-", i), Rack: racks[i : i+1], StoredBytes: stored << 30, FreeBytes: (1000 - stored) << 30})
+		all = append(all, placement.Usage{Store: fmt.Sprint("store-", i), Domain: racks[i : i+1], StoredBytes: stored << 30, FreeBytes: (1000 - stored) << 30})
 	}
 	return all
 }

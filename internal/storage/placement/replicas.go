@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -18,7 +19,7 @@ const (
 
 // PlanGroups returns the next moves towards groups that have the wanted number of
 // replicas, none on a node that is draining or lost, all in the group's cell, over as many of
-// its racks as can be, and with replicas and leaders spread evenly. A cell that has lost a node borrows
+// its zones and racks as can be, and with replicas and leaders spread evenly. A cell that has lost a node borrows
 // others. A move changes one replica. An empty plan means that there is nothing to do, or nothing more just now.
 func PlanGroups(r *roster.Roster, lost func(*roster.Node) bool) []*roster.Move {
 	p := newGroupPlan(r, lost)
@@ -168,7 +169,7 @@ func (p groupChoice) best(choices [][]uint64) []uint64 {
 	})
 }
 
-// compareNeeds puts outliving a rack before staying at home.
+// compareNeeds puts outliving a rack or a zone before staying at home.
 func (p groupChoice) compareNeeds(a, b []uint64) int {
 	return cmp.Or(cmp.Compare(p.exposure(a), p.exposure(b)), cmp.Compare(p.away(a), p.away(b)))
 }
@@ -177,31 +178,27 @@ func (p groupChoice) comparePlaces(a, b []uint64) int {
 	if order := p.compareNeeds(a, b); order != 0 {
 		return order
 	}
-	return cmp.Compare(p.crowding(a), p.crowding(b))
+	var first, second pathRoom
+	return domain.Compare(domain.Pairs(p.appendPaths(first[:0], a)), domain.Pairs(p.appendPaths(second[:0], b)))
 }
 
 func (p groupChoice) away(replicas []uint64) int { return p.roster.AwayFromHome(p.group, replicas) }
 
-// exposure counts the replicas that the fullest rack has beyond half of them.
-func (p *groupPlan) exposure(replicas []uint64) (beyond int) {
-	for i := range replicas {
-		beyond = max(beyond, p.earlierInRack(replicas, i)+1-len(replicas)/2)
-	}
-	return beyond
+// exposure counts the replicas that the fullest zone and the fullest rack have beyond half of them.
+func (p *groupPlan) exposure(replicas []uint64) int {
+	var room pathRoom
+	most := domain.Fullest(p.appendPaths(room[:0], replicas))
+	return max(most[domain.Zone]-len(replicas)/2, 0) + max(most[domain.Rack]-len(replicas)/2, 0)
 }
 
-// earlierInRack counts the replicas before one that share its rack.
-func (p *groupPlan) earlierInRack(replicas []uint64, i int) int {
-	rack := p.nodes[replicas[i]].GetRack()
-	return count(replicas[:i], func(other uint64) bool { return p.nodes[other].GetRack() == rack })
-}
+// pathRoom holds a group's paths on the stack, as a plan weighs thousands of choices.
+type pathRoom [CellNodes + 1]domain.Path
 
-// crowding counts the pairs of replicas that share a rack.
-func (p *groupPlan) crowding(replicas []uint64) (pairs int) {
-	for i := range replicas {
-		pairs += p.earlierInRack(replicas, i)
+func (p *groupPlan) appendPaths(paths []domain.Path, replicas []uint64) []domain.Path {
+	for _, id := range replicas {
+		paths = append(paths, p.nodes[id].Path())
 	}
-	return pairs
+	return paths
 }
 
 func (p *groupPlan) load(replicas []uint64) (sum int) {

@@ -56,10 +56,22 @@ function showProblems(problems) {
   byId('problems').replaceChildren(...lines);
 }
 
+function showZones(status) {
+  byId('zones').hidden = !status;
+  if (!status) return;
+  const verdict = status.redundant ? 'The cluster can do without any one.' : status.gaps.join(' ');
+  byId('zones').replaceChildren(
+    html('div', { class: 'heading' }, html('h2', {}, 'Zones'), html('span', { class: status.redundant ? 'quiet' : 'warn' }, `${verdict} ${status.imbalance ?? ''}`)),
+    html('dl', { class: 'figures' }, ...status.zones.map((zone) =>
+      figure(zone.name, zone.state, `${count(zone.stores)} stores, ${bytes(zone.stored_bytes)} stored, ${bytes(zone.free_bytes)} free`))),
+  );
+}
+
 export function showCluster(status) {
   history.add(status, Date.now());
   showProblems(status.problems);
   showTotals(status);
+  showZones(status.zones);
   showPlots(status);
   showNodes(status.nodes);
 }

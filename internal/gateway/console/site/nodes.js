@@ -25,11 +25,12 @@ function condition(node) {
 const byText = (text) => (a, b) => alphabet.compare(text(a), text(b));
 const largestFirst = (number) => (a, b) => number(b) - number(a);
 const byName = byText((node) => node.name);
+const place = (node) => (node.zone ? `${node.zone}/${node.rack}` : node.rack);
 const ofStores = (text) => (node) => (holdsSlabs(node) ? text(node) : '');
 const columns = [
   { title: 'Node', order: byName, cell: (node) => node.name },
   { title: 'State', order: largestFirst((node) => condition(node).rank), cell: (node) => html('span', { class: condition(node).mood }, condition(node).word) },
-  { title: 'Rack', order: byText((node) => node.rack), cell: (node) => node.rack },
+  { title: 'Rack', order: byText(place), cell: place },
   { title: 'Leads', order: largestFirst((node) => node.leads), cell: (node) => (node.role === 'meta' ? count(node.leads) : '') },
   { title: 'Memory', order: largestFirst((node) => node.memory_bytes), cell: (node) => (node.up ? bytes(node.memory_bytes) : '') },
   { title: 'Stored', order: largestFirst((node) => node.stored_bytes), cell: ofStores((node) => bytes(node.stored_bytes)) },
@@ -45,7 +46,7 @@ let cells = new Map();
 function matches(node) {
   const wanted = byId('node-filter').value.trim();
   const exact = cells.has(wanted);
-  return exact ? node.name === wanted : [node.name, node.role, node.rack, condition(node).word].some((text) => text.includes(wanted));
+  return exact ? node.name === wanted : [node.name, node.role, place(node), condition(node).word].some((text) => text.includes(wanted));
 }
 
 function buildMap() {
