@@ -8,20 +8,24 @@ import (
 
 // ETag names a file's content. A repack keeps it.
 func ETag(file, contentVersion uint64) string {
-	return string(append(beginETag(file, contentVersion), '"'))
+	return string(append(beginETag(make([]byte, 0, 64), file, contentVersion), '"'))
 }
 
 // SizedETag names the content that an append has left. It holds the size, so that this version can still be
 // found after further appends, though the shard keeps no history. A checksum keeps a mangled tag from naming a
 // version that never was.
 func SizedETag(file, contentVersion uint64, size int64) string {
-	tag := strconv.AppendInt(append(beginETag(file, contentVersion), '.'), size, 16)
-	return string(append(strconv.AppendUint(append(tag, '.'), uint64(crc32.ChecksumIEEE(tag)), 16), '"'))
+	return string(AppendSizedETag(make([]byte, 0, 64), file, contentVersion, size))
 }
 
-func beginETag(file, contentVersion uint64) []byte {
-	tag := append(make([]byte, 0, 64), '"')
-	return strconv.AppendUint(append(strconv.AppendUint(tag, file, 16), '-'), contentVersion, 16)
+// AppendSizedETag is SizedETag without an allocation.
+func AppendSizedETag(to []byte, file, contentVersion uint64, size int64) []byte {
+	tag := strconv.AppendInt(append(beginETag(to, file, contentVersion), '.'), size, 16)
+	return append(strconv.AppendUint(append(tag, '.'), uint64(crc32.ChecksumIEEE(tag[len(to):])), 16), '"')
+}
+
+func beginETag(to []byte, file, contentVersion uint64) []byte {
+	return strconv.AppendUint(append(strconv.AppendUint(append(to, '"'), file, 16), '-'), contentVersion, 16)
 }
 
 // ParseSizedETag returns the content that a tag names, or nil unless SizedETag made it for this file.

@@ -17,6 +17,8 @@ type parking struct {
 	wake func()
 	// drained is set while the socket is known to be empty, and the Poller will say when it no longer is.
 	drained bool
+	// reported is set if the Poller has reported something since the last look.
+	reported bool
 	// ending is set once the socket has had a hang-up, an error or urgent data. A short read then does not show it to be empty.
 	ending bool
 	// until is zero unless the connection is parked.
@@ -103,9 +105,11 @@ func (in *Inbox) unpark() {
 
 // notice takes a Poller's report. The socket had nothing new at absentAt, or else the Poller was woken as soon as it had.
 func (in *Inbox) notice(absentAt time.Time, ending bool) {
-	in.control(func(descriptor uintptr) {
-		if in.ending = in.ending || ending; !in.drained {
-			return
+	_ = in.socket.once(func(descriptor uintptr) bool { // A socket that has left has no use for it.
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		if in.reported, in.ending = true, in.ending || ending; !in.drained {
+			return true
 		}
 		if absentAt.After(in.lookedAt) {
 			in.lookedAt = absentAt
@@ -115,6 +119,7 @@ func (in *Inbox) notice(absentAt time.Time, ending bool) {
 		}
 		in.waiting = false
 		in.doubt()
+		return true
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+var errNotPolled = errors.New("the connection is in no Poller")
+
 // socket is an accepted connection that can leave Go's poller for a Poller. Go's would wake a thread for each
 // request, even if no goroutine waited there. The socket moves back by itself as soon as a read or a write has to wait.
 // It is its own syscall.RawConn.
@@ -121,14 +123,15 @@ func (s *socket) transfer(step func(uintptr) bool, deadline *time.Time, wait fun
 	return s.failure(err)
 }
 
-// once takes one step on a socket that is in a Poller, whatever its deadlines are.
+// once takes one step, whatever the deadlines are. It fails unless the socket is in a Poller.
 func (s *socket) once(step func(descriptor uintptr) bool) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if !s.closed {
-		step(uintptr(s.descriptor))
+	if s.closed || s.file != nil {
+		return s.failure(errNotPolled)
 	}
-	return s.failure(nil)
+	step(uintptr(s.descriptor))
+	return nil
 }
 
 func (s *socket) SetReadDeadline(deadline time.Time) error {

@@ -32,6 +32,7 @@ type Begun struct {
 	write   write
 	target  catalog.Target
 	ticket  appends.Ticket
+	success catalog.Success
 }
 
 // progress is how far Begin has got.
@@ -92,7 +93,7 @@ func (s *Service) needsNoWait(r *Request) bool {
 		s.meta.Roster().HasBucket(bucket) && s.session.IsLive(shard) && s.meta.CheckUp(shard) == nil
 }
 
-// End returns what Change would, or ErrRetry.
+// End returns what Change would, or ErrRetry. The version that it describes lies in the append's memory.
 func (a *Begun) End() (*catalog.Info, error) {
 	w := &a.write
 	switch {
@@ -105,8 +106,8 @@ func (a *Begun) End() (*catalog.Info, error) {
 		return nil, ErrRetry
 	}
 	a.service.committer.stager.End(&a.ticket)
-	result, err := w.take(w.reply)
-	if err != nil || w.uncertain || result.Outcome != catalog.Outcome_OUTCOME_DONE || result.Transaction != nil || result.Editing != 0 {
+	result, err := w.reply.Into(&a.success)
+	if err != nil || w.reply.Uncertain || result.Outcome != catalog.Outcome_OUTCOME_DONE || result.Transaction != nil || result.Editing != 0 {
 		w.replied = true
 		return nil, ErrRetry
 	}

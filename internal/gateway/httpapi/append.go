@@ -42,6 +42,7 @@ func (x *exchange) append() error {
 // steps of any request, in their order, and differs only in that it waits for nothing before Retry.
 type begunAppend struct {
 	exchange
+	keyed  keyring.Context
 	change files.Begun
 	// refusal is set if it has not got as far as the files service.
 	refusal error
@@ -61,7 +62,7 @@ func (h *handler) Begin(w http.ResponseWriter, r *http.Request, ready func()) ht
 		a.caller = h.Keys.KnownToken(token)
 	}
 	if a.caller != nil {
-		a.ctx = keyring.With(a.ctx, a.caller)
+		a.keyed, a.ctx = keyring.Context{Context: a.ctx, Key: a.caller}, &a.keyed
 		if _, a.refusal = a.accept(); a.refusal == nil {
 			a.refusal = a.describeAppend(&a.change.Request)
 		}

@@ -48,10 +48,14 @@ func writeField(out *bufio.Writer, name, value string) {
 	_, _ = out.Write(appendField(out.AvailableBuffer(), name, value))
 }
 
-// appendField turns line breaks into spaces, so that no value can add a header or an answer.
 func appendField(lines []byte, name, value string) []byte {
-	lines = append(append(append(lines, name...), ": "...), value...)
-	for i := len(lines) - len(value); i < len(lines); i++ {
+	lines = append(append(lines, name...), ": "...)
+	return endField(append(lines, value...), len(lines))
+}
+
+// endField turns a value's line breaks into spaces, so that none can add a header or an answer.
+func endField(lines []byte, valueStart int) []byte {
+	for i := valueStart; i < len(lines); i++ {
 		if lines[i] < ' ' && lines[i] != '\t' || lines[i] == 0x7f {
 			lines[i] = ' '
 		}
@@ -64,18 +68,23 @@ type Fields struct{ To http.ResponseWriter }
 
 // Add takes a name as net/http would spell it.
 func (f Fields) Add(name, value string) {
+	f.AddMade(name, func(to []byte) []byte { return append(to, value...) })
+}
+
+// AddMade is Add for a value that is written in place.
+func (f Fields) AddMade(name string, appendValue func(to []byte) []byte) {
 	header := f.To.Header()
 	if a, isOwn := f.To.(*answer); isOwn {
-		a.fields = appendField(a.fields, name, value)
+		begun := append(append(a.fields, name...), ": "...)
+		a.fields = endField(appendValue(begun), len(begun))
 	} else {
-		header.Add(name, strings.Clone(value)) // So that a caller's value may stay on its stack.
+		header.Add(name, string(appendValue(nil)))
 	}
 }
 
 // AddNumber is Add for a decimal number.
 func (f Fields) AddNumber(name string, number uint64) {
-	var digits [20]byte
-	f.Add(name, string(strconv.AppendUint(digits[:0], number, 10)))
+	f.AddMade(name, func(to []byte) []byte { return strconv.AppendUint(to, number, 10) })
 }
 
 // formattedSecond is a second in Unix time, and as HTTP writes it.

@@ -32,24 +32,61 @@ const (
 // loop is the event loop of one port.
 type loop struct {
 	poller *tcp.Poller
-	// due has the sessions that can go on, in the order in which they could.
-	due *task.Batcher[*session]
 	// begun counts the requests between Begin and End.
 	begun atomic.Int32
+
+	mu task.BriefMutex
+	// The sessions that can go on form a queue, in the order in which they could.
+	first, last     *session
+	queued, workers int
 }
 
 func startLoop() (l *loop, err error) {
 	l = new(loop)
-	limits := task.BatchLimits{Workers: runtime.NumCPU(), BatchWeight: turnSessions, QueueWeight: int(^uint(0) >> 1)}
-	l.due = task.NewBatcher(task.System(), limits, func(_ int, sessions []*session) {
-		for _, s := range sessions {
-			s.run(s.next)
-		}
-	})
 	if l.poller, err = tcp.StartPoller(func() bool { return l.begun.Load() >= crowdedRequests }); err != nil {
 		return nil, err
 	}
 	return l, nil
+}
+
+// add starts a further worker only for a whole turn's work, as a thread that is woken for less costs more than it does.
+func (l *loop) add(s *session) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.first == nil {
+		l.first = s
+	} else {
+		l.last.behind = s
+	}
+	if l.last, l.queued = s, l.queued+1; l.queued > l.workers*turnSessions && l.workers < runtime.NumCPU() {
+		l.workers++
+		task.System().Go(l.work)
+	}
+}
+
+func (l *loop) work() {
+	var turn [turnSessions]*session
+	for taken := l.take(turn[:0]); len(taken) > 0; taken = l.take(turn[:0]) {
+		for _, s := range taken {
+			s.run(s.next)
+		}
+		if len(taken) == turnSessions {
+			runtime.Gosched() // A worker never waits, and would keep its thread from the batches that it fills.
+		}
+	}
+}
+
+// take fills a worker's turn. If it finds nothing, that worker must end.
+func (l *loop) take(turn []*session) []*session {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for s := l.first; s != nil && len(turn) < turnSessions; s = l.first {
+		turn, l.first, s.behind = append(turn, s), s.behind, nil
+	}
+	if l.queued -= len(turn); len(turn) == 0 {
+		l.workers--
+	}
+	return turn
 }
 
 // joinLoop lies between two requests, and reports whether the session is in the loop. A connection whose answers may be held back stays out.

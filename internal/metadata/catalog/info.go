@@ -66,6 +66,14 @@ func (i *Info) ETag() string {
 	return entry.ETag(i.File, i.ContentVersion)
 }
 
+// AppendETag is ETag, and allocates nothing for the version that an append has made.
+func (i *Info) AppendETag(to []byte) []byte {
+	if i.Tag == "" && i.SizedEtag {
+		return entry.AppendSizedETag(to, i.File, i.ContentVersion, i.Size)
+	}
+	return append(to, i.ETag()...)
+}
+
 // Met reports whether a file meets the conditions; it is nil if there is none. A
 // missing file has size zero.
 func (c *Conditions) Met(info *Info) bool {

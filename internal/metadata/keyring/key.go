@@ -189,7 +189,21 @@ type contextKey struct{}
 
 // With returns a context whose work is done for a key.
 func With(ctx context.Context, key *Key) context.Context {
-	return context.WithValue(ctx, contextKey{}, key)
+	return &Context{ctx, key}
+}
+
+// Context is what With returns, for a caller that has the memory for it.
+type Context struct {
+	context.Context
+	Key *Key
+}
+
+// Value is that of a context.Context.
+func (c *Context) Value(name any) any {
+	if name == (contextKey{}) {
+		return c.Key
+	}
+	return c.Context.Value(name)
 }
 
 // Without returns a context whose work is not confined to its key's buckets. It still
