@@ -1845,3 +1845,8 @@ None was run again for this reading.
 - The slow read after the upgrade: **accepted for what it checks, but weaker in what it must exercise.** Every slow read is judged as before, but a run may now pass in which none outlasted a fault.
 - `TestAStoreThatWasAwayStillKeepsAKeyOutOfARecovery`: **accepted.** A removal that one store names is a question for the operator, and the test follows both answers.
 - `TestNoModeSeemsToShutOutUsersWhoStillGetIn`: **accepted.** It still demands that each mode which would shut a reader out is refused.
+
+## Where a starved state machine pays
+
+The rig's `WriteCost` stands for a starved meta node, and was charged when a batch reached the key-value store. Since [every replica buffers its batches](side-files.md), that is no longer while they are applied.
+So it is charged for the same records when a batch is committed to the buffer. The tests, their limits and `HungState` are unchanged. No second model has read this change.

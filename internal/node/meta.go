@@ -19,6 +19,8 @@ import (
 type MetaDisk struct {
 	Log   disk.Dir
 	Store kv.Store
+	// SideDir has the files that Store names.
+	SideDir disk.Dir
 	// Founding is set at the cluster's first start only.
 	Founding bool
 	// SegmentBytes and RetainBytes size the Raft log; zero is the default.
@@ -31,7 +33,7 @@ type MetaDisk struct {
 func NewMeta(w World, d MetaDisk) (*Node, error) {
 	n := newNode(w)
 	server, err := meta.Open(meta.Config{
-		Node: w.Config, Speaks: n.Speaks, Incarnation: n.incarnation, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store, Identity: w.RosterCacheDir,
+		Node: w.Config, Speaks: n.Speaks, Incarnation: n.incarnation, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store, SideDir: d.SideDir, Identity: w.RosterCacheDir,
 		Client: n.Meta, Witnesses: n.stores(), Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes, Limits: d.Limits,
 	})
 	if err != nil {

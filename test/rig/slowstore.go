@@ -8,7 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 )
 
-// slowStore charges the cluster's WriteCost when a batch is committed, and calls its BeforeListing.
+// slowStore charges the cluster's WriteCost when a replica commits a batch to its buffer, hangs as its HungState says, and calls its BeforeListing.
 type slowStore struct {
 	kv.Store
 	cluster *Cluster
@@ -16,7 +16,9 @@ type slowStore struct {
 	node    string
 }
 
-func (s slowStore) NewBatch() kv.Batch { return &slowBatch{Batch: s.Store.NewBatch(), store: s} }
+func (s slowStore) NewBatch() kv.Batch { return hangingBatch{s.Store.NewBatch(), s} }
+
+func (s slowStore) Meter(batch kv.Batch) kv.Batch { return &slowBatch{Batch: batch, store: s} }
 
 func (s slowStore) NewSnapshot() kv.Snapshot { return slowSnapshot{s.Store.NewSnapshot(), s} }
 
@@ -33,6 +35,18 @@ func (s slowSnapshot) SkipScan(from, to []byte, visit func(key, value []byte) ([
 	s.Snapshot.SkipScan(from, to, visit)
 }
 
+type hangingBatch struct {
+	kv.Batch
+	store slowStore
+}
+
+func (b hangingBatch) Commit() {
+	for b.store.cluster.HungState == b.store.node {
+		task.Sleep(context.Background(), b.store.rt, time.Second)
+	}
+	b.Batch.Commit()
+}
+
 type slowBatch struct {
 	kv.Batch
 	store  slowStore
@@ -46,9 +60,6 @@ func (b *slowBatch) Set(key, value []byte) {
 
 // Commit pays for one write at a time, so that a change of the cost takes effect at once.
 func (b *slowBatch) Commit() {
-	for b.store.cluster.HungState == b.store.node {
-		task.Sleep(context.Background(), b.store.rt, time.Second)
-	}
 	for ; b.writes > 0; b.writes-- {
 		if cost := b.store.cluster.WriteCost; cost > 0 {
 			task.Sleep(context.Background(), b.store.rt, cost)

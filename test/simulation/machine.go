@@ -12,6 +12,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/base/sidefile"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/store"
@@ -167,10 +168,12 @@ func (m *machine) replace(with storage) {
 // backUp copies the data directory as cp would, one part after the other,
 // while the node runs.
 func (m *machine) backUp() (backup storage) {
-	parts := []func(){func() { backup.disk = m.disk.Clone() }, func() { backup.state = m.state.Crash() }}
+	var besideState *sim.Disk
+	parts := []func(){func() { backup.disk = m.disk.Clone() }, func() { backup.state, besideState = m.state.Crash(), m.disk.Clone() }}
 	first := oneOf(m.cluster.world, 0, 1)
 	parts[first]()
 	m.cluster.sleep(oneOf(m.cluster.world, 0, 0, time.Second))
 	parts[1-first]()
+	backup.disk.CopyFrom(besideState, sidefile.NamePrefix)
 	return backup
 }

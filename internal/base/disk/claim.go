@@ -11,7 +11,7 @@ import (
 
 // FormatVersion numbers the layout of everything that a node keeps in its directory:
 // slabs, the commands in the Raft log, and the records in the key-value store. It is the newest that this program knows.
-const FormatVersion = 13
+const FormatVersion = 14
 
 // OldestFormat is that of the first release. It and all later ones can be migrated.
 const OldestFormat = 10

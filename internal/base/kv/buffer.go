@@ -20,6 +20,34 @@ type Buffer struct {
 	batchOpen, freezeWanted bool
 	// epoch rises whenever a snapshot of the store no longer fits under the layers.
 	epoch uint64
+
+	companion Companion
+	// frozenBeside goes with frozen. failed is the error that it could not be saved for.
+	frozenBeside Frozen
+	failed       error
+}
+
+// Companion is state that changes with a buffer's batches, and is saved outside its store. It is called under the buffer's mutex.
+type Companion interface {
+	// Commit is part of each batch's commit.
+	Commit()
+	// Freeze is called between two batches, as those before are set aside.
+	Freeze() Frozen
+}
+
+// Frozen is a companion's state as of some frozen batches.
+type Frozen interface {
+	// Save makes it durable. Unless that succeeds, the store never gets those batches.
+	Save() error
+	// Commit commits the store's batch that has them, and may first add to it.
+	Commit(Batch)
+}
+
+// Accompany gives an empty buffer a companion, in place of any that it had.
+func (b *Buffer) Accompany(companion Companion) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.companion, b.epoch = companion, b.epoch+1
 }
 
 // NewBuffer returns an empty buffer. It is quickest if the byte at kindAt tells the keys that are scanned from those that are not.
@@ -32,6 +60,13 @@ func (b *Buffer) Bytes() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.young.size()
+}
+
+// Skipped counts the deleted keys that scans have stepped over since the last Freeze.
+func (b *Buffer) Skipped() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return int(b.young.skipped.Load())
 }
 
 // Empty reports whether the store has all that has been written.
@@ -66,22 +101,35 @@ func (b *Buffer) freezeIfWanted() {
 	}
 	if b.freezeWanted = false; b.frozen == nil && b.young.size() > 0 {
 		b.frozen, b.young = b.young, newLayer(b.young.kindAt)
+		if b.companion != nil {
+			b.frozenBeside = b.companion.Freeze()
+		}
 	}
 }
 
 // Drain commits what is frozen to the store, as one batch. Readers and the writer go on meanwhile, but no other Drain may.
-func (b *Buffer) Drain() {
+// If it fails, so does every later one, as a failed fsync may have lost what a second one would not write again.
+func (b *Buffer) Drain() error {
 	b.mu.Lock()
-	frozen := b.frozen
-	if b.mu.Unlock(); frozen == nil {
-		return
+	frozen, beside, err := b.frozen, b.frozenBeside, b.failed
+	if b.mu.Unlock(); frozen == nil || err != nil {
+		return err
 	}
-	batch := b.store.NewBatch()
-	frozen.writeTo(batch)
-	batch.Commit()
+	commit := Batch.Commit
+	if beside != nil {
+		commit, err = beside.Commit, beside.Save()
+	}
+	if err == nil {
+		batch := b.store.NewBatch()
+		frozen.writeTo(batch)
+		commit(batch)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.frozen, b.epoch = nil, b.epoch+1
+	if b.failed = err; err == nil {
+		b.frozen, b.frozenBeside, b.epoch = nil, nil, b.epoch+1
+	}
+	return err
 }
 
 // under returns what lies under the young layer. The caller holds the mutex.
@@ -99,11 +147,21 @@ func (b *Buffer) NewBatch() Batch {
 	if b.batchOpen = true; b.empty() {
 		b.epoch++
 	}
-	return &bufferBatch{layerView{b.young, math.MaxUint64, b.under(b.store)}, b}
+	batch := &bufferBatch{layerView{b.young, math.MaxUint64, b.under(b.store)}, b}
+	if metered, ok := b.store.(Metered); ok {
+		return metered.Meter(batch)
+	}
+	return batch
 }
 
+// Metered is a Store that wraps the batches of the buffers in front of it. Simulated time passes only where something makes it.
+type Metered interface{ Meter(Batch) Batch }
+
 // NewSnapshot returns a view of the committed batches.
-func (b *Buffer) NewSnapshot() Snapshot {
+func (b *Buffer) NewSnapshot() Snapshot { return b.NewSnapshotWith(func(Snapshot, Companion) {}) }
+
+// NewSnapshotWith also calls a function, which must not block, before any further batch commits.
+func (b *Buffer) NewSnapshotWith(alongside func(Snapshot, Companion)) Snapshot {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for {
@@ -111,7 +169,9 @@ func (b *Buffer) NewSnapshot() Snapshot {
 		b.mu.Unlock() // The store may keep a caller waiting.
 		stored := b.store.NewSnapshot()
 		if b.mu.Lock(); epoch == b.epoch {
-			return &bufferSnapshot{layerView{b.young, b.young.pinCommitted(), b.under(stored)}, stored}
+			snapshot := &bufferSnapshot{layerView{b.young, b.young.pinCommitted(), b.under(stored)}, stored}
+			alongside(snapshot, b.companion)
+			return snapshot
 		}
 		stored.Close() // It may lack a layer that is gone by now, or what others wrote before the young one.
 	}
@@ -149,9 +209,11 @@ func (b *bufferBatch) Delete(key []byte) { b.layer.write(key, nil, false) }
 func (b *bufferBatch) DeleteRange(from, to []byte) { b.layer.deleteRange(from, to) }
 
 func (b *bufferBatch) Commit() {
-	b.layer.commit()
 	b.buffer.mu.Lock()
 	defer b.buffer.mu.Unlock()
+	if b.layer.commit(); b.buffer.companion != nil {
+		b.buffer.companion.Commit()
+	}
 	b.buffer.batchOpen = false
 	b.buffer.freezeIfWanted()
 }

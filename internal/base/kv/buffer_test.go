@@ -93,7 +93,7 @@ func TestABufferIsAStoreThatLagsByWholeBatches(t *testing.T) {
 				write(func(b kv.Batch) { b.DeleteRange(from, to) })
 			},
 			"freeze": func(*rapid.T) { buffer.Freeze() },
-			"drain":  func(*rapid.T) { buffer.Drain() },
+			"drain":  func(*rapid.T) { _ = buffer.Drain() },
 			"open": func(*rapid.T) {
 				snapshots = append(snapshots, [2]kv.Snapshot{buffer.NewSnapshot(), model.NewSnapshot()})
 			},
@@ -121,9 +121,9 @@ func TestABufferIsAStoreThatLagsByWholeBatches(t *testing.T) {
 			},
 		})
 		commit(t)
-		buffer.Drain()
+		_ = buffer.Drain()
 		buffer.Freeze()
-		if buffer.Drain(); !buffer.Empty() || !slices.Equal(everything(store), everything(model)) {
+		if buffer.Drain() != nil || !buffer.Empty() || !slices.Equal(everything(store), everything(model)) {
 			t.Fatalf("the drained store has %v, want %v", everything(store), everything(model))
 		}
 	})
@@ -158,7 +158,7 @@ func TestSnapshotsOfABufferAreWholeAndCurrentWhileItDrains(t *testing.T) {
 	}
 	whileWriting(func() {
 		buffer.Freeze()
-		buffer.Drain()
+		_ = buffer.Drain()
 	})
 	for range 2 {
 		whileWriting(func() {

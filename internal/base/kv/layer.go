@@ -26,6 +26,8 @@ const (
 // The memory of a version that no reader can see any more serves again, so a hot key does not fill the layer.
 type layer struct {
 	bytes atomic.Int64
+	// skipped counts the deleted keys that scans have met.
+	skipped atomic.Int64
 
 	mu sync.Mutex
 	// These lead to each key's newest version, which keeps its place in versions.

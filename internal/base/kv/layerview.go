@@ -79,6 +79,7 @@ func (v *layerView) SkipScan(from, to []byte, visit func(key, value []byte) ([]b
 		}
 		if more && bytes.Compare(skippedTo, key) <= 0 {
 			if _, rangeEnd, decided := v.lookUp(key); decided {
+				v.layer.skipped.Add(1)
 				return rangeEnd, true
 			}
 			step(key, value)
@@ -109,6 +110,8 @@ func (c *layerCursor) seek(from []byte) {
 	l.ascend(from, c.to, func(newest int32) bool {
 		if found, _ := c.view.visible(newest); found.exists {
 			c.key, c.value, c.valid = l.versions[newest].key, found.value, true
+		} else {
+			l.skipped.Add(1)
 		}
 		return !c.valid
 	})

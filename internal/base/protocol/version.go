@@ -85,6 +85,9 @@ const (
 	// FormerAccess has a store tell a recovery which keys and nodes had ended in the timeline that it has witnessed.
 	FormerAccess = LiveArchive
 
+	// SideFiles lets a shard keep parts of its state, such as its receipts, in files beside the key-value store.
+	SideFiles = LiveArchive
+
 	// ResultRows has a shard answer the appends that came as rows in rows.
 	ResultRows = LiveArchive
 
@@ -93,4 +96,4 @@ const (
 )
 
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.
-var raisingTheFormat = []uint32{Trash}
+var raisingTheFormat = []uint32{Trash, LiveArchive}

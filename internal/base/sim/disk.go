@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"strings"
 	"syscall"
 	"time"
 
@@ -117,6 +118,17 @@ func (d *Disk) Clone() *Disk {
 	}
 	clone.durable = maps.Clone(clone.cached)
 	return clone
+}
+
+// CopyFrom makes the files whose names have a prefix those of another disk, durably.
+func (d *Disk) CopyFrom(other *Disk, prefix string) {
+	maps.DeleteFunc(d.cached, func(name string, _ *inode) bool { return strings.HasPrefix(name, prefix) })
+	for name, file := range other.cached {
+		if strings.HasPrefix(name, prefix) {
+			d.cached[name] = restored(&file.cached, file.modifiedUnix)
+		}
+	}
+	d.durable = maps.Clone(d.cached)
 }
 
 // Rot flips one bit in what a file has stored, and reports whether it has any.

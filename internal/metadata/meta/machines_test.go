@@ -85,7 +85,7 @@ func (r *replica) apply(firstRound int, entries [][]byte) {
 	batch.Commit()
 	if r.machine.Applied(); r.buffer.Bytes() >= bufferBytes || (firstRound+len(entries))%checkpointRounds == 0 {
 		r.buffer.Freeze()
-		r.buffer.Drain()
+		mustDecode(r.buffer.Drain())
 	}
 }
 

@@ -7,32 +7,44 @@ import (
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/sidefile"
 )
 
-// A leader under a steady load writes the same records back for every reader, though the log makes them durable. So its
-// batches go into a buffer in memory, which views read too. That is drained into the store at each checkpoint, when it has used
-// up its share of the host's memory, and when the load ends. A follower's long runs gain nothing by it, and go straight to the store.
+// A replica under a steady load writes the same records again and again, though the log makes them durable. And its store must never be ahead of
+// its side files. So all its batches go into a buffer in memory, which views read too. Under such a load, that is drained into the store at each
+// checkpoint, and when it has used up its share of the host's memory. Otherwise it is drained with each batch, unless that would cost an fsync.
 const (
-	// A load is steady if it has lasted for loadWindow, and would fill a segment of the log within segmentTime.
+	// A load is steady if it would fill a segment of the log within segmentTime, going by one loadWindow.
 	loadWindow, segmentTime = time.Second, time.Hour
 	// bufferingLasts bridges the pauses of a load.
 	bufferingLasts = 3 * time.Second
-	// A store that takes longer than slowCostPerKiB must slow its proposers down, and a buffer would hide it from them.
-	slowCostPerKiB = time.Millisecond
-	// If a host leads all its groups, their buffers hold about this many times the bytes of a segment.
+	// Without such a load, side files are saved savePause apart, and a second more for each rewrittenPerSecond.
+	savePause, rewrittenPerSecond = 2 * time.Second, 32 << 10
+
+	// If the store takes longer than longestDrain, the applier waits for it, so that a disk which hangs is noticed.
+	longestDrain = 2 * time.Second
+
+	// The buffers of a host hold about this many times the bytes of a segment.
 	bufferedSegments = 2
+	// To step over a deleted key costs a scan about as much as to drain this many bytes.
+	skippedKeyBytes = 8
 )
 
 // replicaBuffer is what a replica has applied, and its store lacks.
 type replicaBuffer struct {
 	*kv.Buffer
 	host *Host
-	// draining admits one drain at a time.
-	draining *flow.Limit
-	// until is the moment at which the buffering ends, unless the load goes on.
-	until atomic.Int64
+	// draining admits one drain at a time. drainStarted is set while a goroutine is on its way to one.
+	draining     *flow.Limit
+	drainStarted atomic.Bool
+	// sides is nil until the replica has a machine.
+	sides atomic.Pointer[sideFiles]
 
-	// The applier counts the bytes of commands that it has applied for proposers since windowBegan.
+	// These are moments. The load counts as steady until the first. The last drain ended at the second. One
+	// has been going on since the third, unless that is zero.
+	steadyUntil, drainedAt, drainingSince atomic.Int64
+
+	// The applier counts the bytes of commands that it has applied since windowBegan.
 	windowBegan time.Duration
 	windowBytes int64
 }
@@ -41,71 +53,100 @@ func newReplicaBuffer(h *Host) *replicaBuffer {
 	return &replicaBuffer{Buffer: kv.NewBuffer(h.config.Store, slotPrefixBytes), host: h, draining: flow.NewSemaphore(h.rt, 1)}
 }
 
-// noteWriteBack takes what a write-back has cost.
-func (b *replicaBuffer) noteWriteBack(costPerKiB time.Duration) {
+func (b *replicaBuffer) backlog() sidefile.Backlog { return b.sides.Load().backlog() }
+
+func (b *replicaBuffer) steady() bool {
+	return b.host.rt.Elapsed() < time.Duration(b.steadyUntil.Load())
+}
+
+// share is how much the buffer may hold before it is due.
+func (b *replicaBuffer) share() int {
+	return max(int(bufferedSegments*b.host.config.SegmentBytes)/max(len(b.host.allGroups()), 1), b.backlog().Rewritten)
+}
+
+func (b *replicaBuffer) bytes() int { return b.Bytes() + b.backlog().Bytes }
+
+func (b *replicaBuffer) full() bool { return b.bytes()+skippedKeyBytes*b.Skipped() > b.share() }
+
+// noteWriteBack follows each commit, of so many bytes of commands.
+func (b *replicaBuffer) noteWriteBack(commandBytes int) {
 	now := b.host.rt.Elapsed()
+	b.noteLoad(commandBytes, now)
+	since := time.Duration(b.drainingSince.Load())
+	switch {
+	case since != 0 && now-since > longestDrain, b.bytes() > 2*b.share(), !b.steady() && b.backlog() == sidefile.Backlog{} && !b.Frozen():
+		b.drain(nil)
+	case b.full():
+		b.startDrain()
+	}
+}
+
+func (b *replicaBuffer) noteLoad(commandBytes int, now time.Duration) {
+	b.windowBytes += int64(commandBytes)
 	if lasted := now - b.windowBegan; lasted >= loadWindow {
-		if b.windowBytes*int64(segmentTime/lasted) >= b.host.config.SegmentBytes && costPerKiB < slowCostPerKiB {
-			b.until.Store(int64(now + bufferingLasts))
+		if b.windowBytes*int64(segmentTime/lasted) >= b.host.config.SegmentBytes {
+			b.steadyUntil.Store(int64(now + bufferingLasts))
 		}
 		b.windowBegan, b.windowBytes = now, 0
 	}
 }
 
-func (b *replicaBuffer) buffering() bool { return b.host.rt.Elapsed() < time.Duration(b.until.Load()) }
-
-// newBatch goes past the buffer only if that is empty, so that the store gets all batches in order.
-func (b *replicaBuffer) newBatch() kv.Batch {
-	if b.buffering() || !b.Empty() {
-		return b.NewBatch()
-	}
-	return b.host.config.Store.NewBatch()
-}
-
-// share is how much the buffer may hold before it is due.
-func (b *replicaBuffer) share() int {
-	return int(bufferedSegments*b.host.config.SegmentBytes) / max(len(b.host.allGroups()), 1)
-}
-
-func (b *replicaBuffer) due() bool {
-	return !b.Empty() && (!b.buffering() || b.Frozen() || b.Bytes() >= b.share())
-}
-
-// overfull is true if the store has fallen so far behind that the applier must wait for it.
-func (b *replicaBuffer) overfull() bool { return b.Bytes() > 2*b.share() }
-
-// drain gives the store all batches that have been committed. If one is open, they wait for that, and
-// for the next drain. Unless closeBatch is nil, it is called to have that batch committed first.
-func (b *replicaBuffer) drain(closeBatch func()) {
-	turn, _ := b.draining.Acquire(context.Background(), flow.NoKey, 1) // A semaphore refuses nobody.
-	defer turn.Release()
-	b.Drain()
-	if !b.Freeze() && closeBatch != nil {
-		closeBatch()
-	}
-	b.Drain()
-}
-
-// startDrainIfFull spares a hot group the wait for its turn among the followers' runs, during which it could become overfull.
-func (b *replicaBuffer) startDrainIfFull() {
-	if b.Bytes() > b.share() && !b.Frozen() {
-		b.Freeze()
-		b.host.spawn(func(context.Context) { b.drainIfDue() })
-	}
-}
-
-// drainIfDue leaves alone what has come since a freeze that had to wait.
+// drainIfDue starts a drain if there is nothing to gain by waiting.
 func (b *replicaBuffer) drainIfDue() {
-	if !b.due() {
+	backlog, pause := b.backlog(), time.Duration(0)
+	if backlog != (sidefile.Backlog{}) {
+		pause = savePause + time.Duration(backlog.Rewritten/rewrittenPerSecond)*time.Second
+	}
+	rested := b.host.rt.Elapsed() >= time.Duration(b.drainedAt.Load())+pause
+	if !b.Empty() && (b.Frozen() || backlog.Due || b.full() || rested && !b.steady()) {
+		b.startDrain()
+	}
+}
+
+// startDrain leaves alone what has come since a freeze that had to wait.
+func (b *replicaBuffer) startDrain() {
+	if !b.drainStarted.CompareAndSwap(false, true) {
 		return
 	}
-	turn, free := b.draining.TryAcquire(flow.NoKey, 1)
-	if !free {
-		return
-	}
-	defer turn.Release()
 	if !b.Frozen() {
 		b.Freeze()
 	}
-	b.Drain()
+	b.host.spawn(func(context.Context) {
+		defer b.drainStarted.Store(false)
+		b.inTurn(func() { b.drainFrozen() })
+	})
+}
+
+// drain gives the store all batches that have been committed. If one is open, they wait for that, and
+// for the next drain. Unless closeBatch is nil, it is called to have that batch committed first.
+// It reports false if the host halts instead.
+func (b *replicaBuffer) drain(closeBatch func()) (drained bool) {
+	b.inTurn(func() {
+		b.drainFrozen()
+		if !b.Freeze() && closeBatch != nil {
+			closeBatch()
+		}
+		drained = b.drainFrozen()
+	})
+	return drained
+}
+
+func (b *replicaBuffer) inTurn(work func()) {
+	turn, _ := b.draining.Acquire(context.Background(), flow.NoKey, 1) // A semaphore refuses nobody.
+	defer turn.Release()
+	work()
+}
+
+func (b *replicaBuffer) drainFrozen() bool {
+	if !b.Frozen() {
+		return true
+	}
+	b.drainingSince.Store(max(int64(b.host.rt.Elapsed()), 1))
+	if err := b.Drain(); err != nil {
+		b.host.halt(err)
+		return false
+	}
+	b.drainingSince.Store(0)
+	b.drainedAt.Store(int64(b.host.rt.Elapsed()))
+	return true
 }

@@ -26,8 +26,7 @@ func (a *applier) drop() {
 	batch := a.store.NewBatch()
 	deleteSlot(batch, g.id, a.state.Slot)
 	writeState(batch, g.id, &State{Dropped: true})
-	batch.Commit()
-	a.store.Flush()
+	a.replaceState(batch)
 	if g.host.forget(g); g.startsAgain {
 		g.host.startEmpty(g)
 	}

@@ -10,21 +10,29 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 )
 
-// The store holds two kinds of key:
+// The store holds three kinds of key:
 //
 //	's' group           the replica's State
+//	'f' group           the side files that belong to that state, if it has any
 //	'd' group slot key  a key of its machine
 //
 // A snapshot fills a new slot while the old one still serves, and takes effect
 // with one write to the State.
 const (
-	stateTag = 's'
-	dataTag  = 'd'
+	stateTag     = 's'
+	dataTag      = 'd'
+	sideFilesTag = 'f'
 
 	slotPrefixBytes = 9
+	// afterMachineKeys is the one byte that no key of a machine begins with.
+	afterMachineKeys = 0xff
 )
 
 func stateKey(group uint32) []byte { return binary.BigEndian.AppendUint32([]byte{stateTag}, group) }
+
+func sideFilesKey(group uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{sideFilesTag}, group)
+}
 
 func slotPrefix(group, slot uint32) []byte {
 	prefix := append(make([]byte, 0, slotPrefixBytes), dataTag)

@@ -131,15 +131,14 @@ func (h *Host) view(g *group, timeout time.Duration) (*View, error) {
 	if !h.awaitWriteBack(g, timeout) {
 		return nil, &NotLeaderError{}
 	}
-	snapshot := g.applier.buffer.NewSnapshot()
-	state := readState(snapshot, g.id)
+	state, snapshot := g.applier.buffer.view(g.id, nil)
 	if state.Index == 0 { // Dropped a moment ago.
 		snapshot.Close()
 		return nil, &NotLeaderError{}
 	}
 	now, latest := h.clocks.tell(g.id, state.Voters)
 	return &View{
-		Snapshot: kv.SnapshotWithin(snapshot, slotPrefix(g.id, state.Slot)),
+		Snapshot: snapshot,
 		Index:    state.Index,
 		Term:     state.Term,
 		Now:      time.Unix(0, max(state.NowUnixNanos, now)),

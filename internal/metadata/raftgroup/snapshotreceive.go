@@ -88,18 +88,21 @@ func (a *applier) discard(slot uint32) {
 
 // install switches to a received snapshot. The store goes first: a log that is
 // behind it can be reset at Open, but one that is ahead of it has a gap.
-func (a *applier) install(state *State) {
+func (a *applier) install(state *State) bool {
 	g := a.group
 	batch := a.store.NewBatch()
 	if a.state.Index > 0 {
 		deleteSlot(batch, g.id, a.state.Slot)
 	}
 	writeState(batch, g.id, state)
-	batch.Commit()
-	a.store.Flush()
+	a.replaceState(batch)
 	a.state = state
 	a.storedIndex.Store(state.Index)
-	a.startMachine()
+	if err := a.startMachine(); err != nil {
+		g.host.halt(err)
+		return false
+	}
 	g.logger.Info("installed a snapshot", "index", state.Index)
 	g.do(func() { g.installed(state, a.history) })
+	return true
 }

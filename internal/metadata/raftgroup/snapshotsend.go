@@ -12,6 +12,7 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/sidefile"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -59,31 +60,66 @@ func (h *Host) sendSnapshot(ctx context.Context, g *group, to uint64, page *Page
 	if !h.awaitWriteBack(g, task.Forever) {
 		return errNotNeeded
 	}
-	snapshot := g.applier.buffer.NewSnapshot()
-	defer snapshot.Close()
-	state := readState(snapshot, page.Group)
-	from, end := slotPrefix(page.Group, state.Slot), slotPrefix(page.Group, state.Slot+1)
-	page.Recovery = lastRecovery(readHistory(kv.ReaderWithin(snapshot, from)))
-	for ; from != nil; page.Number++ {
-		if !h.needsSnapshot(to, page) {
-			return errNotNeeded
-		}
-		if page.Pairs, from = readPairs(snapshot, from, end); from == nil {
-			page.State = state
-		}
-		err := h.sendPage(ctx, to, page)
-		// One broken connection should not undo the pages before. The follower keeps those for two timeouts.
-		if err != nil && page.Number > 0 && task.Sleep(ctx, h.rt, resendPause) && h.needsSnapshot(to, page) {
-			err = h.sendPage(ctx, to, page)
-		}
-		if err != nil {
-			return err
-		}
-		if page.Number == 0 {
-			h.keepLogFor(to, page, state.Index)
+	defer h.obsolete.spare(g.id)()
+	var exports []sidefile.Export
+	state, keys := g.applier.buffer.view(g.id, &exports)
+	defer keys.Close()
+	page.Recovery = lastRecovery(readHistory(keys))
+	s := &sending{ctx: ctx, host: h, to: to, page: page, index: state.Index}
+	// Each page has a scan of its own, as an open one keeps the store from freeing anything.
+	for from := []byte{}; from != nil && s.err == nil; {
+		if page.Pairs, s.bytes, from = readPairs(keys, from); from != nil {
+			s.send()
 		}
 	}
-	return nil
+	for _, export := range exports {
+		if export == nil || s.err != nil {
+			continue
+		}
+		if err := export(s.add); err != nil {
+			h.halt(err)
+			return err
+		}
+	}
+	if page.State = state; s.err == nil {
+		s.send()
+	}
+	return s.err
+}
+
+// sending is a snapshot on its way. Its page has so many bytes.
+type sending struct {
+	ctx       context.Context
+	host      *Host
+	to, index uint64
+	page      *Page
+	bytes     int
+	err       error
+}
+
+func (s *sending) add(key, value []byte) bool {
+	if s.bytes >= pageBytes {
+		s.send()
+	}
+	s.page.Pairs, s.bytes = append(s.page.Pairs, &Pair{Key: key, Value: value}), s.bytes+len(key)+len(value)
+	return s.err == nil
+}
+
+func (s *sending) send() {
+	h, page := s.host, s.page
+	if !h.needsSnapshot(s.to, page) {
+		s.err = errNotNeeded
+		return
+	}
+	s.err = h.sendPage(s.ctx, s.to, page)
+	// One broken connection should not undo the pages before. The follower keeps those for two timeouts.
+	if s.err != nil && page.Number > 0 && task.Sleep(s.ctx, h.rt, resendPause) && h.needsSnapshot(s.to, page) {
+		s.err = h.sendPage(s.ctx, s.to, page)
+	}
+	if s.err == nil && page.Number == 0 {
+		h.keepLogFor(s.to, page, s.index)
+	}
+	page.Number, page.Pairs, s.bytes = page.Number+1, nil, 0
 }
 
 // needsSnapshot reports whether a transfer should go on. The library may have asked for it
@@ -99,18 +135,17 @@ func (h *Host) needsSnapshot(to uint64, page *Page) (needs bool) {
 }
 
 // readPairs returns a page's worth, and the key to go on from if there is more.
-func readPairs(r kv.Reader, from, end []byte) (pairs []*Pair, next []byte) {
-	size := 0
-	r.Scan(from, end, func(key, value []byte) bool {
+func readPairs(r kv.Reader, from []byte) (pairs []*Pair, size int, next []byte) {
+	r.Scan(from, []byte{afterMachineKeys}, func(key, value []byte) bool {
 		if size >= pageBytes {
 			next = bytes.Clone(key)
 			return false
 		}
 		size += len(key) + len(value)
-		pairs = append(pairs, &Pair{Key: bytes.Clone(key[slotPrefixBytes:]), Value: bytes.Clone(value)})
+		pairs = append(pairs, &Pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 		return true
 	})
-	return pairs, next
+	return pairs, size, next
 }
 
 func (h *Host) sendPage(ctx context.Context, to uint64, page *Page) error {

@@ -108,7 +108,7 @@ func (h *Host) runCheckpoints(ctx context.Context) {
 			drained := readState(h.config.Store, g.id).Index
 			g.do(func() { stored[i] = min(g.applied.Index, drained) })
 		}
-		h.config.Store.Flush()
+		h.flushStore()
 		for i, g := range groups {
 			g.do(func() { g.flushed = stored[i] })
 		}

@@ -22,7 +22,7 @@ const (
 	mostOpenWork  = 5 * time.Millisecond
 )
 
-// openBatch is what has been applied, and is not yet in the store or its buffer (buffer.go).
+// openBatch is what has been applied, and is not yet in the buffer (buffer.go).
 type openBatch struct {
 	batch kv.Batch
 	keys  kv.Writer
@@ -63,7 +63,7 @@ func (a *applier) beginRun(bytes int) *openBatch {
 		a.streak = 0
 	}
 	if a.lastRun = now; a.open == nil {
-		batch := a.buffer.newBatch()
+		batch := a.buffer.NewBatch()
 		a.open = &openBatch{batch: batch, keys: kv.WriterWithin(batch, slotPrefix(a.group.id, a.state.Slot))}
 	}
 	a.open.bytes += bytes
@@ -90,13 +90,9 @@ func (a *applier) writeBackNow() {
 		}
 		writeState(open.batch, a.group.id, a.state)
 		open.batch.Commit()
-		a.open, a.costPerKiB = nil, (rt.Elapsed()-began)<<10/time.Duration(max(open.bytes, 1))
 		a.storedIndex.Store(a.state.Index)
-		if a.buffer.noteWriteBack(a.costPerKiB); a.buffer.overfull() {
-			a.buffer.drain(nil)
-		} else {
-			a.buffer.startDrainIfFull()
-		}
+		a.buffer.noteWriteBack(open.bytes)
+		a.open, a.costPerKiB = nil, (rt.Elapsed()-began)<<10/time.Duration(max(open.bytes, 1))
 	}
 	p := a.group.host.appliers
 	p.mu.Lock()
@@ -107,10 +103,10 @@ func (a *applier) writeBackNow() {
 	}
 }
 
-// storeAll goes before the applier writes to the store itself.
-func (a *applier) storeAll() {
+// storeAll goes before the applier writes to the store itself. It reports false if the host halts instead.
+func (a *applier) storeAll() bool {
 	a.writeBackNow()
-	a.buffer.drain(nil)
+	return a.buffer.drain(nil)
 }
 
 // wantWriteBack has the open batch written back before the applier is next released. The caller holds the mutex.
