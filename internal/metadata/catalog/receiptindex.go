@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"fernhill.example/quarry/internal/base/offheap"
 )
 
 // receiptIndex tells which pages may hold a key's receipt. Nearly every key is new,
-// and that is then known without a look at the store. It lives in memory only, at
-// about 4.5 bytes a receipt, and is rebuilt from the pages.
+// and that is then known without a look at the store. It lives in memory, at about 4.5 bytes a receipt.
 type receiptIndex struct {
-	layers []*indexLayer // Oldest first.
+	layers []*indexLayer // Oldest first. The list is only appended to, or replaced.
 	// touched keeps the compiler from leaving out the reads of prefetch.
 	touched uint32
 }
@@ -19,11 +20,15 @@ type receiptIndex struct {
 // indexLayer is a hash table of fixed size, for a run of pages of one period. A slot
 // holds some bits of a key's hash, and its page's distance from the first. Probing is linear and ordered: the slots on
 // the way to a receipt's all hold higher values. So the search for a new key ends early, even in a layer that is nearly full.
+// Layers are saved, so the hash and this layout are part of the disk's format.
 type indexLayer struct {
 	first    receiptPage
 	slots    []uint32
+	memory   *offheap.Words // It has the slots.
 	receipts int
-	// began is the time of its first receipt, or of its period's start if it was rebuilt.
+	// file has its pages. If that is nil, they are in the store.
+	file *receiptFile
+	// began is the time of its first receipt, or of its period's start if it was rebuilt from the store.
 	began int64
 }
 
@@ -70,18 +75,61 @@ func (l *indexLayer) add(hash, index uint64) {
 	l.receipts++
 }
 
-// add notes a receipt that is given at a time within its page's period. Pages must come in the order of the log.
+// add notes a receipt in the store that is given at a time within its page's period. Pages must come in the order of the log.
 func (x *receiptIndex) add(key []byte, page receiptPage, now int64) {
-	if len(x.layers) == 0 || !x.layers[len(x.layers)-1].takes(page) {
-		x.addLayer(page, x.expected(page, now), now)
+	if l := x.last(); l == nil || !l.takes(page) {
+		x.addLayer(page, x.expected(page, now), now, nil)
 	}
-	x.layers[len(x.layers)-1].add(xxhash.Sum64(key), page.index)
+	x.last().add(xxhash.Sum64(key), page.index)
 }
 
-func (x *receiptIndex) addLayer(first receiptPage, receipts int, now int64) *indexLayer {
-	l := &indexLayer{first: first, slots: make([]uint32, min(max(receipts*100/plannedPercent, fewestSlots), mostSlots)), began: now}
-	x.layers = append(x.layers, l)
-	return l
+// addToFile is add for a receipt that is to lie in a file. It returns the place for its record.
+func (x *receiptIndex) addToFile(key []byte, recordBytes int, now int64) (record []byte) {
+	l, page := x.last(), receiptPage{period: receiptPeriod(now)}
+	f := l.pageFile()
+	if f != nil {
+		if len(f.open) >= filePageBytes {
+			f.closePage()
+		}
+		page.index = uint64(f.closed)
+	}
+	if f == nil || f.finished || !l.takes(page) {
+		if f != nil {
+			f.closePage()
+			f.finished = true
+		}
+		page.index, f = 0, &receiptFile{}
+		l = x.addLayer(page, x.expected(page, now), now, f)
+	}
+	l.add(xxhash.Sum64(key), page.index)
+	return f.room(key, recordBytes)
+}
+
+// last returns nil if there is no layer.
+func (x *receiptIndex) last() *indexLayer {
+	if len(x.layers) == 0 {
+		return nil
+	}
+	return x.layers[len(x.layers)-1]
+}
+
+func (l *indexLayer) pageFile() *receiptFile {
+	if l == nil {
+		return nil
+	}
+	return l.file
+}
+
+func slotsFor(receipts int) int { return min(max(receipts*100/plannedPercent, fewestSlots), mostSlots) }
+
+func newLayer(first receiptPage, slots int, began int64, file *receiptFile) *indexLayer {
+	memory := offheap.NewWords(slots)
+	return &indexLayer{first: first, slots: memory.All, memory: memory, file: file, began: began}
+}
+
+func (x *receiptIndex) addLayer(first receiptPage, receipts int, now int64, file *receiptFile) *indexLayer {
+	x.layers = append(x.layers, newLayer(first, slotsFor(receipts), now, file))
+	return x.last()
 }
 
 // expected guesses how many receipts the next layer will get, from the highest rate since any of the last period's layers began.
@@ -95,6 +143,9 @@ func (x *receiptIndex) expected(page receiptPage, now int64) int {
 		lately += float64(l.receipts)
 		timeLeft := float64(periodStart(page.period+1)-now) / float64(max(now-l.began, 1))
 		pagesLeft := distanceMask / float64(max(page.index-l.first.index, 1))
+		if page.index == 0 { // The next layer has a file, whose pages do not run out before its slots.
+			pagesLeft = mostGrowth
+		}
 		highest = max(highest, lately*min(timeLeft, pagesLeft, mostGrowth))
 	}
 	return int(max(highest, lately/mostGrowth)) // If the guesses keep falling short, the layers must still grow.
@@ -121,21 +172,21 @@ func (l *indexLoader) endLayer() {
 	if len(l.gathered) == 0 {
 		return
 	}
-	layer := l.index.addLayer(l.first, len(l.gathered), periodStart(l.first.period))
+	layer := l.index.addLayer(l.first, len(l.gathered), periodStart(l.first.period), nil)
 	for _, r := range l.gathered {
 		layer.add(r.hash, r.index)
 	}
 	l.gathered = l.gathered[:0]
 }
 
-// pages yields every page that has the key, and now and then one that has not.
-func (x *receiptIndex) pages(key []byte) iter.Seq[receiptPage] {
-	return func(yield func(receiptPage) bool) {
+// pages yields every page that has the key, and now and then one that has not. Within a layer, the latest comes first.
+func (x *receiptIndex) pages(key []byte) iter.Seq2[*indexLayer, receiptPage] {
+	return func(yield func(*indexLayer, receiptPage) bool) {
 		hash := xxhash.Sum64(key)
 		for _, l := range x.layers {
 			for slot, tag := l.place(hash); l.slots[slot] >= tag; slot = l.next(slot) {
 				if found := l.slots[slot]; found&^distanceMask == tag &&
-					!yield(receiptPage{l.first.period, l.first.index + uint64(found&distanceMask)}) {
+					!yield(l, receiptPage{l.first.period, l.first.index + uint64(found&distanceMask)}) {
 					return
 				}
 			}
@@ -153,6 +204,10 @@ func (x *receiptIndex) prefetch(key []byte) {
 	}
 }
 
-func (x *receiptIndex) dropBefore(period uint32) {
-	x.layers = slices.DeleteFunc(x.layers, func(l *indexLayer) bool { return l.first.period < period })
+func (x *receiptIndex) dropBefore(period uint32) (hadFiles bool) {
+	x.layers = slices.DeleteFunc(slices.Clone(x.layers), func(l *indexLayer) bool {
+		hadFiles = hadFiles || l.first.period < period && l.file != nil
+		return l.first.period < period
+	})
+	return hadFiles
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"iter"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -44,6 +45,21 @@ func CheckRecord(key, value []byte) error {
 		return recordSchemas()[space(key[0])].Check(value)
 	}
 	return nil
+}
+
+// RecordsIn yields what a stored record stands for in a form that is the same on all replicas. Those put their receipts on different pages.
+func RecordsIn(key, value []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		if len(key) == 0 || space(key[0]) != receiptSpace {
+			yield(key, value)
+			return
+		}
+		for receiptKey, record := range receiptsIn(value) {
+			if !yield(append(receiptSpace.key(number(key, 0)), receiptKey...), record) {
+				return
+			}
+		}
+	}
 }
 
 // MessagesIn returns the encoded messages in one of this replica's own records, and the name of their type.
