@@ -10,7 +10,13 @@ import (
 
 // runBatch sends a batch's bytes to three stores, and only then its commits to the shards. It returns how long the stores took.
 func (s *Stager) runBatch(to *stage, requests []*request) (writeTime time.Duration) {
-	batch := make([]planned, 0, len(requests))
+	count := 0
+	for _, r := range requests {
+		if r != nil {
+			count += len(r.writes)
+		}
+	}
+	batch := make([]planned, 0, count)
 	for _, r := range requests {
 		if r != nil {
 			batch = append(batch, r.writes...)

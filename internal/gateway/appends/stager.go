@@ -10,6 +10,7 @@ package appends
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -200,7 +201,7 @@ func newRequest(writes []Write) *request {
 }
 
 func (r *request) plan(writes ...Write) {
-	r.writes = r.single[:0]
+	r.writes = slices.Grow(r.single[:0], len(writes))
 	for _, w := range writes {
 		plan := w.Plan()
 		r.writes = append(r.writes, planned{Write: w, request: r, shard: plan.Shard, file: uint32(xxhash.Sum64String(plan.Name)), payload: payloadOf(plan)})

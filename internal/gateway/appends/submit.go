@@ -18,10 +18,8 @@ type Reply struct {
 	Err       error
 }
 
-// Into decodes the result. That of a plain append goes into the caller's memory, unless that is nil.
-func (r Reply) Into(memory *catalog.Success) (*catalog.Result, error) {
-	return r.Result.Unpack(memory), r.Err
-}
+// Unpack returns the result. For a plain success, Result.ReadRow allocates less.
+func (r Reply) Unpack() (*catalog.Result, error) { return r.Result.Unpack(), r.Err }
 
 // ShareOf returns the part of a shard's reply that is about one of its commands.
 func ShareOf(reply meta.Reply[*catalog.Result], command int) Reply {

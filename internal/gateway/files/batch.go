@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"sync"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
@@ -84,70 +86,89 @@ func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64,
 func (s *Service) AppendAll(ctx context.Context, all []Append) []Appended {
 	ctx, cancel := s.rt.WithTimeout(ctx, retryTimeout)
 	defer cancel()
-	batched := make([]batchedAppend, len(all))
-	groups, writes := s.groupByName(ctx, all, batched)
-	if len(writes) > 0 {
-		s.committer.stage(writes[0].(*write).request, writes...)
+	m := batchRooms.Get().(*batchRoom)
+	if s.groupByName(ctx, all, m); len(m.writes) > 0 {
+		s.committer.stage(m.writes[0].(*write).request, m.writes...)
 	}
 	var redirected []*orderedAppends
-	for _, group := range groups {
+	for _, group := range m.groups {
 		if group.takeReplies(); len(group.appends) > 0 {
 			redirected = append(redirected, group)
 		}
 	}
 	task.Each(s.rt, len(redirected), batchRedirects, func(i int) { s.committer.commitInOrder(ctx, redirected[i]) })
-	results := make([]Appended, len(batched))
-	for i := range batched {
-		batched[i].body.releaseChunks()
-		results[i] = batched[i].Appended
+	results := make([]Appended, len(all))
+	for i := range m.appends {
+		m.appends[i].body.releaseChunks()
+		results[i] = m.appends[i].Appended
 	}
+	m.recycle()
 	return results
 }
 
+// batchRoom is memory that serves one batch after another. A command is encoded before it is queued, so even one that was given up keeps none of this.
+type batchRoom struct {
+	appends []batchedAppend
+	byName  map[string]*orderedAppends
+	groups  []*orderedAppends
+	writes  []appends.Write
+}
+
+var batchRooms = sync.Pool{New: func() any { return &batchRoom{byName: map[string]*orderedAppends{}} }}
+
+func (m *batchRoom) recycle() {
+	clear(m.appends)
+	clear(m.byName)
+	clear(m.groups)
+	clear(m.writes)
+	m.groups, m.writes = m.groups[:0], m.writes[:0]
+	batchRooms.Put(m)
+}
+
 // groupByName puts each append into the group of its name, or refuses it.
-func (s *Service) groupByName(ctx context.Context, all []Append, batched []batchedAppend) (groups []*orderedAppends, writes []appends.Write) {
-	byName, requests := make(map[string]*orderedAppends, len(all)), make([]Request, len(all))
-	attempt, sender := s.rt.Random()>>1+1, keyring.From(ctx)
+func (s *Service) groupByName(ctx context.Context, all []Append, m *batchRoom) {
+	m.appends = slices.Grow(m.appends[:0], len(all))[:len(all)]
+	attempt, sender, infos := s.rt.Random()>>1+1, keyring.From(ctx), make([]catalog.Info, len(all))
 	unreachable, buckets := make([]error, s.meta.Shards()+1), batchBuckets{router: s.router}
 	// With terms of their own, an append could be too late while the one behind it is not, and its repeat would land out of order.
 	keylessTerm, keyedTerm := s.meta.NewTerm(ctx, ""), s.meta.NewTerm(ctx, "any key")
 	for i, a := range all {
-		b, group := &batched[i], byName[a.Name]
+		b, group := &m.appends[i], m.byName[a.Name]
 		if b.Err = cmp.Or(a.Refusal, checkBatched(&a), checkTags(sender, a.Conditions)); b.Err != nil {
 			continue
 		}
 		if group == nil {
-			group = &orderedAppends{route: s.newRoute(&catalog.Target{Name: a.Name})}
+			b.target.Name, group = a.Name, &b.group
+			group.route, group.appends = s.newRoute(&b.target), b.alone[:0]
 			shard := s.shardOf(group.route.target)
 			// An append that waited for a stopped shard would keep the whole batch's memory, and all its answers.
 			if unreachable[shard] = cmp.Or(unreachable[shard], s.meta.CheckUp(shard)); unreachable[shard] == nil {
 				unreachable[shard] = s.session.Ensure(ctx, shard)
 			}
 			group.refusal = cmp.Or(sender.Reach(a.Name), buckets.checkName(ctx, a.Name), unreachable[shard])
-			byName[a.Name], groups = group, append(groups, group)
+			m.byName[a.Name], m.groups = group, append(m.groups, group)
 		}
 		if b.Err = group.refusal; b.Err != nil {
 			continue
 		}
-		requests[i] = Request{
+		b.ownRequest = Request{
 			Verb: catalog.Verb_VERB_APPEND, Name: a.Name, IdempotencyKey: a.IdempotencyKey, Conditions: a.Conditions, Expiry: a.Expiry,
 			Fields: a.Fields, Decoded: a.Decoded, sender: sender, ingest: a.Ingest,
 		}
 		if a.Restore != nil {
-			requests[i], b.attributes = *a.Restore, a.Restore.Attributes
-			requests[i].sender = sender
+			b.ownRequest, b.attributes = *a.Restore, a.Restore.Attributes
+			b.ownRequest.sender = sender
 			_, _ = b.finalZeros.Write(a.Data)
 		}
-		b.router, b.request = s.router, &requests[i]
+		b.router, b.request, b.info = s.router, &b.ownRequest, &infos[i]
 		b.body.setSmall(a.Data)
 		if b.key, b.term = s.hashKey(b.request), keyedTerm; a.IdempotencyKey == "" {
 			b.term = keylessTerm
 		}
 		b.terms = s.termsOf(b.request)
 		b.identify()
-		writes = append(writes, group.add(b, attempt, i))
+		m.writes = append(m.writes, group.add(b, attempt, i))
 	}
-	return groups, writes
 }
 
 // batchBuckets checks a batch's names with at most one call to the root group.

@@ -32,7 +32,7 @@ type Begun struct {
 	write   write
 	target  catalog.Target
 	ticket  appends.Ticket
-	success catalog.Success
+	info    catalog.Info
 }
 
 // progress is how far Begin has got.
@@ -106,8 +106,12 @@ func (a *Begun) End() (*catalog.Info, error) {
 		return nil, ErrRetry
 	}
 	a.service.committer.stager.End(&a.ticket)
-	result, err := w.reply.Into(&a.success)
-	if err != nil || w.reply.Uncertain || result.Outcome != catalog.Outcome_OUTCOME_DONE || result.Transaction != nil || result.Editing != 0 {
+	if !w.reply.Uncertain && w.reply.Result.ReadRow(&a.info) {
+		w.close(a.ctx, nil)
+		return &a.info, nil
+	}
+	result, err := w.take(w.reply)
+	if err != nil || w.uncertain || result.Outcome != catalog.Outcome_OUTCOME_DONE || result.Transaction != nil || result.Editing != 0 {
 		w.replied = true
 		return nil, ErrRetry
 	}

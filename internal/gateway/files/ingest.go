@@ -132,7 +132,7 @@ func (s *Service) noteRouting(ctx context.Context, by *Ingest, bucket, request s
 		return "", err
 	}
 	s.committer.stage(w.request, w)
-	result, err := w.reply.Into(nil)
+	result, err := w.reply.Unpack()
 	if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
 		err = refusal(result)
 	}

@@ -13,6 +13,13 @@ import (
 type batchedAppend struct {
 	write
 	Appended
+	// These are the memory for what the write points to. info belongs to the batch's caller.
+	ownRequest Request
+	info       *catalog.Info
+	// These serve only the first append to a name.
+	group  orderedAppends
+	target catalog.Target
+	alone  [1]*batchedAppend
 }
 
 func (a *batchedAppend) conclude(result *catalog.Result, err error) {
@@ -49,6 +56,10 @@ func (group *orderedAppends) add(a *batchedAppend, firstAttempt uint64, index in
 func (group *orderedAppends) takeReplies() {
 	group.redirect = nil
 	group.appends = slices.DeleteFunc(group.appends, func(a *batchedAppend) bool {
+		if a.reply.Result.ReadRow(a.info) {
+			a.Info = a.info
+			return true
+		}
 		result, err := a.take(a.reply)
 		if err == nil && group.redirect == nil && isRedirect(result.Outcome) {
 			group.redirect = result

@@ -16,8 +16,8 @@ const (
 	resultRowBytes = 8*resultNumbers + 2
 )
 
-// Success is the memory for the result of a change.
-type Success struct {
+// success is the memory for the result of a change.
+type success struct {
 	result Result
 	info   Info
 }
@@ -35,14 +35,18 @@ func appendResultRow(rows []byte, i *Info) []byte {
 	return append(rows, byte(i.Tier), 0)
 }
 
-func (s *Success) read(row []byte) *Result {
+func readResultRow(row []byte, info *Info) {
 	number := func(i int) uint64 { return binary.LittleEndian.Uint64(row[8*i:]) }
-	s.info = Info{
+	*info = Info{
 		File: number(0), Version: number(1), ContentVersion: number(2), RewriteVersion: number(3), Size: int64(number(4)),
 		Offset: int64(number(5)), ModifiedAt: int64(number(6)), ExpiresAt: int64(number(7)), Extents: int64(number(8)), LastNamedAt: int64(number(9)),
 		Tier: entry.Tier(row[resultRowBytes-2]), SizedEtag: row[resultRowBytes-1] != 0,
 	}
-	s.result = Result{Info: &s.info}
+}
+
+func (s *success) read(row []byte) *Result {
+	readResultRow(row, &s.info)
+	s.result.Info = &s.info
 	return &s.result
 }
 
@@ -52,7 +56,7 @@ type resultWriter struct {
 	unheard bool
 	results Results
 	// success serves each change in turn, and readBack each row.
-	success, readBack Success
+	success, readBack success
 	// rows are those of the present command. open is the result that has the last of them, unless another has followed.
 	rows []byte
 	open *Result
@@ -157,7 +161,7 @@ func (r Results) Unpack() []*Result {
 	}
 	whole := make([]*Result, r.Count())
 	for i, packed := range r.All() {
-		whole[i] = packed.Unpack(nil)
+		whole[i] = packed.Unpack()
 	}
 	return whole
 }
@@ -165,12 +169,18 @@ func (r Results) Unpack() []*Result {
 // Pack wraps a whole result.
 func (r *Result) Pack() PackedResult { return PackedResult{whole: r} }
 
-// Unpack decodes a row into some memory, or into new memory if that is nil.
-func (p PackedResult) Unpack(memory *Success) *Result {
+// Unpack returns the whole result.
+func (p PackedResult) Unpack() *Result {
 	if p.row == nil {
 		return p.whole
-	} else if memory == nil {
-		memory = &Success{}
 	}
-	return memory.read(p.row)
+	return new(success).read(p.row)
+}
+
+// ReadRow reports whether the result is a row, and so a success that says no more than it then puts into the Info.
+func (p PackedResult) ReadRow(info *Info) bool {
+	if p.row != nil {
+		readResultRow(p.row, info)
+	}
+	return p.row != nil
 }
