@@ -93,6 +93,9 @@ const (
 
 	// ShortRows leaves out of an append's row what the last foretells, and lets rows differ in their conditions and expiries.
 	ShortRows = LiveArchive
+
+	// BriefWitnesses lets a store answer that it has just what it was told, and not repeat that.
+	BriefWitnesses = LiveArchive
 )
 
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.

@@ -11,7 +11,13 @@ type ofGroup interface {
 	GetGroup() uint32
 }
 
+// find first tries the place that a group has in a list of all shards.
 func find[T ofGroup](list []T, group uint32) (int, bool) {
+	if len(list) > 0 {
+		if at := group - list[0].GetGroup(); uint64(at) < uint64(len(list)) && list[at].GetGroup() == group {
+			return int(at), true
+		}
+	}
 	return slices.BinarySearchFunc(list, group, func(element T, group uint32) int { return cmp.Compare(element.GetGroup(), group) })
 }
 
@@ -75,6 +81,12 @@ func (p *Point) IsAfter(other *Point) bool {
 // SharesTerm reports whether two points are of one term and timeline. Either may be nil.
 func (p *Point) SharesTerm(other *Point) bool {
 	return p != nil && other != nil && p.Term == other.Term && p.Timeline == other.Timeline
+}
+
+// IsEntryOf reports whether two points are the same but for their seals. Either may be nil.
+func (p *Point) IsEntryOf(other *Point) bool {
+	return p.SharesTerm(other) && p.Index == other.Index && p.Stamp == other.Stamp && p.Group == other.Group &&
+		p.Founding == other.Founding && p.Recoveries == other.Recoveries && p.Floor == other.Floor
 }
 
 // Groups returns those that the updates and the seals name.

@@ -208,7 +208,9 @@ type Points struct {
 	// The store has saved the points and the seals, but perhaps not the tails.
 	TailsUnsaved bool `protobuf:"varint,5,opt,name=tails_unsaved,json=tailsUnsaved,proto3" json:"tails_unsaved,omitempty"`
 	// The groups whose points the store has found on a marked folder, so that it may have seen later ones. It needs protocol.Safeguards.
-	Doubtful      []uint32 `protobuf:"varint,1000,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful []uint32 `protobuf:"varint,1000,rep,packed,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// To brief Updates: the places in their list of those that the store now has exactly, and has no later seal for. It says no more of their groups.
+	AsTold        []uint32 `protobuf:"varint,1240,rep,packed,name=as_told,json=asTold,proto3" json:"as_told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,13 @@ func (x *Points) GetTailsUnsaved() bool {
 func (x *Points) GetDoubtful() []uint32 {
 	if x != nil {
 		return x.Doubtful
+	}
+	return nil
+}
+
+func (x *Points) GetAsTold() []uint32 {
+	if x != nil {
+		return x.AsTold
 	}
 	return nil
 }
@@ -719,7 +728,9 @@ type Updates struct {
 	Updates []*Update              `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
 	Seals   []*Seal                `protobuf:"bytes,2,rep,name=seals,proto3" json:"seals,omitempty"`
 	// A client waits, so the store saves them in the quickest way, and answers only about their groups.
-	Urgent        bool `protobuf:"varint,60,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,60,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// With urgent: the answer may have as_told. It needs protocol.BriefWitnesses.
+	Brief         bool `protobuf:"varint,1240,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +782,13 @@ func (x *Updates) GetSeals() []*Seal {
 func (x *Updates) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
+	}
+	return false
+}
+
+func (x *Updates) GetBrief() bool {
+	if x != nil {
+		return x.Brief
 	}
 	return false
 }
@@ -889,7 +907,7 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05floor\x18\a \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05stamp\x18< \x01(\x06R\x05stamp\x12\x12\n" +
-	"\x04seal\x182 \x01(\fR\x04seal\"\x88\x02\n" +
+	"\x04seal\x182 \x01(\fR\x04seal\"\xa2\x02\n" +
 	"\x06Points\x12.\n" +
 	"\x06points\x18\x01 \x03(\v2\x16.quarry.timeline.PointR\x06points\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\x12\x18\n" +
@@ -897,7 +915,8 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x05tails\x18\x03 \x03(\v2\x15.quarry.timeline.TailR\x05tails\x12+\n" +
 	"\x05seals\x18\x04 \x03(\v2\x15.quarry.timeline.SealR\x05seals\x12#\n" +
 	"\rtails_unsaved\x18\x05 \x01(\bR\ftailsUnsaved\x12\x1b\n" +
-	"\bdoubtful\x18\xe8\a \x03(\rR\bdoubtful\"\x90\x01\n" +
+	"\bdoubtful\x18\xe8\a \x03(\rR\bdoubtful\x12\x18\n" +
+	"\aas_told\x18\xd8\t \x03(\rR\x06asTold\"\x90\x01\n" +
 	"\x04Tail\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -931,11 +950,12 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x81\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x98\x01\n" +
 	"\aUpdates\x121\n" +
 	"\aupdates\x18\x01 \x03(\v2\x17.quarry.timeline.UpdateR\aupdates\x12+\n" +
 	"\x05seals\x18\x02 \x03(\v2\x15.quarry.timeline.SealR\x05seals\x12\x16\n" +
-	"\x06urgent\x18< \x01(\bR\x06urgent\"\xca\x02\n" +
+	"\x06urgent\x18< \x01(\bR\x06urgent\x12\x15\n" +
+	"\x05brief\x18\xd8\t \x01(\bR\x05brief\"\xca\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x06latest\x18\x01 \x01(\v2\x16.quarry.timeline.PointR\x06latest\x120\n" +
 	"\achecked\x18\x02 \x01(\v2\x16.quarry.timeline.PointR\achecked\x12#\n" +

@@ -41,6 +41,9 @@ func UpdatesOf(points []*timeline.Point) (updates []*timeline.Update) {
 func (s *Panels) Inform(ctx context.Context, w *Contact, latest []*timeline.Update) error {
 	updates := slices.Clone(latest)
 	for i, u := range latest {
+		if w.urgent && !w.Disputed && w.Seen.IsContinuedBy(u) {
+			continue
+		}
 		if seen := w.Seen.Of(u.Latest.Group); Precedes(seen, u.Latest) && s.host.Holds(seen) {
 			updates[i] = s.checked(u, w)
 		}
@@ -92,7 +95,7 @@ func (s *Panels) checkPoints(ctx context.Context, w *Contact, sent []*timeline.U
 		if seal := w.Seen.SealOf(group); seal.GetTerm() > u.Latest.Term && s.isHeard(w.Name) {
 			defer s.host.HearSeal(seal) // Only a leader can find out below that it is outdated.
 		}
-		if w.Seen.Of(group) != nil && !s.hasReached(w.Seen, u.Latest, u.Stretch().LastIndex()) {
+		if w.Seen.Of(group) != nil && !w.Seen.Keeps(u) && !s.hasReached(w.Seen, u.Latest, u.Stretch().LastIndex()) {
 			updates = append(updates, s.checked(u, w))
 		}
 	}

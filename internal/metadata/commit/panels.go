@@ -33,6 +33,8 @@ type Config struct {
 	IsHardDisk func(store string) bool
 	// Key is known to the meta nodes alone.
 	Key []byte
+	// Brief reports whether the cluster has reached protocol.BriefWitnesses. It must not block.
+	Brief func() bool
 	// Identity may be nil, and may hold ExcludedStoresFile.
 	Identity disk.Dir
 	// ChangedAt holds, for each group, the log index of the last change that the stores should hear of.
@@ -61,7 +63,7 @@ type Panels struct {
 
 // Open opens a Raft host whose groups have panels.
 func Open(lifetime context.Context, config Config, host raftgroup.Config) (*Panels, *raftgroup.Host, error) {
-	s := &Panels{config: config, rt: config.Runtime, stores: sealingWitnesses{config.Stores, config.Key}, lifetime: lifetime}
+	s := &Panels{config: config, rt: config.Runtime, stores: newSealingWitnesses(config), lifetime: lifetime}
 	s.Changes, s.Reads = s.NewPolls(s.tellChanges), s.NewPolls(s.Compare)
 	s.Changes.lack, s.Reads.lack, s.Changes.callsAtOnce = config.Lack, config.Lack, changeCallsAtOnce
 	host.AskPanel, host.Seal = s.AskPanel, s.sealStore

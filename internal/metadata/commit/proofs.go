@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/entry"
@@ -34,48 +36,93 @@ var errForgedPoint = errors.New("the store claims to have seen what no meta node
 // sealingWitnesses takes an answer with a forged point for no answer.
 type sealingWitnesses struct {
 	stores Stores
-	// key is known to the meta nodes alone.
-	key []byte
+	// brief reports whether the cluster has reached protocol.BriefWitnesses.
+	brief func() bool
+	// macs have a key that is known to the meta nodes alone.
+	macs sync.Pool
+	// sealed has each group's latest points, since several stores are told each, and readers hear it back.
+	sealed [entry.MaxShards + 1][2]atomic.Pointer[timeline.Point]
 }
 
-func (w sealingWitnesses) Seen(ctx context.Context, address string, groups ...uint32) (*timeline.Points, error) {
-	return w.check(w.stores.Seen(ctx, address, groups...))
+func newSealingWitnesses(config Config) *sealingWitnesses {
+	return &sealingWitnesses{stores: config.Stores, brief: config.Brief, macs: sync.Pool{New: func() any { return hmac.New(sha256.New, config.Key) }}}
 }
 
-func (w sealingWitnesses) Witness(ctx context.Context, address string, request *timeline.Updates) (*timeline.Points, error) {
-	mac, signed := hmac.New(sha256.New, w.key), &timeline.Updates{Urgent: request.Urgent}
-	for _, u := range request.Updates {
-		latest := u.Latest.CloneVT()
-		latest.Seal = sealOf(mac, latest)
-		signed.Updates = append(signed.Updates, &timeline.Update{
-			Latest: latest, Checked: u.Checked, LacksChecked: u.LacksChecked, Refill: u.Refill, Entries: u.Entries, CheckedTail: u.CheckedTail,
+func (w *sealingWitnesses) Seen(ctx context.Context, address string, groups ...uint32) (*timeline.Points, error) {
+	seen, err := w.stores.Seen(ctx, address, groups...)
+	if err != nil {
+		return nil, err
+	}
+	return w.check(seen, nil)
+}
+
+func (w *sealingWitnesses) Witness(ctx context.Context, address string, request *timeline.Updates) (*timeline.Points, error) {
+	signed := w.sign(request)
+	seen, err := w.stores.Witness(ctx, address, signed)
+	if err != nil {
+		return nil, err
+	}
+	return w.check(seen, signed.Updates)
+}
+
+func (w *sealingWitnesses) sign(request *timeline.Updates) *timeline.Updates {
+	mac := w.macs.Get().(hash.Hash)
+	defer w.macs.Put(mac)
+	updates := make([]timeline.Update, len(request.Updates))
+	signed := &timeline.Updates{Updates: make([]*timeline.Update, len(updates)), Urgent: request.Urgent}
+	signed.Brief = request.Urgent && len(request.Seals) == 0 && w.brief()
+	for i, u := range request.Updates {
+		updates[i] = timeline.Update{
+			Latest: w.withSeal(mac, u.Latest), Checked: u.Checked, LacksChecked: u.LacksChecked, Refill: u.Refill, Entries: u.Entries, CheckedTail: u.CheckedTail,
 			HasCheckedEntry: u.HasCheckedEntry,
-		})
+		}
+		signed.Updates[i] = &updates[i]
 	}
 	for _, seal := range request.Seals {
 		seal = seal.CloneVT()
 		seal.Proof = proofOf(mac, seal)
 		signed.Seals = append(signed.Seals, seal)
 	}
-	return w.check(w.stores.Witness(ctx, address, signed))
+	return signed
 }
 
-func (w sealingWitnesses) check(seen *timeline.Points, err error) (*timeline.Points, error) {
-	if err != nil {
-		return nil, err
+// withSeal returns a point that nobody may change.
+func (w *sealingWitnesses) withSeal(mac hash.Hash, p *timeline.Point) *timeline.Point {
+	recent := &w.sealed[p.Group][p.Index%2]
+	if known := recent.Load(); known.IsEntryOf(p) {
+		return known
 	}
-	mac := hmac.New(sha256.New, w.key)
+	p = p.CloneVT()
+	p.Seal = sealOf(mac, p)
+	recent.Store(p)
+	return p
+}
+
+// check takes the updates that the answer may refer to.
+func (w *sealingWitnesses) check(seen *timeline.Points, told []*timeline.Update) (*timeline.Points, error) {
+	mac := w.macs.Get().(hash.Hash)
+	defer w.macs.Put(mac)
 	for _, seal := range seen.Seals {
 		if !hmac.Equal(seal.Proof, proofOf(mac, seal)) {
 			return nil, errForgedPoint
 		}
 	}
 	for i, p := range seen.Points {
-		if p.Group > entry.MaxShards || i > 0 && p.Group <= seen.Points[i-1].Group || !hmac.Equal(p.Seal, sealOf(mac, p)) {
+		if p.Group > entry.MaxShards || i > 0 && p.Group <= seen.Points[i-1].Group || !w.isGenuine(mac, p) {
 			return nil, errForgedPoint
 		}
 	}
+	if !seen.Expand(told) {
+		return nil, errForgedPoint
+	}
 	return seen, nil
+}
+
+func (w *sealingWitnesses) isGenuine(mac hash.Hash, p *timeline.Point) bool {
+	if known := w.sealed[p.Group][p.Index%2].Load(); known.IsEntryOf(p) {
+		return hmac.Equal(p.Seal, known.Seal)
+	}
+	return hmac.Equal(p.Seal, sealOf(mac, p))
 }
 
 // sealOf takes a point that nobody else uses.

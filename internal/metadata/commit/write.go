@@ -20,20 +20,20 @@ func (s *Panels) Await(p *timeline.Point, panel *timeline.Panel, done func(witne
 const changeCallsAtOnce = 3
 
 func (s *Panels) tellChanges(ctx context.Context, w *Contact, points []*timeline.Point) []witness.Verdict {
-	var tails []*timeline.Update
-	for _, group := range groupsOf(points) {
-		if tail := s.host.Tail(group); tail != nil {
-			tails = append(tails, tail)
-		}
+	groups := groupsOf(points)
+	tails := make([]*timeline.Update, len(groups))
+	for i, group := range groups {
+		tails[i] = s.host.Tail(group)
 	}
+	told := slices.DeleteFunc(slices.Clone(tails), func(tail *timeline.Update) bool { return tail == nil })
 	verdicts := make([]witness.Verdict, len(points))
 	before := w.Seen
-	if _ = s.Inform(ctx, w, tails); w.Seen == before { // Its last answer shows how far it has come, but one to another call may not be saved yet.
+	if _ = s.Inform(ctx, w, told); w.Seen == before { // Its last answer shows how far it has come, but one to another call may not be saved yet.
 		return verdicts
 	}
 	for i, p := range points {
 		switch own := w.Seen.Of(p.Group); {
-		case s.hasReached(w.Seen, p, p.Index):
+		case keepsEntry(w.Seen, tails[slices.Index(groups, p.Group)], p), s.hasReached(w.Seen, p, p.Index):
 			if !w.Seen.Unsaved && (own.Index >= p.Index || !w.Seen.TailsUnsaved) {
 				verdicts[i] = witness.Agrees
 			}
@@ -45,6 +45,11 @@ func (s *Panels) tellChanges(ctx context.Context, w *Contact, points []*timeline
 		w.Seen = nil // If it has the wrong folder and is stopped, it objects no longer. Nor must a later answer pass for saving all this.
 	}
 	return verdicts
+}
+
+// keepsEntry is the usual case of hasReached. It need not look at the log, as what the store has was just read from there.
+func keepsEntry(seen *timeline.Points, told *timeline.Update, p *timeline.Point) bool {
+	return told != nil && told.Latest.SharesTerm(p) && told.Stretch().LastIndex() >= p.Index && seen.Keeps(told)
 }
 
 func groupsOf(points []*timeline.Point) (groups []uint32) {

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/disk"
-	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/storage/slab"
 )
@@ -35,7 +35,8 @@ type ring struct {
 	lap   uint64
 	began time.Duration
 	// used is how much of its file the lap has filled, or zero if the next record must begin another.
-	used int
+	used   int
+	buffer []byte
 }
 
 func ringName(lap uint64) string { return fmt.Sprint(RingFile, lap%2) }
@@ -76,10 +77,18 @@ func decodeLap(content []byte) (lap uint64, records []*timeline.Updates) {
 	return lap, records
 }
 
-func encodeRingRecord(lap uint64, record *timeline.Updates) []byte {
-	encoded := rpc.Marshal(record)
-	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, lap), uint32(len(encoded)))
-	return disk.WithChecksum(append(header, encoded...))
+// encode returns a record in memory that serves until the next call.
+func (r *ring) encode(lap uint64, record *timeline.Updates) []byte {
+	size := record.SizeVT()
+	encoded := slices.Grow(r.buffer[:0], ringHeaderBytes+size)[:ringHeaderBytes+size]
+	if cap(encoded) <= largestRingBytes/4 {
+		r.buffer = encoded
+	}
+	binary.LittleEndian.PutUint64(encoded[8:], lap)
+	binary.LittleEndian.PutUint32(encoded[16:], uint32(size))
+	_, _ = record.MarshalToSizedBufferVT(encoded[ringHeaderBytes:]) // It has no way to fail.
+	disk.PutChecksum(encoded)
+	return encoded
 }
 
 func (r *ring) exists() bool { return r.sizes != [2]int{} }
@@ -87,7 +96,7 @@ func (r *ring) exists() bool { return r.sizes != [2]int{} }
 // write adds a record of the changed groups, or else begins a lap with one of all. The function that it returns makes that
 // durable, and may run beside later writes. If it fails, the disk is out of service.
 func (r *ring) write(now time.Duration, changed *timeline.Updates, all func() *timeline.Updates) (sync func() error, err error) {
-	record, at := encodeRingRecord(r.lap, changed), r.used
+	record, at := r.encode(r.lap, changed), r.used
 	if at == 0 || at+len(record) > r.sizes[r.lap%2] {
 		return func() error { return nil }, r.beginLap(now, all())
 	}
@@ -103,7 +112,7 @@ func (r *ring) beginLap(now time.Duration, all *timeline.Updates) error {
 	if r.used > 0 && now-r.began < shortLap {
 		wanted = min(2*wanted, largestRingBytes)
 	}
-	record, size := encodeRingRecord(lap, all), &r.sizes[lap%2]
+	record, size := r.encode(lap, all), &r.sizes[lap%2]
 	padded := record
 	if wanted = max(wanted, 2*len(record)); wanted > *size {
 		padded = append(record, make([]byte, wanted-len(record))...)

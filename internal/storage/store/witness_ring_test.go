@@ -93,3 +93,39 @@ func TestASealOutlivesAPowerCutAndRefusesEarlierTerms(t *testing.T) {
 		}
 	})
 }
+
+func TestASealInTheRingOutlivesTheRecordsThatLeaveItOut(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		c.Check(tellTail(c, 1, 1), "the tail was not saved")
+		request := &timeline.Updates{Seals: []*timeline.Seal{{Group: loneGroup, Term: 2, Candidate: 1}}, Urgent: true}
+		_, err := c.Inspector.Stores.Witness(context.Background(), "store-1", request)
+		c.Check(err == nil && tellTail(c, 2, 1), "the seal or the tail was not saved: %v", err)
+		c.CutPower("store-1")
+		c.Start("store-1")
+		seen := seenByFirstStore(c)
+		c.Check(seen.SealOf(loneGroup).GetCandidate() == 1 && seen.TailOf(loneGroup).GetLastIndex() == 3, "the store has %v", seen)
+	})
+}
+
+func TestABriefAnswerLeavesOutOnlyWhatIsSavedAsTold(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		tell := func(index uint64, seals ...*timeline.Seal) *timeline.Points {
+			u := &timeline.Update{Latest: &timeline.Point{Group: loneGroup, Timeline: 7, Term: 2, Index: index, Stamp: index}, Refill: true}
+			u.Entries = []*timeline.TailEntry{{Stamp: index + 1}}
+			seen, err := c.Inspector.Stores.Witness(context.Background(), "store-1", &timeline.Updates{Updates: []*timeline.Update{u}, Seals: seals, Urgent: true, Brief: true})
+			c.Must(err)
+			return seen
+		}
+		seen := tell(1)
+		c.Check(seen.EqualVT(&timeline.Points{AsTold: []uint32{0}}), "the first update got %v", seen)
+		c.CutPower("store-1")
+		c.Start("store-1")
+		c.Check(seenByFirstStore(c).TailOf(loneGroup).GetLastIndex() == 2, "the tail is lost")
+		seen = tell(5)
+		c.Check(len(seen.AsTold) == 0 && seen.Of(loneGroup).GetIndex() == 1, "an update behind a gap got %v", seen)
+		seen = tell(1, &timeline.Seal{Group: loneGroup, Term: 3})
+		c.Check(len(seen.AsTold) == 0 && seen.SealOf(loneGroup).GetTerm() == 3, "an update of a sealed term got %v", seen)
+	})
+}

@@ -88,7 +88,7 @@ func (w *witness) mayHang() bool {
 // If it fails, the store goes by what it has in memory, so that it can still delete, but counts for no quorum.
 func (w *witness) saveFor(ctx context.Context, request *timeline.Updates, answer *timeline.Points, changes uint64) {
 	var err error
-	switch answer.TailsUnsaved = len(answer.Tails) > 0; {
+	switch {
 	case !request.Urgent:
 		err = w.save(ctx, changes, len(w.saved))
 	case answer.TailsUnsaved && w.saveInRing(ctx, changes) == nil:
@@ -186,7 +186,10 @@ func (w *witness) writeRing() (finish func(), _ error) {
 		return nil, errDisputed
 	}
 	changed, save, existed := w.ringRecord(w.changed), &ringSave{changes: w.changes, done: make(chan struct{})}, w.ring.exists()
-	w.changed = w.changed[:0]
+	if !w.newSeals { // The lap has them all.
+		changed.Seals = nil
+	}
+	w.changed, w.newSeals = w.changed[:0], false
 	w.mu.Unlock()
 	began := w.rt.Elapsed()
 	sync, err := w.ring.write(began, changed, func() *timeline.Updates {
@@ -209,11 +212,12 @@ func (w *witness) writeRing() (finish func(), _ error) {
 
 // ringRecord needs the mutex.
 func (w *witness) ringRecord(groups []uint32) *timeline.Updates {
-	record := &timeline.Updates{}
-	for _, id := range groups {
+	record, updates := &timeline.Updates{}, make([]timeline.Update, len(groups))
+	for i, id := range groups {
 		g := w.groups[id]
 		if g.Point != nil {
-			record.Updates = append(record.Updates, &timeline.Update{Latest: g.Point, Entries: g.Entries})
+			updates[i].Latest, updates[i].Entries = g.Point, g.Entries
+			record.Updates = append(record.Updates, &updates[i])
 		}
 		if g.seal != nil {
 			record.Seals = append(record.Seals, g.seal)
