@@ -6,25 +6,27 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/storage/codec"
 )
 
 // leastZstdBytes is a disk block.
 const leastZstdBytes = 4 << 10
 
-// payload is a write's bytes.
+// payload is a write's bytes. That of a note is empty.
 type payload struct {
-	// data are those of the file, and stored those of the chunk.
-	data, stored []byte
+	record *chunks.Record
 	// bucket is empty unless they may be primed.
 	bucket string
-	// primer is set if stored is a primed record, and blocks if zstd has made it.
-	primer *codec.Primer
-	blocks *entry.Compression
 }
 
-func payloadOf(plan Plan) payload {
-	p := payload{data: plan.Data, stored: plan.Data}
+func payloadOf(plan Plan) (p payload) {
+	if len(plan.Data) == 0 {
+		return p
+	} else if p.record = plan.Memory; p.record == nil {
+		p.record = new(chunks.Record)
+	}
+	p.record.Payload = chunks.Payload{Plain: plan.Data, Stored: plan.Data}
 	if plan.Appends && len(plan.Data) >= codec.LeastPrimedBytes && len(plan.Data) <= codec.MostPrimedBytes {
 		p.bucket, _, _ = strings.Cut(plan.Name, "/")
 	}
@@ -41,8 +43,8 @@ func (s *Stager) press(r *request, key flow.Key) {
 	var press *codec.Press
 	var free []byte
 	bucket := ""
-	for i := range r.writes {
-		w := &r.writes[i].payload
+	for _, w := range r.writes {
+		p := &w.record.Payload
 		if w.bucket != bucket && w.bucket != "" {
 			bucket, press = w.bucket, s.presses.of(owner{key, w.bucket})
 		}
@@ -51,21 +53,21 @@ func (s *Stager) press(r *request, key flow.Key) {
 				r.pressed = pressedRecords.Get(r.bytes)
 				free = (*r.pressed)[:0]
 			}
-			if record := press.Append(free, w.data); len(record) > 0 {
-				w.stored, w.primer, free = record, press.Primer, record[len(record):]
+			if stored := press.Append(free, p.Plain); len(stored) > 0 {
+				p.Stored, p.Primer, free = stored, press.Primer, stored[len(stored):]
 			}
 		}
-		if r.ingested && w.primer == nil && len(w.data) >= leastZstdBytes {
-			w.compress()
+		if r.ingested && p.Primer == nil && len(p.Plain) >= leastZstdBytes {
+			compress(p)
 		}
-		r.bytes -= len(w.data) - len(w.stored)
+		r.bytes -= len(p.Plain) - len(p.Stored)
 	}
 }
 
 // compress has log records staged as the repacker would store them, because the disks limit a heavy ingest.
-func (p *payload) compress() {
-	if stored, blocks := codec.Encode(p.data, entry.Tier_TIER_HOT); blocks != nil && codec.Verify(p.data, stored, blocks) == nil {
-		p.stored, p.blocks = stored, blocks
+func compress(p *chunks.Payload) {
+	if stored, blocks := codec.Encode(p.Plain, entry.Tier_TIER_HOT); blocks != nil && codec.Verify(p.Plain, stored, blocks) == nil {
+		p.Stored, p.Blocks = stored, blocks
 	}
 }
 

@@ -98,7 +98,7 @@ func (p *presses) learn(batch []planned) {
 			continue
 		}
 		if s := p.sampleOf(owner{w.request.key, w.bucket}, now); s != nil && !s.complete() {
-			record := slices.Clone(w.data[:min(len(w.data), sampledRecordBytes)])
+			record := slices.Clone(w.record.Plain[:min(len(w.record.Plain), sampledRecordBytes)])
 			if s.records, s.bytes = append(s.records, record), s.bytes+len(record); s.complete() {
 				p.trainer.Add(s, 1) // The queue has room for all samples.
 			}

@@ -11,10 +11,9 @@ import (
 
 // stage is one worker's way to the stores. It keeps its memory from one batch to the next.
 type stage struct {
-	slab     *chunks.SlabWriter
-	order    []place
-	payloads [][]byte
-	priming  chunks.Priming
+	slab    *chunks.SlabWriter
+	order   []place
+	records []*chunks.Record
 }
 
 // place sorts a write by its shard, then by its file, and then by its index in the batch.
@@ -33,46 +32,25 @@ func (p place) index() int { return int(p & (1<<indexBits - 1)) }
 // store makes each write's bytes a chunk. Those of one file lie side by side in the slab, in their order, and
 // so do those of one shard. A store then reads them for a repack with one call. The batch itself keeps its order.
 func (s *stage) store(batch []planned) error {
-	s.order, s.payloads = s.order[:0], s.payloads[:0]
-	s.priming = chunks.Priming{Primers: s.priming.Primers[:0]}
+	s.order, s.records = s.order[:0], s.records[:0]
 	for i := range batch {
 		s.order = append(s.order, batch[i].placeAt(i))
 	}
 	slices.Sort(s.order)
 	for _, p := range s.order {
-		w := &batch[p.index()]
-		s.payloads = append(s.payloads, w.stored)
-		s.priming.Add(w.primer, len(w.data), len(w.stored))
+		s.records = append(s.records, batch[p.index()].record)
 	}
-	written, err := s.slab.WritePrimed(sender.WithSteps(context.Background(), func() {
+	defer clear(s.records)
+	if err := s.slab.WriteRecords(sender.WithSteps(context.Background(), func() {
 		for i := range batch {
 			batch[i].Step()
 		}
-	}), s.payloads, s.priming)
-	clear(s.payloads)
-	clear(s.priming.Primers)
-	var tables []oneBlock
-	for i := range written {
-		w, chunk := &batch[s.order[i].index()], written[i].Chunk
-		if chunk.Compression = w.blocks; w.primer != nil {
-			if tables == nil {
-				tables = make([]oneBlock, len(written))
-			}
-			chunk.Compression = tables[i].of(len(w.data), len(w.stored))
-		}
-		w.request.dropPressed()
-		w.Stored(written[i : i+1 : i+1])
+	}), s.records, chunks.Full); err != nil {
+		return err
 	}
-	return err
-}
-
-// oneBlock is the memory for what the catalog knows of a primed record.
-type oneBlock struct {
-	entry.Compression
-	ends [2]uint32
-}
-
-func (b *oneBlock) of(plainBytes, storedBytes int) *entry.Compression {
-	b.ends, b.PlainEnds, b.StoredEnds = [2]uint32{uint32(plainBytes), uint32(storedBytes)}, b.ends[:1:1], b.ends[1:]
-	return &b.Compression
+	for _, w := range batch {
+		w.request.dropPressed()
+		w.Stored(w.record.Written())
+	}
+	return nil
 }

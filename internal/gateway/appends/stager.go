@@ -57,10 +57,12 @@ type Plan struct {
 	Shard uint32
 	// Name is "bucket/key".
 	Name string
-	// Without Data the write is a note (notes.go).
+	// Without Data the write is a note (notes.go), and so must the others of its request be.
 	Data []byte
 	// Appends says that the Data go to the end of the file, and so may be staged compressed.
 	Appends bool
+	// Memory, if set, is for its chunk. The write may not have used it before.
+	Memory *chunks.Record
 	// CommandBytes is about the length of its command.
 	CommandBytes int
 }

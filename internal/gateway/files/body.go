@@ -32,6 +32,9 @@ type body struct {
 	// small holds a short body. It is staged when it is committed, and again if its slab is fenced.
 	small  []byte
 	memory buffer
+	// record is for the first chunk that small is staged in.
+	record     chunks.Record
+	recordUsed bool
 	// restore writes those chunks of a long body again that have lost a copy. checkedFor is the latest demand of a shard for that.
 	restore    func(context.Context) error
 	checkedFor uint64

@@ -88,6 +88,28 @@ func TestAHedgedWriteTakesItsPrimerToTheNewSlab(t *testing.T) {
 	})
 }
 
+func TestAWriteThatOutrunsItsHedgeNamesItsOwnSlabsPrimer(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {
+		c.Must(c.Repacker.Pause(context.Background()))
+		c.Prime()
+		c.Must(c.Append("default/before", c.LogRecord(50)))
+		slabs := map[uint64]bool{}
+		c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
+			if request, ok := message.(*store.AppendRequest); ok {
+				slabs[request.Id.Slab] = true
+				c.Sleep(400 * time.Millisecond)
+			}
+			return nil
+		}
+		record := c.LogRecord(2000)
+		c.Must(c.Append("default/slow", record))
+		chunk := c.Extents("default/slow")[0].Chunk
+		c.Check(len(slabs) > 1 && chunk.Slab == c.Extents("default/before")[0].Chunk.Slab && chunk.Compression != nil, "of %v, the chunk is %v", slabs, chunk)
+		c.Check(bytes.Equal(readElsewhere(c, "gateway-2", "default/slow"), record), "the file is wrong")
+	})
+}
+
 func TestAReadOfRecordsWithAPrimerEachFetchesAtMostFourTimesItsLength(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {

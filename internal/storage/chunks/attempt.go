@@ -5,14 +5,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // attempt is one try of a hedged write: it appends some chunks to all copies of one slab.
 type attempt struct {
-	slab   *openSlab
-	chunks []*catalog.NewChunk
+	slab *openSlab
+	// offset is that of the first record.
+	offset int64
 
 	mu      sync.Mutex
 	waiting []string
@@ -21,10 +20,10 @@ type attempt struct {
 
 // launch starts the appends. It calls over once: when all have succeeded, or with the first failure.
 func (w *hedgedWrite) launch(ctx context.Context, to *openSlab, over func(error)) *attempt {
-	c, offset, payloads := w.client, to.length, to.addPrimers(w.payloads, w.Primers)
-	chunks := c.layOut(to.record, offset, payloads)
-	a := &attempt{slab: to, chunks: chunks[len(payloads)-len(w.payloads):]}
-	buffer, frames, err := c.frame(to.record, chunks, payloads)
+	c, offset, growthBytes := w.client, to.length, growth(w.records)
+	all, begin := to.addPrimers(w.records)
+	a := &attempt{slab: to, offset: begin}
+	buffer, frames, err := c.frame(to.record, offset, all)
 	if a.err = err; err != nil {
 		c.logger.Error("a chunk could not be encoded; check this machine's memory", "cause", err)
 		over(err)
@@ -36,7 +35,7 @@ func (w *hedgedWrite) launch(ctx context.Context, to *openSlab, over func(error)
 	var sent atomic.Int32
 	for i, held := range to.record.Copies {
 		c.rt.Go(func() {
-			err := c.append(ctx, to, i, offset, frames[i], w.GrowthBytes, w.pace)
+			err := c.append(ctx, to, i, offset, frames[i], growthBytes, w.pace)
 			if int(sent.Add(1)) == len(to.record.Copies) {
 				c.buffers.Put(buffer)
 			}
@@ -48,6 +47,8 @@ func (w *hedgedWrite) launch(ctx context.Context, to *openSlab, over func(error)
 			}
 		})
 	}
+	c.describe(w.records, a) // The stores need none of that, so they work meanwhile.
+	w.described = a
 	return a
 }
 

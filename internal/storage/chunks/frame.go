@@ -3,53 +3,35 @@ package chunks
 import (
 	"slices"
 
-	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/slab"
 )
 
-// layOut gives each payload its place in a slab, from an offset on.
-func (c *Client) layOut(record *catalog.Slab, offset int64, payloads [][]byte) []*catalog.NewChunk {
-	chunks := make([]*catalog.NewChunk, len(payloads))
-	places, additions := make([]entry.Chunk, len(payloads)), make([]catalog.NewChunk, len(payloads)) // Two allocations for all.
-	allEmptiedAt := placement.AllEmptiedAt(c.meta.Roster())
-	for i, payload := range payloads {
-		places[i] = entry.Chunk{
-			Slab: record.Id, Code: record.Code, Offset: offset, Length: int64(len(payload)),
-			Checksum: slab.Checksum(0, payload), Staged: record.Kind == catalog.SlabKind_SLAB_KIND_STAGING, AllEmptiedAt: allEmptiedAt,
-		}
-		places[i].Macs = macsOf(&places[i], c.rt.Random(), payload)
-		offset += slab.StoredLength(record.Code.Share(places[i].Length))
-		additions[i] = catalog.NewChunk{Chunk: &places[i], Serial: record.Serial, End: offset, ExcludedShards: record.ExcludedShards}
-		chunks[i] = &additions[i]
-	}
-	return chunks
-}
-
-// frame returns what each of a slab's copies is to get, and the pooled buffer that holds it.
-func (c *Client) frame(record *catalog.Slab, chunks []*catalog.NewChunk, payloads [][]byte) (*[]byte, [][]byte, error) {
+// frame returns what each of a slab's copies is to get from an offset on, and the pooled buffer that holds it.
+func (c *Client) frame(to *catalog.Slab, offset int64, records []*Record) (*[]byte, [][]byte, error) {
+	lengthOf := func(r *Record) int64 { return slab.StoredLength(to.Code.Share(int64(len(r.Stored)))) }
 	length := 0
-	for _, chunk := range chunks {
-		length += int(chunk.End - chunk.Chunk.Offset)
+	for _, r := range records {
+		length += int(lengthOf(r))
 	}
-	if !record.Code.Striped() {
+	if !to.Code.Striped() {
 		buffer := c.buffers.Get(length)
 		frames := (*buffer)[:0]
-		for i, payload := range payloads {
-			frames = slab.AppendChunk(frames, record.Id, chunks[i].Chunk.Offset, payload)
+		for _, r := range records {
+			frames = slab.AppendChunk(frames, to.Id, offset+int64(len(frames)), r.Stored)
 		}
-		return buffer, slices.Repeat([][]byte{frames}, len(record.Copies)), nil
+		return buffer, slices.Repeat([][]byte{frames}, len(to.Copies)), nil
 	}
-	buffer, copies := c.buffers.Get(length*len(record.Copies)), make([][]byte, len(record.Copies))
+	buffer, copies := c.buffers.Get(length*len(to.Copies)), make([][]byte, len(to.Copies))
 	for i := range copies {
 		copies[i] = (*buffer)[i*length : i*length : (i+1)*length]
 	}
-	stripe := c.coder.Stripe(record.Code, record.Id)
-	for i, payload := range payloads {
-		if err := stripe.AppendChunk(copies, chunks[i].Chunk.Offset, payload); err != nil {
+	stripe := c.coder.Stripe(to.Code, to.Id)
+	for _, r := range records {
+		if err := stripe.AppendChunk(copies, offset, r.Stored); err != nil {
 			return nil, nil, err
 		}
+		offset += lengthOf(r)
 	}
 	return buffer, copies, nil
 }

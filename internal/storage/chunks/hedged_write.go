@@ -15,7 +15,6 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/placement"
-	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 )
 
@@ -32,11 +31,12 @@ const (
 // adds one to a new slab whenever an attempt fails or a store is slow.
 type hedgedWrite struct {
 	*SlabWriter
-	payloads [][]byte
-	Priming
-	pace Pace
+	records []*Record
+	pace    Pace
 
-	attempts []*attempt
+	// described is the attempt whose chunks the records have.
+	described *attempt
+	attempts  []*attempt
 	// failure is the latest error of an attempt, or of opening a slab for one.
 	failure                        error
 	backoff                        task.Backoff
@@ -51,7 +51,7 @@ type hedgedWrite struct {
 func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 	c, failed := w.client, task.NewSignal()
 	// A success ends the context, and so the wait for a slab that is no longer needed.
-	bytes := storedLength(w.payloads)
+	bytes := storedLength(w.records)
 	ctx, end := c.up.withTimeout(ctx, retryTimeout, bytes)
 	defer func() {
 		end()
@@ -78,6 +78,10 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		}
 		ended := context.Cause(ctx) // This comes first, or a success in between would pass for the timeout.
 		if finished := w.takeFinished(); finished != nil {
+			if finished != w.described {
+				finished.slab.addPrimers(w.records) // It has them all, but the records name those of a later attempt.
+				c.describe(w.records, finished)
+			}
 			return finished, nil
 		}
 		if ended != nil && errors.Is(w.failure, store.ErrFull) {
@@ -233,11 +237,4 @@ func (w *hedgedWrite) stragglers() (silent []string) {
 		}
 	}
 	return silent
-}
-
-func storedLength(payloads [][]byte) (length int) {
-	for _, payload := range payloads {
-		length += int(slab.StoredLength(int64(len(payload))))
-	}
-	return length
 }

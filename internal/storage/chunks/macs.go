@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/storage/codec"
@@ -32,9 +33,9 @@ func frameIndex(chunk *entry.Chunk, position int64) int64 {
 
 func frameCount(chunk *entry.Chunk) int64 { return frameIndex(chunk, chunk.Length-1) + 1 }
 
-// macsOf returns a key, and under it the MACs of all frames of a chunk.
-func macsOf(chunk *entry.Chunk, key uint64, payload []byte) []byte {
-	macs := binary.LittleEndian.AppendUint64(make([]byte, 0, macKeyBytes+macBytes*frameCount(chunk)), key)
+// appendMacs fills an empty slice with a key, and under it the MACs of all frames of a chunk.
+func appendMacs(macs []byte, chunk *entry.Chunk, key uint64, payload []byte) []byte {
+	macs = binary.LittleEndian.AppendUint64(slices.Grow(macs, int(macKeyBytes+macBytes*frameCount(chunk))), key)
 	for share, from := chunk.Code.Share(chunk.Length), int64(0); from < chunk.Length; {
 		to := min(from+slab.FramePayloadBytes, from-from%share+share, chunk.Length)
 		mac := macOf(macs, payload[from:to])
@@ -80,7 +81,7 @@ func (p Part) matchesCommit() bool {
 	case p.Length != p.Chunk.Length || isPrimer(p.Chunk):
 		return true
 	case isCondensed(p.Chunk):
-		return bytes.Equal(condense(macsOf(p.Chunk, binary.LittleEndian.Uint64(p.Chunk.Macs), p.Into)), p.Chunk.Macs)
+		return bytes.Equal(condense(appendMacs(nil, p.Chunk, binary.LittleEndian.Uint64(p.Chunk.Macs), p.Into)), p.Chunk.Macs)
 	default:
 		return slab.Checksum(0, p.Into) == p.Chunk.Checksum
 	}

@@ -16,46 +16,30 @@ import (
 // cachedPrimers take about 40 kB each.
 const cachedPrimers = 512
 
-// Priming describes the payloads of a write.
-type Priming struct {
-	// Primers has that of each payload, or nil.
-	Primers []*codec.Primer
-	// GrowthBytes is how much more the records may take once they are repacked. The stores keep that room free.
-	GrowthBytes int
-}
-
-// Add takes in the next payload, whose primer may be nil.
-func (p *Priming) Add(primer *codec.Primer, plainBytes, storedBytes int) {
-	if p.Primers = append(p.Primers, primer); primer != nil {
-		p.GrowthBytes += primer.PackedBytes(plainBytes, storedBytes) - storedBytes
-	}
-}
-
-// addPrimers puts the primers that a slab lacks ahead of some payloads, and tells each record where its own lies.
-// They count as written from then on, because a slab is left after any attempt on it that does not succeed.
-func (s *openSlab) addPrimers(payloads [][]byte, primers []*codec.Primer) [][]byte {
-	var added [][]byte
+// addPrimers puts the primers that a slab lacks ahead of some records, and tells each record where its own lies. It also returns where the records begin.
+// The primers count as written from then on, because a slab is left after any attempt on it that does not succeed.
+func (s *openSlab) addPrimers(records []*Record) (all []*Record, end int64) {
 	var last *codec.Primer
 	offset, end := uint32(0), s.length
-	for i, primer := range primers {
-		if primer == nil {
+	for _, r := range records {
+		if r.Primer == nil {
 			continue
 		}
-		if primer != last {
+		if r.Primer != last {
 			var known bool
-			if offset, known = s.primers[primer.Hash]; !known {
-				offset, end = uint32(end), end+slab.StoredLength(int64(len(primer.Stored)))
-				s.primers[primer.Hash], added = offset, append(added, primer.Stored)
-				s.client.primers.Add(primer.Hash, primer)
+			if offset, known = s.primers[r.Primer.Hash]; !known {
+				offset, end = uint32(end), end+slab.StoredLength(int64(len(r.Primer.Stored)))
+				s.primers[r.Primer.Hash], all = offset, append(all, &Record{Payload: Payload{Stored: r.Primer.Stored}})
+				s.client.primers.Add(r.Primer.Hash, r.Primer)
 			}
-			last = primer
+			last = r.Primer
 		}
-		codec.SetPrimerOffset(payloads[i], offset)
+		codec.SetPrimerOffset(r.Stored, offset)
 	}
-	if added == nil {
-		return payloads
+	if all == nil {
+		return records, end
 	}
-	return append(added, payloads...)
+	return append(all, records...), end
 }
 
 const _ = uint32(2 * fullSlabBytes) // Asserts that a primer's offset fits.

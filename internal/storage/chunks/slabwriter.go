@@ -103,44 +103,49 @@ func (w *SlabWriter) Write(ctx context.Context, payloads [][]byte) ([]Written, e
 
 // WriteAtPace is Write for background work.
 func (w *SlabWriter) WriteAtPace(ctx context.Context, payloads [][]byte, pace Pace) ([]Written, error) {
-	return w.write(ctx, payloads, Priming{}, pace)
+	records, written := make([]*Record, len(payloads)), make([]Written, len(payloads))
+	for i, payload := range payloads {
+		records[i] = &Record{Payload: Payload{Plain: payload, Stored: payload}}
+	}
+	if err := w.WriteRecords(ctx, records, pace); err != nil {
+		return nil, err
+	}
+	for i, r := range records {
+		written[i] = r.written[0]
+	}
+	return written, nil
 }
 
-// WritePrimed is Write to a staging slab where some payloads are primed records. It changes those.
-func (w *SlabWriter) WritePrimed(ctx context.Context, payloads [][]byte, priming Priming) ([]Written, error) {
-	return w.write(ctx, payloads, priming, Full)
-}
-
-func (w *SlabWriter) write(ctx context.Context, payloads [][]byte, priming Priming, pace Pace) ([]Written, error) {
+// WriteRecords is WriteAtPace in the caller's memory.
+func (w *SlabWriter) WriteRecords(ctx context.Context, records []*Record, pace Pace) error {
 	c := w.client
-	ctx, cancel := c.up.withTimeout(ctx, retryTimeout, storedLength(payloads))
+	ctx, cancel := c.up.withTimeout(ctx, retryTimeout, storedLength(records))
 	defer cancel()
 	turn, err := w.turn.Acquire(ctx, flow.NoKey, 1)
 	if err != nil {
-		return nil, ErrUnavailable
+		return ErrUnavailable
 	}
 	defer turn.Release()
-	if w.current != nil && (w.shouldRotate(w.current) || w.outgrowsADisk(w.current, payloads)) {
+	if w.current != nil && (w.shouldRotate(w.current) || w.outgrowsADisk(w.current, records)) {
 		w.leave()
 	}
-	finished, err := (&hedgedWrite{SlabWriter: w, payloads: payloads, Priming: priming, pace: pace}).run(ctx)
+	finished, err := (&hedgedWrite{SlabWriter: w, records: records, pace: pace}).run(ctx)
 	if err != nil || finished.slab != w.current {
 		w.leave()
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if w.current == nil {
 		w.enter(finished.slab)
 	}
-	written, now := make([]Written, len(payloads)), c.rt.Elapsed()
-	for i, chunk := range finished.chunks {
-		written[i] = Written{chunk, w.current, now}
-		w.current.length = chunk.End
+	now := c.rt.Elapsed()
+	for _, r := range records {
+		r.Payload, r.written[0], w.current.length = Payload{}, Written{&r.placed, w.current, now}, r.placed.End
 	}
-	w.current.chunks += len(written)
-	w.current.users.Add(int64(len(written)))
-	return written, nil
+	w.current.chunks += len(records)
+	w.current.users.Add(int64(len(records)))
+	return nil
 }
 
 // Close leaves the current slab. The writer may be used again.
@@ -162,10 +167,10 @@ func (w *SlabWriter) shouldRotate(slab *openSlab) bool {
 		slices.ContainsFunc(slab.record.Copies, troubled) && w.picker.Pick(w.code, w.code.Width()) != nil
 }
 
-// outgrowsADisk reports whether the payloads would make a slab too long for a small disk to empty when
+// outgrowsADisk reports whether the records would make a slab too long for a small disk to empty when
 // it is full. Staging slabs are exempt: the room for emptying those is reserved.
-func (w *SlabWriter) outgrowsADisk(slab *openSlab, payloads [][]byte) bool {
-	length := slab.length*int64(w.code.Needed()) + int64(storedLength(payloads))
+func (w *SlabWriter) outgrowsADisk(slab *openSlab, records []*Record) bool {
+	length := slab.length*int64(w.code.Needed()) + int64(storedLength(records))
 	return w.kind != catalog.SlabKind_SLAB_KIND_STAGING && slices.ContainsFunc(slab.record.Copies, func(held *catalog.Copy) bool {
 		limit := w.client.meta.Roster().Node(held.Store).GetSlabLimitBytes()
 		return limit != 0 && length > limit
