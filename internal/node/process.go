@@ -90,7 +90,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		})
 	}
 	if c.Role == config.Gateway || c.Role == config.Meta {
-		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime, n.Config.Role) })
+		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime, n.Config.Role, admission.Connections) })
 	}
 	if c.Role == config.Gateway {
 		n.always(func(ctx context.Context) { paceThreads(ctx, n.Runtime) })

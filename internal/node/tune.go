@@ -57,15 +57,15 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 
 // paceCollector sets the heap's headroom by what a collection costs, and not by the
 // heap's size, since requests wait for collections. A meta node's heap may be mostly
-// bytes, which cost nothing; a gateway's is small, but every connection has a stack.
-func paceCollector(ctx context.Context, rt task.Runtime, role config.Role) {
+// bytes, which cost nothing; a gateway's is small, but every connection has a stack or, in the event loop, a dozen objects.
+func paceCollector(ctx context.Context, rt task.Runtime, role config.Role, connections func() int) {
 	const (
-		manyGoroutines            = 1000
-		usualHeadroomBytes        = 320 << 20
-		headroomBytesPerCPUSecond = 1 << 30
+		manyGoroutines, manyConnections = 1000, 500
+		usualHeadroomBytes              = 320 << 20
+		headroomBytesPerCPUSecond       = 1 << 30
 		// A starved machine makes any collection look dear.
 		mostHeadroomBytes = 3 << 29
-		// Scanning a gateway's stacks delays all requests for 20 ms or more, which must be seldom enough for their p99.
+		// Scanning those delays a gateway's requests, by 20 ms or more if they have stacks, which must be seldom enough for their p99.
 		secondsBetweenScans = 6
 	)
 	// GOGC is unset by default, as it turns this pacing off and a high value costs memory: with 400, a meta node
@@ -94,7 +94,7 @@ func paceCollector(ctx context.Context, rt task.Runtime, role config.Role) {
 			headroom = min(max(cost*headroomBytesPerCPUSecond, usualHeadroomBytes), mostHeadroomBytes)
 		}
 		lately := float64(samples[3].Value.Uint64() - allocated)
-		if allocated = samples[3].Value.Uint64(); runtime.NumGoroutine() >= manyGoroutines {
+		if allocated = samples[3].Value.Uint64(); runtime.NumGoroutine() >= manyGoroutines || connections() >= manyConnections {
 			if headroom = max(headroom, usualHeadroomBytes); role == config.Gateway {
 				headroom = max(headroom, min(secondsBetweenScans*lately, mostHeadroomBytes))
 			}

@@ -72,6 +72,9 @@ func NewAdmission(rt task.Runtime, connections int) *Admission {
 // Requests is the limit on the memory of the requests in progress, for metrics.
 func (a *Admission) Requests() *flow.Limit { return a.requests }
 
+// Connections returns how many are open. One that holds much memory counts as several.
+func (a *Admission) Connections() int { return int(a.connLimit.Held() / connBytes) }
+
 // Caller is whoever sent a request.
 type Caller interface {
 	// Revocation returns an error once the caller has lost its rights. It must not block.
