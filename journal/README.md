@@ -101,6 +101,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [following the bottleneck](following-the-bottleneck.md)
 - [cheaper commits](cheaper-commits.md)
 - [cheaper applying](cheaper-applying.md)
+- [hot files](hot-files.md)
 - [the parts of a shard](shard-parts.md)
 - [the stall at each checkpoint](the-stall-at-each-checkpoint.md)
 - [the stall at 210 seconds](the-stall-at-210-seconds.md)

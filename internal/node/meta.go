@@ -11,6 +11,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/repair"
 	"fernhill.example/quarry/internal/maintenance/upgrade"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/catalog/hot"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
@@ -27,6 +28,8 @@ type MetaDisk struct {
 	SegmentBytes, RetainBytes int64
 	// Limits bound the work of a shard's log entry; zero is the default.
 	Limits catalog.Limits
+	// Hot says how many files the node keeps hot; zero is the default.
+	Hot hot.Limits
 }
 
 // NewMeta assembles a meta node, which also reclaims and repairs for the shards that it leads.
@@ -34,7 +37,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	n := newNode(w)
 	server, err := meta.Open(meta.Config{
 		Node: w.Config, Speaks: n.Speaks, Incarnation: n.incarnation, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store, SideDir: d.SideDir, Identity: w.RosterCacheDir,
-		Client: n.Meta, Witnesses: n.stores(), Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes, Limits: d.Limits,
+		Client: n.Meta, Witnesses: n.stores(), Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes, Limits: d.Limits, Hot: d.Hot,
 	})
 	if err != nil {
 		return nil, err

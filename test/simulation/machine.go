@@ -14,6 +14,7 @@ import (
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/sidefile"
 	"fernhill.example/quarry/internal/base/sim"
+	"fernhill.example/quarry/internal/metadata/catalog/hot"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/store"
 )
@@ -36,6 +37,7 @@ type machine struct {
 	identity *sim.Disk
 	cluster  *cluster
 	founding bool
+	starts   int
 	skew     time.Duration
 	// speaks is zero for this program's own range.
 	speaks protocol.Range
@@ -114,7 +116,7 @@ func (m *machine) assemble() (*node.Node, error) {
 	case config.Meta:
 		// Short logs, so that checkpoints and snapshots are everyday events.
 		n, err := node.NewMeta(w, node.MetaDisk{
-			Log: dir, Store: m.state, Founding: m.founding, Limits: c.limits,
+			Log: dir, Store: m.state, Founding: m.founding, Limits: c.limits, Hot: m.nextHotLimits(),
 			SegmentBytes: oneOf[int64](c.world, 4<<10, 32<<10, 1<<20), RetainBytes: oneOf[int64](c.world, 1<<10, 64<<10),
 		})
 		m.founding = m.founding && err != nil
@@ -163,6 +165,15 @@ func (m *machine) replace(with storage) {
 	if m.kill(); !m.lost {
 		m.storage = with
 	}
+}
+
+// nextHotLimits has a meta node be always, sometimes and never hot in turn, so that a shard has replicas of each kind.
+func (m *machine) nextHotLimits() hot.Limits {
+	kinds := []hot.Limits{{}, {Bytes: 3000 * m.cluster.config.Shards, Pages: 2, Idle: time.Second}, {Bytes: 1}}
+	if m.starts++; slices.ContainsFunc(m.disk.Names(), func(name string) bool { return strings.Contains(name, "-hot-") }) {
+		m.cluster.record.exercised["check: restart with hot files"]++
+	}
+	return kinds[(int(m.ID)+m.starts)%len(kinds)]
 }
 
 // backUp copies the data directory as cp would, one part after the other,

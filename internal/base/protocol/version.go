@@ -76,6 +76,9 @@ const (
 	// RefusedPipelines refuses a bulk request that names a pipeline, unless its bucket ignores them.
 	RefusedPipelines = LiveArchive
 
+	// HotFiles lets a replica keep the files that are being appended to out of its key-value store, and save them in a side file.
+	HotFiles = SideFiles
+
 	// WholeLines has ingest stage lines of over a MiB, store Loki's without the escapes of their senders, and take more spellings of a record in JSON.
 	WholeLines = LiveArchive
 

@@ -1,25 +1,39 @@
 package catalog
 
 import (
-	"io"
+	"cmp"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/base/sidefile"
 	"fernhill.example/quarry/internal/metadata/catalog/hot"
 )
+
+// defaultHotLimits have room for about 150,000 files. A file's pages hold twice the extents that make its repack urgent,
+// and it stays hot until the repack that follows its last append.
+var defaultHotLimits = hot.Limits{Bytes: 192 << 20, Pages: 1024, Idle: RepackDelay * 3 / 2}
 
 // hotFiles puts the hot table under the table of entries, in place of the store and the record cache.
 type hotFiles struct {
 	hot.Table
 	shard *Shard
+	// nodeLimits are zero in a shard that has no side files.
+	nodeLimits hot.Limits
 }
 
-// Hot returns the files that the replica keeps out of the store. It keeps none until the table is given limits.
-// Whoever does that must commit the table with each batch, show views its snapshots, and save its images with the store.
-func (s *Shard) Hot() *hot.Table { return &s.hot.Table }
+func (h *hotFiles) openPart(folder *sidefile.Folder) (sidefile.Part, error) {
+	h.nodeLimits = cmp.Or(h.shard.Hot, defaultHotLimits)
+	return h.OpenPart(folder, h.shard.summary.Now)
+}
 
-// ReadHotFiles gives a new shard the image that was saved with its store.
-func (s *Shard) ReadHotFiles(image io.Reader) error { return s.hot.ReadImage(image, s.summary.Now) }
+// setLimits gives the table its share of the node's memory.
+func (h *hotFiles) setLimits() {
+	if h.shard.summary.Allows(protocol.HotFiles) {
+		h.Limits = h.nodeLimits
+		h.Limits.Bytes /= int(h.shard.cached.cache.replicas.Load())
+	}
+}
 
 // use has all parts of the shard read and write a batch, with the hot files over it.
 func (s *Shard) use(batch kv.Writer) {

@@ -12,6 +12,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/metadata/catalog/hot"
 )
 
 var hotSeeds = flag.Uint64("hot-seeds", 24, "how many histories hot and cold replicas are compared in")
@@ -51,6 +52,21 @@ func TestHotAndColdReplicasAgree(t *testing.T) {
 				t.Errorf("in %d log entries, the replicas had only %d and %d hot files", r.index, r.twins[0].hotFiles, r.twins[1].hotFiles)
 			}
 		})
+	}
+}
+
+func TestNoFileIsHotBeforeItsVersion(t *testing.T) {
+	r := &hotRun{harness: newHarness(time.Minute).withTwins(t, 0), dice: &dice{t, rand.New(rand.NewPCG(0, 0))}}
+	r.twins = r.twins[:1]
+	r.twins[0].shard.hot.Limits = hot.Limits{}
+	for _, version := range []uint32{protocol.HotFiles - 1, protocol.HotFiles} {
+		r.do(&Command_AdoptVersion{version})
+		for range 10 {
+			r.append()
+		}
+		if files := r.twins[0].hotFiles; (files > 0) != (version == protocol.HotFiles) {
+			t.Errorf("at version %d, %d files were hot", version, files)
+		}
 	}
 }
 
@@ -205,4 +221,41 @@ func (r *hotRun) fill(m protoreflect.Message, field protoreflect.FieldDescriptor
 		}
 	}
 	m.Set(field, value)
+}
+
+// BenchmarkSwap times the swap of a hot file's staged extents, which lie compressed in the slabs of four gateways.
+func BenchmarkSwap(b *testing.B) {
+	for _, extents := range []int{4, 30, 2000} {
+		b.Run(fmt.Sprint(extents), func(b *testing.B) {
+			h := newHarness(time.Minute)
+			h.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1}, Ticket: new(uint64(0))}})
+			h.shard.hot.Limits = roomy
+			keys, pack := h.store.NewBatch(), &Slab{Id: entry.NewID(1, 1<<20), Writer: 1, Kind: SlabKind_SLAB_KIND_PACK}
+			apply := func(batch *Batch) (took time.Duration) {
+				h.index++
+				began := time.Now()
+				results := h.shard.Apply(keys, h.index, h.now, batch)
+				if took = time.Since(began); results[0].Outcome != Outcome_OUTCOME_DONE {
+					b.Fatal(results[0])
+				}
+				h.shard.Flush(keys)
+				h.shard.hot.Commit()
+				return took
+			}
+			var took time.Duration
+			for b.Loop() {
+				var changes []*Change
+				for i := range extents {
+					chunk := h.chunk(&Slab{Id: entry.NewID(1, 1<<21+uint64(i%4))}, 200)
+					chunk.Chunk.Macs, chunk.Chunk.Compression = make([]byte, 14), &entry.Compression{PlainEnds: []uint32{1000}, StoredEnds: []uint32{200}}
+					changes = append(changes, &Change{Target: &Target{Name: "b/f"}, Key: h.key(""), Writer: 1, Chunks: []*NewChunk{chunk}})
+				}
+				apply(batchOf(changes...))
+				e, _, _ := h.shard.locate(changes[0].Target)
+				took += apply(&Batch{Commands: []*Command{{Kind: &Command_Swap{h.prepare(e, h.shard.extentsIn(e, e.Size-1000*int64(extents), e.Size), pack)}}}})
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(took)/float64(b.N*extents), "ns/extent")
+		})
+	}
 }

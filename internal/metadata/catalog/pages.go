@@ -138,8 +138,8 @@ const usualExtentBytes = 96
 
 // closeLast moves the last page, whose extents stop at or before end, out of the entry.
 func (t *pageTable) closeLast(e *entry.Entry, end int64) {
-	t.w.Set(pageKey(e.Id, e.Layout, end), e.LastPage)
-	e.LastPage, e.LastPageFrom = make([]byte, 0, t.Limits.PageBytes+usualExtentBytes), end // Views may share the old memory.
+	t.w.Give(pageKey(e.Id, e.Layout, end), e.LastPage)
+	e.LastPage, e.LastPageFrom = make([]byte, 0, t.Limits.PageBytes+usualExtentBytes), end
 }
 
 // readyLastPage has the last page begin where the next append will, or before, once a truncation is complete.
@@ -178,8 +178,8 @@ func decodePage(key, page []byte, from *extentMemory) []*entry.Extent {
 	extents, memory := make([]*entry.Extent, 0, count), from.take(count)
 	for field := range protocol.Fields(page) {
 		m := &memory[len(extents)]
-		m.extent.Chunk, m.chunk.Macs, extents = &m.chunk, m.macs[:0], append(extents, &m.extent)
-		if err := m.extent.UnmarshalVT(field.Bytes); err != nil {
+		extents = append(extents, &m.extent)
+		if err := m.decode(field.Bytes); err != nil {
 			damaged(key, err)
 		}
 	}

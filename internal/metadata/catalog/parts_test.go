@@ -85,7 +85,8 @@ func TestAnUploadBecomesItsChosenParts(t *testing.T) {
 				continue
 			}
 			evicted, batch := h.shard.entries.live(file), h.store.NewBatch()
-			evicted.Progress.DirtyFrom, h.shard.r, h.shard.w = entry.MaxSize, batch, batch
+			evicted.Progress.DirtyFrom = entry.MaxSize
+			h.shard.use(batch)
 			backRef := load[BackRef](v.r, backRefSpace.key(x.Chunk.Slab, uint64(x.Chunk.Offset)))
 			if h.shard.evict(x.Chunk.Slab, backRef); evicted.Progress.DirtyFrom > x.Offset {
 				t.Fatalf("%v is not found from its back-reference %v", x, backRef)

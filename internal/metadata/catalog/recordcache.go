@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,8 +14,8 @@ import (
 )
 
 // A RecordCache has two generations. Those of a node's replicas share nodeGenerationBytes, so that its
-// memory does not grow with their number. A MiB holds about 1,200 files that are being appended to.
-const nodeGenerationBytes, leastGenerationBytes, mostGenerationBytes = 80 << 20, 128 << 10, 32 << 20
+// memory does not grow with their number. A MiB holds about 1,200 files. Hot ones are not in it.
+const nodeGenerationBytes, leastGenerationBytes, mostGenerationBytes = 32 << 20, 128 << 10, 32 << 20
 
 // RecordCache keeps the names, entries and holds that a shard has used lately, as they are stored.
 // It has no pointers, so the garbage collector need not look into it. The shard writes every
@@ -27,8 +28,9 @@ type RecordCache struct {
 	// completeTo is the log index up to which every change has been written through.
 	completeTo uint64
 
-	// recent has a lock of its own. It is here because the shard and its views share nothing else.
-	recent recentChanges
+	// These two are here because the shard, its node and its views share nothing else. recent has a lock of its own.
+	replicas atomic.Int32
+	recent   recentChanges
 }
 
 func newRecordCache(replicas int) *RecordCache {
@@ -37,10 +39,11 @@ func newRecordCache(replicas int) *RecordCache {
 	return c
 }
 
-// ShareWith sizes the cache for a node that has so many replicas of shards. A smaller size takes effect as the generations change.
+// ShareWith sizes the cache, and the table of hot files, for a node that has so many replicas of shards. A smaller size takes effect as the generations change.
 func (c *RecordCache) ShareWith(replicas int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.replicas.Store(int32(max(replicas, 1)))
 	c.generationBytes = min(max(nodeGenerationBytes/max(replicas, 1), leastGenerationBytes), mostGenerationBytes)
 }
 

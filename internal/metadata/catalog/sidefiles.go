@@ -8,5 +8,9 @@ func (s *Shard) OpenParts(folder *sidefile.Folder) ([]sidefile.Part, error) {
 	if err != nil {
 		return nil, err
 	}
-	return []sidefile.Part{receipts}, nil
+	files, err := s.hot.openPart(folder)
+	if err != nil {
+		return nil, err
+	}
+	return []sidefile.Part{receipts, files}, nil
 }

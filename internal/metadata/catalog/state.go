@@ -5,6 +5,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/metadata/catalog/hot"
 )
 
 // state is what a shard consists of. A Shard changes it, and a View reads it. Each part
@@ -42,7 +43,7 @@ type core struct {
 	summary *Summary
 
 	// A View has none of these. spent is how much of its budget the log entry has used.
-	w     kv.Writer
+	w     *hot.Writer
 	index uint64
 	stamp Stamp
 	spent int

@@ -1,24 +1,28 @@
 package catalog
 
 import (
-	"bytes"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
+	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/sidefile"
 	"fernhill.example/quarry/internal/metadata/catalog/hot"
 )
 
 // twin is a replica with hot files. It gets each log entry of a harness, which has none, and must not differ from that in anything.
 type twin struct {
-	t       rapid.TB
+	t       testing.TB
 	store   kv.Store
 	shard   *Shard
 	decoder Decoder
+	dir     disk.Dir
+	folder  *sidefile.Folder
+	parts   []sidefile.Part
 	// random is nil if the twin keeps all that it can, and writes back after each log entry.
 	random *rand.Rand
 	open   kv.Batch
@@ -32,22 +36,41 @@ type twin struct {
 // twinMoment is a snapshot of a twin that stays open, and one of the harness from the same log entry.
 type twinMoment struct {
 	index uint64
-	hot   *hot.Snapshot
-	got   kv.Reader
+	got   kv.Snapshot
 	want  kv.Reader
 }
 
 var roomy = hot.Limits{Bytes: 1 << 30, Pages: 1 << 20, Idle: 1 << 62}
 
 // withTwins gives a new harness one twin that is always hot, and one that is so at random.
-func (h *harness) withTwins(t rapid.TB, seed uint64) *harness {
+func (h *harness) withTwins(t testing.TB, seed uint64) *harness {
 	for _, random := range []*rand.Rand{nil, rand.New(rand.NewPCG(seed, 7))} {
-		w := &twin{t: t, store: kv.NewMemory(), random: random}
-		w.shard = NewShard(h.settings, w.store)
-		w.shard.Hot().SetLimits(roomy)
+		dir, err := disk.Open(t.TempDir())
+		w := &twin{t: t, store: kv.NewMemory(), dir: dir, random: random}
+		w.must(err)
+		w.start(h, nil)
+		t.Cleanup(func() { w.must(w.folder.Close()) })
 		h.twins = append(h.twins, w)
 	}
 	return h
+}
+
+func (w *twin) must(err error) {
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *twin) start(h *harness, sideFiles []byte) {
+	settings := h.settings
+	settings.Hot = roomy
+	w.shard = NewShard(settings, w.store)
+	w.shard.hot.Limits = roomy // Whatever the shard's version.
+	var err error
+	w.folder, err = sidefile.Open(w.dir, 1, rand.Uint64, sideFiles)
+	w.must(err)
+	w.parts, err = w.shard.OpenParts(w.folder)
+	w.must(err)
 }
 
 func (w *twin) oneIn(n int) bool { return w.random != nil && w.random.IntN(n) == 0 }
@@ -62,9 +85,7 @@ func (w *twin) batch() kv.Batch {
 // follow applies the log entry that the harness has just applied.
 func (w *twin) follow(h *harness, encoded []byte, want []*Result) {
 	decoded, err := w.decoder.Decode(encoded)
-	if err != nil {
-		w.t.Fatal(err)
-	}
+	w.must(err)
 	w.shard.Limits = h.shard.Limits
 	w.shard.SetStamp(h.shard.stamp)
 	w.got, w.want = append(w.got, w.shard.Apply(w.batch(), h.index, h.now, decoded).Unpack()...), append(w.want, want...)
@@ -84,26 +105,29 @@ func (w *twin) writeBack(h *harness) {
 	if w.oneIn(10) {
 		limits := hot.Limits{Bytes: []int{0, 3000, 20_000, 1 << 30}[w.random.IntN(4)], Pages: w.random.IntN(20)}
 		limits.Idle = []time.Duration{0, time.Minute, roomy.Idle, roomy.Idle}[w.random.IntN(4)]
-		w.shard.Hot().SetLimits(limits)
+		w.shard.hot.nodeLimits, w.shard.hot.Limits = limits, limits
 	}
 	if w.oneIn(2) {
 		w.shard.Limits.DecodedRecords = 0
 	}
 	w.shard.Flush(w.batch())
 	w.open.Commit()
-	w.shard.Hot().Commit()
-	w.open, w.hotFiles = nil, w.hotFiles+w.shard.Hot().Files()
-
-	snapshot := w.shard.Hot().Snapshot()
-	w.moments = append(w.moments, twinMoment{h.index, snapshot, snapshot.Over(w.store.NewSnapshot()), h.store.NewSnapshot()})
+	w.open = nil
+	snapshot := w.store.NewSnapshot()
+	for _, part := range w.parts {
+		part.Commit()
+		snapshot = part.Over(snapshot)
+	}
+	w.hotFiles += w.shard.hot.Files()
+	w.moments = append(w.moments, twinMoment{h.index, snapshot, h.store.NewSnapshot()})
 	if len(w.moments) > 3 { // Each is compared as it ends, and some last for long.
 		i := int(h.index % 3 % 2 * (1 + h.index%2))
 		w.compare(w.moments[i])
-		w.moments[i].hot.Close()
+		w.moments[i].got.Close()
 		w.moments = slices.Delete(w.moments, i, i+1)
 	}
 	if w.oneIn(20) {
-		w.restart(h, snapshot)
+		w.checkpoint(h)
 	}
 }
 
@@ -125,15 +149,17 @@ func (w *twin) compare(m twinMoment) {
 	w.t.Fatalf("the replicas differ after entry %d", m.index)
 }
 
-func (w *twin) restart(h *harness, last *hot.Snapshot) {
-	var image bytes.Buffer
-	if err := last.WriteImage(&image); err != nil {
-		w.t.Fatal(err)
+// checkpoint is followed by a restart in half of the cases.
+func (w *twin) checkpoint(h *harness) {
+	var saves []sidefile.Save
+	for _, part := range w.parts {
+		saves = append(saves, part.Freeze())
 	}
-	w.shard = NewShard(h.settings, w.store)
-	w.shard.Hot().SetLimits(roomy)
-	if err := w.shard.ReadHotFiles(&image); err != nil {
-		w.t.Fatal(err)
+	list, obsolete, err := w.folder.Save(saves...)
+	w.must(errors.Join(err, sidefile.Remove(w.dir, obsolete)))
+	if w.oneIn(2) {
+		w.must(w.folder.Close())
+		w.start(h, list)
 	}
 }
 

@@ -33,13 +33,13 @@ func (c *chain) search(end uint64) (before int, found bool) {
 }
 
 // Over returns the shard's keys, given those of the store's open batch. The result is valid until the next call.
-func (t *Table) Over(w kv.Writer) kv.Writer {
-	t.writer = writer{reader: reader{under: w, files: (*workingFiles)(t)}, table: t, stored: w}
+func (t *Table) Over(w kv.Writer) *Writer {
+	t.writer = Writer{reader: reader{under: w, files: (*workingFiles)(t)}, table: t, stored: w}
 	return &t.writer
 }
 
-// writer keeps the pages that are added at the end of a hot file. Before a change anywhere else, it stores the pages up to there.
-type writer struct {
+// Writer keeps the pages that are added at the end of a hot file. Before a change anywhere else, it stores the pages up to there.
+type Writer struct {
 	reader
 	table  *Table
 	stored kv.Writer
@@ -56,27 +56,35 @@ func (t *Table) chainFor(key []byte) *file {
 	return nil
 }
 
-func (w *writer) Set(key, value []byte) {
+func (w *Writer) Set(key, value []byte) {
+	if w.table.chainFor(key) != nil {
+		w.Give(key, bytes.Clone(value))
+	} else {
+		w.stored.Set(key, value)
+	}
+}
+
+// Give is Set for a value that nobody will change, and that it therefore need not copy.
+func (w *Writer) Give(key, value []byte) {
 	t, f := w.table, w.table.chainFor(key)
 	if f == nil {
 		w.stored.Set(key, value)
 		return
 	}
-	c, end, limits := &f.working, endIn(key), t.currentLimits()
-	if count := len(c.pages); (count == 0 || c.pages[count-1].end < end) && t.bytes < limits.Bytes {
-		added := page{bytes.Clone(value), end}
+	c, added := &f.working, page{value, endIn(key)}
+	if count := len(c.pages); (count == 0 || c.pages[count-1].end < added.end) && t.bytes < t.Limits.Bytes {
 		c.pages, t.bytes = append(c.pages, added), t.bytes+added.bytes()
-		if t.noteChange(f); count >= limits.Pages { // Repacking may be paused.
+		if t.noteChange(f); count >= t.Limits.Pages { // Repacking may be paused.
 			t.spill(w.stored, f, (count+2)/2)
 		}
 		return
 	}
-	t.forget(w.stored, f, end)
+	t.forget(w.stored, f, added.end)
 	w.stored.Set(key, value)
-	c.storedTo = end
+	c.storedTo = added.end
 }
 
-func (w *writer) Delete(key []byte) {
+func (w *Writer) Delete(key []byte) {
 	if f := w.table.chainFor(key); f != nil {
 		w.table.forget(w.stored, f, endIn(key))
 	} else {
@@ -84,7 +92,7 @@ func (w *writer) Delete(key []byte) {
 	}
 }
 
-func (w *writer) DeleteRange(from, to []byte) {
+func (w *Writer) DeleteRange(from, to []byte) {
 	if meets(EntrySpace, from, to) || meets(PageSpace, from, to) {
 		panic("hot: entries and pages must be deleted one by one")
 	}

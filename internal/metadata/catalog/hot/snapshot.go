@@ -3,8 +3,6 @@ package hot
 import (
 	"maps"
 	"slices"
-
-	"fernhill.example/quarry/internal/base/kv"
 )
 
 // Snapshot is a table as one commit has left it. It is safe for concurrent use, and must be closed.
@@ -43,9 +41,6 @@ func (s *Snapshot) Close() {
 		t.snapshots = slices.DeleteFunc(t.snapshots, func(other *Snapshot) bool { return other == s })
 	}
 }
-
-// Over returns the shard's keys, given a snapshot of the store from the same commit.
-func (s *Snapshot) Over(stored kv.Reader) kv.Reader { return &reader{under: stored, files: s} }
 
 // keepForSnapshots goes before a file's version is replaced.
 func (t *Table) keepForSnapshots(f *file) {

@@ -15,7 +15,6 @@ package hot
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -33,10 +32,11 @@ type Limits struct {
 	Idle time.Duration
 }
 
-// Table is a replica's hot files. Its shard calls it from one goroutine at a time. Anybody may call Snapshot and SetLimits.
+// Table is a replica's hot files. Its shard calls it from one goroutine at a time. Anybody may call Snapshot.
 // The zero value is empty.
 type Table struct {
-	limits atomic.Pointer[Limits]
+	// Limits may be changed at any time.
+	Limits Limits
 
 	// mu guards byID, the files' versions and the snapshots. Only the shard changes the first two, so it reads them without the mutex.
 	mu   sync.Mutex
@@ -47,18 +47,19 @@ type Table struct {
 
 	// byName has the files whose names are known to be bound to them, and to nothing more.
 	byName map[string]*file
-	// last was found last. A command asks for the same file again and again.
-	last *file
+	// named is the one of those that was found last. A command asks for the same name again and again.
+	named *file
+	// recent spares most lookups the map's cache misses. A file is wanted again and again until the next Commit.
+	recent [1 << recentBits]*file
 	// changed are those that the next Commit publishes.
 	changed []*file
 	// checks has each file once, by when it may have become idle.
 	checks []check
 	bytes  int
-	spare  []*opened
 	// These are buffers.
 	key     []byte
 	encoder encoder
-	writer  writer
+	writer  Writer
 }
 
 // version is a hot file as a commit has left it.
@@ -88,18 +89,8 @@ type check struct {
 	at   int64
 }
 
-// mostSpare is as many entries as a busy leader opens between two commits.
-const mostSpare = 1024
-
-// SetLimits takes effect with the next changes.
-func (t *Table) SetLimits(limits Limits) { t.limits.Store(&limits) }
-
-func (t *Table) currentLimits() Limits {
-	if limits := t.limits.Load(); limits != nil {
-		return *limits
-	}
-	return Limits{}
-}
+// spare is shared by all tables, so that it stays in the CPU's cache.
+var spare = sync.Pool{New: func() any { return &opened{} }}
 
 // Files counts the hot files.
 func (t *Table) Files() int { return len(t.byID) }
@@ -107,11 +98,23 @@ func (t *Table) Files() int { return len(t.byID) }
 // Bytes is about their memory.
 func (t *Table) Bytes() int { return t.bytes }
 
+const recentBits = 8
+
+func (t *Table) recentSlot(id uint64) **file {
+	const odd = 0x9e3779b97f4a7c15
+	return &t.recent[id*odd>>(64-recentBits)]
+}
+
 func (t *Table) find(id uint64) *file {
-	if t.last == nil || t.last.id != id {
-		t.last = t.byID[id]
+	slot := t.recentSlot(id)
+	if f := *slot; f != nil && f.id == id {
+		return f
 	}
-	return t.last
+	f := t.byID[id]
+	if f != nil {
+		*slot = f
+	}
+	return f
 }
 
 // Has reports whether a file is hot.
@@ -124,11 +127,7 @@ func (t *Table) Open(id uint64) *entry.Entry {
 	if f == nil {
 		return nil
 	}
-	if last := len(t.spare) - 1; last >= 0 {
-		f.memory, t.spare = t.spare[last], t.spare[:last]
-	} else {
-		f.memory = &opened{}
-	}
+	f.memory = spare.Get().(*opened)
 	return f.open(f.memory)
 }
 
@@ -138,7 +137,7 @@ func (t *Table) Open(id uint64) *entry.Entry {
 func (t *Table) Put(w kv.Writer, id uint64, e *entry.Entry, stored bool, now int64) (kept bool) {
 	f := t.find(id)
 	switch {
-	case f == nil && stored && fits(e) && e.Progress.StagedExtents > 0 && t.bytes < t.currentLimits().Bytes/4*3: // The rest is for pages.
+	case f == nil && stored && fits(e) && e.Progress.StagedExtents > 0 && t.bytes < t.Limits.Bytes/4*3: // The rest is for pages.
 		f = t.add(e, now)
 	case f == nil:
 		return false
@@ -153,7 +152,7 @@ func (t *Table) Put(w kv.Writer, id uint64, e *entry.Entry, stored bool, now int
 
 func (t *Table) add(e *entry.Entry, now int64) *file {
 	f := &file{working: chain{storedTo: uint64(e.LastPageFrom)}}
-	f.id, t.last = e.Id, f
+	f.id = e.Id
 	t.checks = append(t.checks, check{f, now})
 	return f
 }
@@ -177,7 +176,7 @@ func (t *Table) noteChange(f *file) {
 // entries to the caller. Its work is in proportion to what has changed since the last Commit, so it keeps up with any load.
 func (t *Table) Cool(w kv.Writer, now int64, store func(id uint64, encoded []byte)) {
 	const leastWork = 64
-	limits := t.currentLimits()
+	limits := t.Limits
 	for work := min(leastWork+2*len(t.changed), len(t.checks)); work > 0; work-- {
 		next, crowded := t.checks[0], t.bytes > limits.Bytes
 		if !crowded && now-next.at < int64(limits.Idle) {
@@ -212,12 +211,13 @@ func (t *Table) Commit() {
 		t.publish(f)
 	}
 	clear(t.changed)
-	t.changed, t.last = t.changed[:0], nil
+	t.changed = t.changed[:0]
 }
 
 func (t *Table) publish(f *file) {
 	if f.cooled {
 		delete(t.byID, f.id)
+		*t.recentSlot(f.id) = nil
 		*f = file{cooled: true} // It may wait among the checks for long.
 		return
 	}
@@ -228,8 +228,8 @@ func (t *Table) publish(f *file) {
 		f.take(e)
 		bytes := f.bytes()
 		t.bytes, f.recordBytes = t.bytes+bytes-int(f.recordBytes), int32(bytes)
-		if f.memory != nil && e == &f.memory.entry && len(t.spare) < mostSpare {
-			t.spare = append(t.spare, f.memory)
+		if f.memory != nil && e == &f.memory.entry {
+			spare.Put(f.memory)
 		}
 	}
 	if f.shortened {
@@ -245,26 +245,4 @@ func (r *record) bytes() int {
 		bytes += int(unsafe.Sizeof(rare{})) + len(r.rare.ruledAs) + len(r.rare.slidesAs) + len(r.rare.copyOf)
 	}
 	return bytes
-}
-
-// Bind tells the table that a name is bound to a link of a file, and that the binding says nothing else. It remembers that if the file is hot.
-func (t *Table) Bind(name string, id, generation uint64) {
-	if f := t.find(id); f != nil && f.name == name && f.generation == generation {
-		if t.byName == nil {
-			t.byName = map[string]*file{}
-		}
-		t.byName[f.name] = f
-	}
-}
-
-// Unbind must follow any change to a name's binding.
-func (t *Table) Unbind(name string) { delete(t.byName, name) }
-
-// Bound returns what Bind was told about a name, or zeros.
-func (t *Table) Bound(name string) (id, generation uint64) {
-	if f := t.byName[name]; f != nil {
-		t.last = f
-		return f.id, f.generation
-	}
-	return 0, 0
 }

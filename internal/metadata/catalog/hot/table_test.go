@@ -2,7 +2,6 @@ package hot
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -21,12 +20,13 @@ type rig struct {
 	entries      map[uint64]*entry.Entry
 	now          int64
 	// stored counts the writes that have reached the store.
-	stored int
+	stored  int
+	publish func()
 }
 
 func newRig(limits Limits) *rig {
 	r := &rig{store: kv.NewMemory(), model: kv.NewMemory(), entries: map[uint64]*entry.Entry{}}
-	r.SetLimits(limits)
+	r.Limits, r.publish = limits, r.Commit
 	return r
 }
 
@@ -63,7 +63,7 @@ func (r *rig) commit(edit func(kv.Writer), ids ...uint64) {
 	r.Cool(batch, r.now, func(id uint64, encoded []byte) { batch.Set(appendEntryKey(nil, id), encoded) })
 	batch.Commit()
 	model.Commit()
-	r.Commit()
+	r.publish()
 	r.now += int64(time.Second)
 }
 
@@ -117,15 +117,8 @@ func TestATableOverItsStoreReadsAsOneStore(t *testing.T) {
 			snapshot, stored, model := r.Snapshot(), r.store.NewSnapshot(), r.model.NewSnapshot()
 			readers.Go(func() {
 				defer snapshot.Close()
-				var image bytes.Buffer
-				var restarted Table
-				if err := errors.Join(snapshot.WriteImage(&image), restarted.ReadImage(&image, 0)); err != nil {
-					t.Error(err)
-				}
-				for _, s := range []*Snapshot{snapshot, restarted.Snapshot()} {
-					if got, want := explore(s.Over(stored), step), explore(model, step); !slices.Equal(got, want) {
-						t.Errorf("seed %d, step %d: a snapshot reads %q, and not %q", seed, step, got, want)
-					}
+				if got, want := explore(&reader{stored, snapshot}, step), explore(model, step); !slices.Equal(got, want) {
+					t.Errorf("seed %d, step %d: a snapshot reads %q, and not %q", seed, step, got, want)
 				}
 			})
 		}
@@ -155,21 +148,5 @@ func TestMemoryAndCoolingAreBounded(t *testing.T) {
 	}
 	if r.Bytes() != 0 || !slices.Equal(explore(r.store, 1), explore(r.model, 1)) {
 		t.Fatalf("the cold table has %d bytes, or the store lacks something", r.Bytes())
-	}
-}
-
-func TestAnImageThatIsCutOffIsNoSmallerTable(t *testing.T) {
-	r := newRig(Limits{Bytes: 1 << 20, Pages: 50, Idle: time.Hour})
-	for range 3 {
-		r.commit(nil, 1, 2)
-	}
-	var image bytes.Buffer
-	if err := r.Snapshot().WriteImage(&image); err != nil || r.Files() != 2 {
-		t.Fatal(r.Files(), err)
-	}
-	for length := range image.Len() {
-		if new(Table).ReadImage(bytes.NewReader(image.Bytes()[:length]), 0) == nil {
-			t.Fatalf("%d of %d bytes pass for an image", length, image.Len())
-		}
 	}
 }
