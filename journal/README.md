@@ -31,6 +31,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [a full cluster](a-full-cluster.md)
 - [hard disks](hard-disks.md)
 - [zones](zones.md)
+- [rebuilds](rebuilds.md)
 - [who vouches for a folder](who-vouches-for-a-folder.md)
 - [calling bytes lost](calling-bytes-lost.md)
 

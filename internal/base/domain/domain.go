@@ -88,6 +88,31 @@ func Fullest(members []Path) (most Counts) {
 	return most
 }
 
+// Emptiest returns the fewest members that one of so many domains of a level has.
+func Emptiest(members []Path, level Level, domains int) int {
+	fewest, used := len(members), 0
+	for i, p := range members {
+		if p.Beside(members[:i])[level] == 0 {
+			fewest, used = min(fewest, p.Beside(members)[level]), used+1
+		}
+	}
+	if used < domains {
+		return 0
+	}
+	return fewest
+}
+
+// Distinct counts the domains of each level that the paths lie in. Those without a zone count as lying in one.
+func Distinct(paths []Path) (counts Counts) {
+	for level := range levels {
+		counts[level] = Count(paths, level)
+	}
+	if slices.ContainsFunc(paths, func(p Path) bool { return p[Zone] == "" }) {
+		counts[Zone]++
+	}
+	return counts
+}
+
 // Pairs counts the pairs of members that share a domain of each level.
 func Pairs(members []Path) (pairs Counts) {
 	for i, p := range members {
@@ -131,9 +156,14 @@ func Seats(paths []Path, caps Counts) (seats int) {
 	return seats
 }
 
-// Alternate reorders items so that neighbours are in different domains of a level as far as possible, and keeps
-// the order within each. It spreads each domain evenly over the whole order, so that a large one leaves no long run at the end.
-func Alternate[T any](items []T, path func(T) Path, level Level) []T {
+// Alternate reorders items so that neighbours are in different zones and racks as far as possible.
+func Alternate[T any](items []T, path func(T) Path) []T {
+	return alternateAt(alternateAt(items, path, Rack), path, Zone)
+}
+
+// alternateAt keeps the order within each domain of a level. It spreads each evenly over the
+// whole order, so that a large one leaves no long run at the end.
+func alternateAt[T any](items []T, path func(T) Path, level Level) []T {
 	type turn struct {
 		item   T
 		domain Path

@@ -76,5 +76,5 @@ func (n *Node) Stays() bool { return n.InService() && !n.GivenUp }
 
 // Alternate reorders nodes so that neighbours are in different zones and racks as far as possible.
 func Alternate(nodes []*Node) []*Node {
-	return domain.Alternate(domain.Alternate(nodes, (*Node).Path, domain.Rack), (*Node).Path, domain.Zone)
+	return domain.Alternate(nodes, (*Node).Path)
 }

@@ -11,8 +11,10 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -162,4 +164,47 @@ func TestBackgroundWorkLeavesAHardDiskMostOfItsTime(t *testing.T) {
 		t.Logf("the busiest hard disk: %.2f in the scrub, %.2f in the repair, %.2f in the sweep", scrub, repair, sweep)
 		c.Check(scrub > 0.01 && max(scrub, repair, sweep) < 0.5, "background work took over half of a disk")
 	})
+}
+
+// Several slabs are copied at once, so the disks' pace sets the time, and not their latency.
+func TestIdleHardDisksAreRepairedMoreQuickly(t *testing.T) {
+	t.Parallel()
+	took := map[bool]time.Duration{}
+	for _, busy := range []bool{false, true} {
+		rig.Play(t, rig.Shape{Stores: 3, HardDisks: 3, Shards: 4}, func(c *rig.Cluster) {
+			content := make([]byte, 8<<20)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(content) // It cannot fail.
+			for i := range 8 {
+				c.Must(c.Write(catalog.Verb_VERB_PUT, fmt.Sprint("default/", i), 0, content))
+			}
+			c.Sleep(2 * time.Minute)
+			var began time.Duration
+			isLongFetch := func(message rpc.Message) bool {
+				fetch, _ := message.(*store.FetchRequest)
+				return fetch.GetShape().GetLength() > 1<<20
+			}
+			c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
+				if isLongFetch(message) && began == 0 {
+					began = c.Runtime.Elapsed()
+				}
+				return nil
+			}
+			c.Overhear = func(_ string, request, _ rpc.Message) {
+				if isLongFetch(request) {
+					took[busy] = c.Runtime.Elapsed() - began
+				}
+			}
+			c.CutPower("store-3")
+			c.Wipe("store-3")
+			c.Start("store-3")
+			for range 30 {
+				if c.Sleep(time.Second); busy {
+					c.Must(c.Append("default/log", []byte("line")))
+				}
+			}
+		})
+	}
+	if t.Logf("idle and beside a writer: %v, %v", took[false], took[true]); took[false] == 0 || 10*took[false] > 9*took[true] {
+		t.Error("the repair of idle disks is hardly quicker")
+	}
 }

@@ -1,20 +1,16 @@
 // Package placement chooses the stores for a slab's copies, and plans where the
 // groups' replicas and the stores' bytes should move.
 //
-// The stores stand in a few fixed rings, in which neighbours are in different
-// zones and racks, and a slab goes to neighbours in one ring. So a cluster of n stores uses
-// about 4n copysets instead of n³/6, and three disks that fail together rarely
-// share a slab; yet each store has enough partners to be repaired from.
+// The stores stand in fixed rings, in which neighbours are in different
+// zones and racks, and a slab goes to neighbours in one ring. So a cluster uses few
+// of all possible copysets, and disks that fail together rarely share a slab. The
+// rings grow in number with the stores, so that more of them help with each repair.
 package placement
 
 import (
-	"cmp"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/domain"
@@ -28,7 +24,6 @@ const (
 	// Copies is how many stores hold each slab.
 	Copies = 3
 
-	ringCount = 4
 	// A store that was slow or failed is avoided for a while, and for longer each
 	// time that it happens again soon.
 	shortestAvoidance = time.Second
@@ -47,8 +42,7 @@ type Picker struct {
 	ringsOf *roster.Roster
 	// suited is nil if all stores are.
 	all, suited *rings
-	// These go with the rings.
-	zones    []string
+	// copyCaps go with the rings.
 	copyCaps domain.Counts
 }
 
@@ -146,7 +140,7 @@ func (p *Picker) choices(code entry.Code) [][]*rings {
 func (p *Picker) pickFrom(from []*rings, code entry.Code, count int, kept []string, usable test) []string {
 	var order []*roster.Node
 	for _, r := range from {
-		order = r.appendTurn(order, p.rt, kept)
+		order = r.appendTurn(order, p.rt, code, kept)
 	}
 	chosen, paths, caps := slices.Clone(kept), p.ringsOf.PathsOf(kept), p.caps(code)
 	for level, most := range domain.Fullest(paths) {
@@ -158,10 +152,11 @@ func (p *Picker) pickFrom(from []*rings, code entry.Code, count int, kept []stri
 	for range count {
 		var best *roster.Node
 		var least domain.Counts
+		ideal := p.leastBeside(paths)
 		for _, n := range order {
 			beside := n.Path().Beside(paths)
 			if (best == nil || domain.Compare(beside, least) < 0) && beside.Below(caps) && !slices.Contains(chosen, n.Name) && usable(n) {
-				if best, least = n, beside; least == p.leastBeside(paths) {
+				if best, least = n, beside; least == ideal {
 					break
 				}
 			}
@@ -174,13 +169,12 @@ func (p *Picker) pickFrom(from []*rings, code entry.Code, count int, kept []stri
 	return chosen[len(kept):]
 }
 
-// leastBeside is what no store can better: a rack to itself, in one of the emptiest zones. It ends the search early.
-func (p *Picker) leastBeside(paths []domain.Path) domain.Counts {
-	least := len(paths)
-	for _, zone := range p.zones {
-		least = min(least, domain.Path{zone}.Beside(paths)[domain.Zone])
+// leastBeside is what no store can better: a host to itself, in one of the emptiest zones and racks. It ends the search early.
+func (p *Picker) leastBeside(paths []domain.Path) (least domain.Counts) {
+	for _, level := range []domain.Level{domain.Zone, domain.Rack} {
+		least[level] = domain.Emptiest(paths, level, p.all.domains[level])
 	}
-	return domain.Counts{domain.Zone: least}
+	return least
 }
 
 func (p *Picker) caps(code entry.Code) domain.Counts {
@@ -195,34 +189,10 @@ func (p *Picker) refresh() {
 	if current == p.ringsOf {
 		return
 	}
-	p.ringsOf, p.all, p.suited, p.copyCaps = current, &rings{stores: current.WithRole(config.Store)}, nil, copyCaps(current)
-	p.zones = roster.Zones(p.all.stores)
+	p.ringsOf, p.all, p.copyCaps = current, p.all.of(current.WithRole(config.Store)), copyCaps(current)
 	if stores := suited(current, p.class); len(stores) < len(p.all.stores) {
-		p.suited = &rings{stores: stores}
+		p.suited = p.suited.of(stores)
+	} else {
+		p.suited = nil
 	}
-}
-
-// rings are a few fixed orders of some stores. Each is made when it is first needed.
-type rings struct {
-	stores []*roster.Node
-	orders [ringCount][]*roster.Node
-}
-
-// appendTurn goes once round one of them, from the last kept store or from anywhere.
-func (r *rings) appendTurn(to []*roster.Node, rt task.Runtime, kept []string) []*roster.Node {
-	if len(r.stores) == 0 {
-		return to
-	}
-	i := rt.Random() % ringCount
-	if r.orders[i] == nil {
-		place := func(n *roster.Node) uint64 { return xxhash.Sum64String(n.Name + "/" + strconv.FormatUint(i, 10)) }
-		r.orders[i] = roster.Alternate(slices.SortedFunc(slices.Values(r.stores), func(a, b *roster.Node) int { return cmp.Compare(place(a), place(b)) }))
-	}
-	ring, start := r.orders[i], int(rt.Random()%uint64(len(r.stores)))
-	for _, name := range kept {
-		if i := slices.IndexFunc(ring, func(n *roster.Node) bool { return n.Name == name }); i >= 0 {
-			start = i
-		}
-	}
-	return slices.Concat(to, ring[start:], ring[:start])
 }

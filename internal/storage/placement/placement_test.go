@@ -59,7 +59,8 @@ func TestFourHundredStoresShareTheLoadInFewCopySets(t *testing.T) {
 					busiest = max(busiest, load[store])
 				}
 			}
-			if mean := slabs * Copies / 400; len(sets) > ringCount*400 || len(load) < 400 || busiest > 2*mean {
+			rings, _ := ringsFor(entry.Code_CODE_COPIES, 400)
+			if mean := slabs * Copies / 400; len(sets) > rings*400 || len(load) < 400 || busiest > 2*mean {
 				t.Errorf("%v: %d copy sets on %d stores; the busiest has %d copies, and the mean is %d", racks, len(sets), len(load), busiest, mean)
 			}
 		})

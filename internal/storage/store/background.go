@@ -76,6 +76,9 @@ func inBackground[Request interface{ GetId() *CopyID }](s *Server, l *lane, work
 			l.change(func() { own.begun = true })
 			return work(ctx, request, func(bytes int64) error {
 				l.step(own)
+				if l == s.fetches {
+					return s.paceRepair(ctx, bytes)
+				}
 				return s.pace(ctx, bytes)
 			})
 		}))

@@ -56,7 +56,7 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 		gather, unconfirmed = rebuilder.gather, &rebuilder.unconfirmed
 	}
 	const seeksForAFile = 3 // To make it, sync it and name it.
-	if err := s.awaitArm(ctx, seeksForAFile, 0); err != nil {
+	if err := s.awaitArmForRepair(ctx, seeksForAFile, 0); err != nil {
 		return false, err
 	}
 	err = s.engine.Assemble(ctx, id, shape, func(block slab.Span) ([]byte, error) {

@@ -16,7 +16,11 @@ const (
 )
 
 // traffic tells whether writers keep a store busy. Its times are elapsed ones.
-type traffic struct{ appends, countedFrom, busyUntil atomic.Int64 }
+type traffic struct {
+	appends, countedFrom, busyUntil atomic.Int64
+	// usedAt is when a hard disk was last read or written for a user.
+	usedAt atomic.Int64
+}
 
 func (t *traffic) noteAppend(now time.Duration) {
 	if t.appends.Add(1)%busyAppends == 0 && now-time.Duration(t.countedFrom.Swap(int64(now))) <= busyWithin {

@@ -22,7 +22,10 @@ func (s *Server) append(ctx context.Context, request *AppendRequest) error {
 	if request.UnlessEmptied && s.Emptied.Load() {
 		return ErrClosed
 	}
-	s.traffic.noteAppend(s.rt.Elapsed())
+	now := s.rt.Elapsed()
+	if s.traffic.noteAppend(now); s.HardDisk {
+		s.traffic.usedAt.Store(int64(now))
+	}
 	return s.engine.Append(ctx, id, slab.Addition{
 		Offset: request.Offset, Frames: request.Frames, Durability: durability, SpaceClass: room, ExpectedBytes: request.ExpectedBytes,
 		MayGetGaps: request.MayGetGaps, Repeat: request.Repeat, GrowthBytes: int64(request.GrowthBytes),
@@ -36,9 +39,11 @@ func (s *Server) read(ctx context.Context, request *ReadRequest) (rpc.Message, e
 		return nil, err
 	}
 	if s.HardDisk && rpc.CallerOf(ctx).Role == string(config.Store) { // It reads for a repair.
-		if err := s.awaitArm(ctx, 1, total); err != nil {
+		if err := s.awaitArmForRepair(ctx, 1, total); err != nil {
 			return nil, err
 		}
+	} else if s.HardDisk {
+		s.traffic.usedAt.Store(int64(s.rt.Elapsed()))
 	}
 	spans := make([]slab.Span, len(request.Offsets))
 	for i := range spans {

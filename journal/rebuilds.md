@@ -1,0 +1,41 @@
+# Rebuilds that get quicker with the cluster
+
+## The problem
+
+Slabs went to neighbours in one of four rings, at any size. So the same few disks rebuilt a lost one, and 15 TB took over a day among 288 disks or 2,880.
+
+## What was tried
+
+The hours are those of the busiest disk at 29 MB/s, among 2,880, for one disk of 6+3 stripes. "Sampled" draws only about 200 of the disk's stripes, so chance adds an hour or two.
+
+| rings | sampled | `BenchmarkRebuild` | sets of four disks that lose something |
+|---|--:|--:|--:|
+| 4 | 28 | 34 | 0.6 million |
+| 240, and a stripe may begin anywhere | 4.1 | | 39 million |
+| **720, cut into stripes that do not overlap** | 3.2 | 2.0 | 29 million |
+
+The busiest helper is a neighbour in a ring either way, with about the same share. But overlapping stripes make four times the fatal sets, so cut rings buy more speed for less risk.
+Copies keep their overlapping rings, one for every 40 stores. They have too few to be cut: where racks are uneven, a ring skips some stores, and those would get nothing. With one for every 48, a disk took 4.1 hours.
+
+Under 60 stores nothing changes for stripes, and under 200 nothing for copies.
+
+A ring takes some milliseconds to make. They were made anew for each version of the roster, which with hundreds would have been for almost each slab. They now last until a store joins, leaves or moves.
+
+## The price
+
+[docs/scaling.md](../docs/scaling.md#rebuilds) has the figures. Disks that fail independently lose data far more rarely, as the time at risk counts twice or three times over.
+Disks that fail at one instant in all zones lose some data more often, and less of it each time. The expected number of bytes is the same.
+
+## Idle disks
+
+A server of 60 has 900 TB, and each byte of a stripe takes seven reads and a write. Spread perfectly over 2,820 disks at 29 MB/s, that is 24.4 hours, so no placement reaches a day.
+A repair therefore gets two thirds of a disk that no user has touched for two seconds, in place of one third. Not all of it, as witnesses' writes are not counted as use.
+
+That alone doubles only the bound. With three simulated hard disks and two fetches at a time, 64 MiB took 4.4 s for 5.8, as a fetch reads, confirms and writes each block in turn. Neither reaches 29 MB/s.
+The rebuilding of a server has many more readers on each disk, and should come nearer. That was not measured.
+
+## Not done
+
+- No run on real processes confirms the model.
+- Slabs that exist stay in their four rings, so an old disk is rebuilt at the old speed until its data has turned over.
+- The target is still the next in a ring, and not the least busy store.
