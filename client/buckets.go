@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 )
 
@@ -38,8 +39,39 @@ type Rule struct {
 	// ends slow uploads, and any upload goes seven days after its last part. Set it if clients often give up. No
 	// journal entry treats it: see docs/s3.md.
 	AbortAfterSeconds int64 `json:"abort_after_seconds,omitempty"`
+	// Index says whether repacks index the files' lines, so that a search reads only a little of them. Without a rule, ingested
+	// files are indexed and no others, as an index takes up to a quarter more space: turn it on for logs that are appended or
+	// uploaded. The files that exist then get one too. See journal/line-index.md.
+	Index Switch `json:"index,omitempty"`
 	// Disabled rules are kept, and decide nothing.
 	Disabled bool `json:"disabled,omitempty"`
+}
+
+// Switch is a setting of a [Rule] that is true or false in JSON. Its zero value leaves it to wider rules.
+type Switch int8
+
+// The values of a [Switch].
+const (
+	On  Switch = 1
+	Off Switch = -1
+)
+
+// MarshalJSON implements json.Marshaler.
+func (s Switch) MarshalJSON() ([]byte, error) {
+	if s == 0 {
+		return []byte("null"), nil
+	}
+	return strconv.AppendBool(nil, s > 0), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *Switch) UnmarshalJSON(text []byte) error {
+	value, known := map[string]Switch{"true": On, "false": Off, "null": 0}[string(text)]
+	if !known {
+		return fmt.Errorf("%.80s is neither true nor false", text)
+	}
+	*s = value
+	return nil
 }
 
 type bucketRules struct {

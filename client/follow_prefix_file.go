@@ -274,7 +274,7 @@ func (s lineSender) flush() {
 	if rest, marked := strings.CutPrefix(text, "\ufeff"); marked && offset == 0 {
 		offset, text = int64(len(text)-len(rest)), rest
 	}
-	s.send(followEvent{line: Line{s.listed.Load().Key, offset, text, !whole && len(text) > longestFollowedLine}})
+	s.send(followEvent{line: Line{Key: s.listed.Load().Key, Offset: offset, Text: text, Truncated: !whole && len(text) > longestFollowedLine}})
 	s.partial = nil
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,27 @@ type SearchQuery struct {
 	Since, Until time.Time
 	// Limit, unless zero, is the most lines to find in all, and LimitPerFile the most in each file.
 	Limit, LimitPerFile int64
+	// Invert finds the lines that Pattern does not match.
+	Invert bool
+	// Fields keeps to the JSON lines that have all these values, as strings, numbers or booleans. The name "a.b" finds b within a.
+	Fields []Field
+	// ByEvent has Since and Until go by a JSON line's own time. A line without one still goes by its commit.
+	ByEvent bool
+	// Newest orders the lines of all files by their own times, or else by their commits, from the newest on. It goes with neither LimitPerFile nor context.
+	Newest bool
+	// ContextBefore and ContextAfter ask for so many lines around each match. Those count against no limit.
+	ContextBefore, ContextAfter int64
+	// Totals, unless nil, has the search's work added to it.
+	Totals *SearchTotals
+}
+
+// Field is a name in a JSON line, and its value.
+type Field struct{ Name, Value string }
+
+// SearchTotals counts the bytes of files that a search has scanned, and those that indexes have ruled out. It lacks the answers that were not read to their end.
+type SearchTotals struct {
+	ReadBytes    int64 `json:"read_bytes"`
+	SkippedBytes int64 `json:"skipped_bytes"`
 }
 
 // Line is a line of a file.
@@ -34,6 +56,8 @@ type Line struct {
 	Text string
 	// Truncated says that the line goes on behind Text.
 	Truncated bool
+	// Context says that it only stands near a match. In a search with context, Apart says that it does not follow its file's previous Line directly.
+	Context, Apart bool
 }
 
 // FileError is about one of many files. A loop that meets it may go on to the others.
@@ -45,7 +69,7 @@ type FileError struct {
 func (e *FileError) Error() string { return fmt.Sprintf("%q: %v", e.Key, e.Err) }
 func (e *FileError) Unwrap() error { return e.Err }
 
-// Search yields the matching lines of a bucket's files, by key and then by offset. Each file is searched in one
+// Search yields the matching lines of a bucket's files, by key and then by offset, or the newest first. Each file is searched in one
 // version, and decoded if it is compressed. If a gateway fails, another goes on, and no line is lost or repeated.
 //
 // It misses no file that is under the prefix all along, or else ends with [ErrSearchIncomplete]. One that is renamed meanwhile may come out of order, or under both names.
@@ -84,19 +108,24 @@ type searcher struct {
 	yield   func(Line, error) bool
 	cursor  string
 	backoff backoff
-	ended   bool
+	// fulfilled says that it has ended at its limit, and so the answer's end is near.
+	ended, fulfilled bool
 }
 
 type searchRecord struct {
-	Key        string `json:"key"`
-	Offset     int64  `json:"offset"`
-	Line       string `json:"line"`
-	Exact      []byte `json:"base64"`
-	Truncated  bool   `json:"truncated"`
-	Checkpoint string `json:"checkpoint"`
-	Next       string `json:"next"`
-	Done       bool   `json:"done"`
-	Error      *struct {
+	Key          string `json:"key"`
+	Offset       int64  `json:"offset"`
+	Line         string `json:"line"`
+	Exact        []byte `json:"base64"`
+	Truncated    bool   `json:"truncated"`
+	Context      bool   `json:"context"`
+	Apart        bool   `json:"apart"`
+	ReadBytes    int64  `json:"read_bytes"`
+	SkippedBytes int64  `json:"skipped_bytes"`
+	Checkpoint   string `json:"checkpoint"`
+	Next         string `json:"next"`
+	Done         bool   `json:"done"`
+	Error        *struct {
 		Code    Code   `json:"code"`
 		Message string `json:"message"`
 		Status  int    `json:"status"`
@@ -109,7 +138,15 @@ type searchRecord struct {
 func (s *searcher) request() *request {
 	query := "checkpoints&grep=" + escape(s.Pattern) + "&prefix=" + escape(s.Prefix) + "&after=" + escape(s.cursor)
 	query += "&" + periodQuery(s.Since, s.Until)
-	for name, limit := range map[string]int64{"limit": s.Limit, "limit-per-file": s.LimitPerFile} {
+	for parameter, wanted := range map[string]bool{"invert": s.Invert, "by=event": s.ByEvent, "order=newest": s.Newest} {
+		if wanted {
+			query += "&" + parameter
+		}
+	}
+	for _, field := range s.Fields {
+		query += "&field=" + escape(field.Name+"="+field.Value)
+	}
+	for name, limit := range map[string]int64{"limit": s.Limit, "limit-per-file": s.LimitPerFile, "context-before": s.ContextBefore, "context-after": s.ContextAfter} {
 		if limit != 0 {
 			query += "&" + name + "=" + strconv.FormatInt(limit, 10)
 		}
@@ -123,9 +160,11 @@ func (s *searcher) request() *request {
 func (s *searcher) receive(body io.ReadCloser) error {
 	defer body.Close()
 	var held []Line
-	for decoder := jsontext.NewDecoder(body); !s.ended; {
+	for decoder := jsontext.NewDecoder(body); !s.ended || s.fulfilled && s.Totals != nil; {
 		var record searchRecord
 		switch err := json.UnmarshalDecode(decoder, &record); {
+		case err != nil && s.fulfilled:
+			return nil
 		case err != nil:
 			return fmt.Errorf("the search broke off: %w", brokenOff(err))
 		case record.Error != nil:
@@ -135,6 +174,9 @@ func (s *searcher) receive(body io.ReadCloser) error {
 			}
 			return s.skip(record.Error.Key, record.Error.Skip, failure)
 		case record.Done || record.Next != "":
+			if s.Totals != nil {
+				*s.Totals = SearchTotals{s.Totals.ReadBytes + record.ReadBytes, s.Totals.SkippedBytes + record.SkippedBytes}
+			}
 			s.pass(held, record.Next)
 			s.ended = s.ended || record.Done
 			_, _ = io.CopyN(io.Discard, body, maxErrorBytes) // That only keeps the connection.
@@ -142,23 +184,26 @@ func (s *searcher) receive(body io.ReadCloser) error {
 		case record.Checkpoint != "":
 			s.pass(held, record.Checkpoint)
 			held = held[:0]
-		case record.Exact != nil:
-			held = append(held, Line{record.Key, record.Offset, string(record.Exact), record.Truncated})
 		case record.Key != "":
-			held = append(held, Line{record.Key, record.Offset, record.Line, record.Truncated})
+			held = append(held, Line{record.Key, record.Offset, cmp.Or(string(record.Exact), record.Line), record.Truncated, record.Context, record.Apart})
 		}
 	}
 	return nil
 }
 
-// pass yields the lines before a cursor.
+// pass yields the lines before a cursor. No cursor comes between a match and the context behind it.
 func (s *searcher) pass(lines []Line, cursor string) {
 	for _, line := range lines {
-		if s.ended = !s.yield(line, nil) || s.Limit == 1; s.ended {
+		if s.fulfilled && !line.Context {
+			break
+		} else if !s.yield(line, nil) {
+			s.ended, s.fulfilled = true, false
 			return
+		} else if !line.Context {
+			s.fulfilled, s.Limit = s.Limit == 1, max(s.Limit-1, 0)
 		}
-		s.Limit = max(s.Limit-1, 0)
 	}
+	s.ended = s.fulfilled
 	if cursor != s.cursor {
 		s.backoff.end()
 		s.cursor, s.backoff = cursor, s.bucket.client.newBackoff()

@@ -196,7 +196,7 @@ func checkSearch(body io.Reader, logs []searchedLog, kind int) error {
 		}
 	}
 	rest, err := io.ReadAll(io.LimitReader(records, 64<<10))
-	if err == nil && string(bytes.TrimSpace(rest)) != `{"done":true}` {
+	if err == nil && !bytes.HasPrefix(bytes.TrimSpace(rest), []byte(`{"done":true`)) {
 		err = ledger.ErrWrong
 	}
 	if err != nil {

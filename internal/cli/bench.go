@@ -52,7 +52,7 @@ Without a scenario, this is "bench appends".
 	// --target has the verdict check an aim of your own; there is no gain to measure. There is none by default, as
 	// aims depend on the machine. No journal entry treats it: see docs/performance.md.
 	cmd.PersistentFlags().Var(&b.targets, "target", "add a bound on a figure to the verdict, such as 'append_p50_ms<=2.5' or 'appends_per_second>=30000'")
-	cmd.AddCommand(b.writerCommand(), b.ingestCommand(), b.searchCommand(), b.periodCommand(), b.idleCommand(), b.ballastCommand())
+	cmd.AddCommand(b.writerCommand(), b.ingestCommand(), b.searchCommand(), b.indexCommand(), b.periodCommand(), b.idleCommand(), b.ballastCommand())
 	cmd.AddCommand(b.appendsCommand(), b.hotFileCommand(), b.repackCommand(), b.readCommand(), b.largeCommand(), b.coldCommand(),
 		b.followCommand(), b.mediaCommand(), b.churnCommand(), b.expiryCommand(), b.agingCommand(), b.entriesCommand(),
 		b.attacksCommand(), b.mergeCommand(), b.limitsCommand(), nullServerCommand())

@@ -27,3 +27,15 @@ func (b *benchVerbs) searchCommand() *cobra.Command {
 	flags.StringVar(&s.CopyDir, "copy", "", "also write the logs into this `folder` as .zst files, to compare with another program")
 	return cmd
 }
+
+func (b *benchVerbs) indexCommand() *cobra.Command {
+	s := &bench.Index{Bytes: 1e9, Services: 10, Hours: 6, Searches: 9}
+	cmd := b.scenario("index", "Ingest of JSON logs, and the searches that an index serves", s)
+	cmd.Example = `  quarry bench index --size 6.2GB`
+	flags := cmd.Flags()
+	flags.Var((*byteCount)(&s.Bytes), "size", "of all logs")
+	flags.Var(positive(&s.Services), "services", "that log")
+	flags.Var(positive(&s.Hours), "hours", "that the logs span, with a file for each service and hour")
+	flags.Var(positive(&s.Searches), "searches", "of each kind, of which the median counts")
+	return cmd
+}

@@ -30,11 +30,12 @@ func (a *app) bucketRuleCommand() *cobra.Command {
 	edit := ruleEdit{coldAfter: ruleTime{mayBeAtOnce: true}}
 	cmd := &cobra.Command{
 		Use:   "rule BUCKET[/FOLDER/]",
-		Short: "Set how long files live, and when they go cold",
+		Short: "Set how long files live, when they go cold, and whether they are indexed",
 		Long:  ruleHelp,
 		Example: `  quarry bucket rule logs --ttl 30d --cold-after 12h
   quarry bucket rule logs/audit/ --ttl none
   quarry bucket rule logs/debug/ --ttl 1d --existing
+  quarry bucket rule logs/nginx/ --index
   quarry bucket rule logs/debug/ --remove
   quarry bucket rule 'logs/app.log.*' --ttl 7d`,
 		Args:              cobra.ExactArgs(1),
@@ -45,6 +46,9 @@ func (a *app) bucketRuleCommand() *cobra.Command {
 			}
 			if cmd.Flags().Changed("anchor") && edit.anchor != "created" && edit.anchor != "modified" {
 				return usagef(`--anchor is "created" or "modified"`)
+			}
+			if _, known := indexSettings[edit.index]; !known && cmd.Flags().Changed("index") {
+				return usagef("give --index, --index=false or --index=inherit")
 			}
 			return a.withClient(func(c *client.Client) error {
 				if err := edit.carryOut(cmd, c); err != nil {
@@ -63,7 +67,10 @@ func (a *app) bucketRuleCommand() *cobra.Command {
 	// once "quarry bucket rules" shows what you meant (journal/files-follow-rules.md).
 	cmd.Flags().BoolVar(&edit.existing, "existing", false, "apply the lifetime to the files that exist too, which deletes the older ones at once")
 	cmd.Flags().BoolVar(&edit.remove, "remove", false, "remove the rule, with all its settings")
-	settings := []string{"ttl", "anchor", "cold-after", "existing"}
+	// --index is off by default for files that are not ingested: client.Rule says what it gains and costs (journal/line-index.md).
+	cmd.Flags().StringVar(&edit.index, "index", "", "index the files' lines for grep, those that exist too; or with =false not even ingested ones, or =inherit")
+	cmd.Flags().Lookup("index").NoOptDefVal = "true"
+	settings := []string{"ttl", "anchor", "cold-after", "existing", "index"}
 	for _, setting := range settings {
 		cmd.MarkFlagsMutuallyExclusive("remove", setting)
 	}
@@ -99,11 +106,13 @@ func (t *ruleTime) Set(text string) error {
 	return err
 }
 
+var indexSettings = map[string]client.Switch{"true": client.On, "false": client.Off, "inherit": 0}
+
 // ruleEdit is what the command line asks of the rule for one prefix.
 type ruleEdit struct {
-	bucket, prefix, anchor string
-	ttl, coldAfter         ruleTime
-	existing, remove       bool
+	bucket, prefix, anchor, index string
+	ttl, coldAfter                ruleTime
+	existing, remove              bool
 }
 
 func (e *ruleEdit) aimAt(argument string) error {
@@ -163,6 +172,12 @@ func (e *ruleEdit) apply(rules []client.Rule) ([]client.Rule, error) {
 			r.ColdAfterSeconds, r.NeverCold = 0, false
 		}
 		cooling.ColdAfterSeconds, cooling.NeverCold = e.coldAfter.seconds, e.coldAfter.never
+	}
+	if e.index != "" {
+		for _, r := range own {
+			r.Index = 0
+		}
+		own[0].Index = indexSettings[e.index]
 	}
 	if lasting.TTLSeconds != 0 {
 		lasting.TTLAnchor, lasting.Existing = anchor, e.existing

@@ -36,6 +36,7 @@ func describeRules(w io.Writer, bucket string, rules []client.Rule) {
 		if r.NeverCold {
 			coldAfter = "none"
 		}
+		abortAfter += map[client.Switch]string{client.On: " (indexed)", client.Off: " (not indexed)"}[r.Index]
 		if r.Disabled {
 			abortAfter += " (the rule is disabled)"
 		}

@@ -21,7 +21,10 @@ var errNoMatch = errors.New("no line matches")
 type grep struct {
 	*app
 	query                                  client.SearchQuery
-	patterns                               []string
+	patterns, fields                       []string
+	by                                     string
+	around                                 int64
+	stats                                  bool
 	ignoreCase, fixed, words, wholeLines   bool
 	counts, names, quiet, noNames, offsets bool
 
@@ -41,12 +44,17 @@ BUCKET/PREFIX. A gateway does the searching, and decodes compressed files. The
 pattern has RE2's syntax, which is much like that of grep -E. A line that a log
 shipper has wrapped in JSON also matches by the text that the application wrote.
 
---since and --until go by the second in which a line was stored.
+--since and --until go by the second in which a line was stored, or with
+"--by event" by the time in a JSON line. --field needs no pattern.
+
+Where files are indexed, an id or a --field is found without reading the rest.
+A part of a word helps the index from 12 characters on, and a shorter word with -w.
 
 The exit code is 0 if a line matches, and 1 if none does. A higher one means that
 the answer may be incomplete.`,
 		Example: `  quarry grep -i 'error|timeout' default/logs/web/ --since 1h
-  quarry grep -lF 10.0.0.7 default/logs/`,
+  quarry grep -lF 10.0.0.7 default/logs/
+  quarry grep --field level=error --newest --limit 100 default/logs/web/`,
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeEach(cobra.NoFileCompletions, a.completeName),
 		RunE:              g.run,
@@ -63,16 +71,66 @@ the answer may be incomplete.`,
 	flags.BoolVarP(&g.quiet, "quiet", "q", false, "print nothing, and stop at the first match")
 	flags.BoolVarP(&g.noNames, "no-filename", "h", false, "leave out the names")
 	flags.BoolVarP(&g.offsets, "byte-offset", "b", false, "print each line's offset")
+	flags.BoolVarP(&g.query.Invert, "invert-match", "v", false, "select the lines that do not match")
+	flags.Int64VarP(&g.query.ContextAfter, "after-context", "A", 0, "print so many `lines` after each match")
+	flags.Int64VarP(&g.query.ContextBefore, "before-context", "B", 0, "print so many `lines` before each match")
+	flags.Int64VarP(&g.around, "context", "C", 0, "print so many `lines` before and after each match")
+	flags.StringArrayVar(&g.fields, "field", nil, "only JSON lines with this `NAME=VALUE`, where a.b is b within a; may be repeated")
+	flags.StringVar(&g.by, "by", "commit", "the `time` that --since and --until go by: \"commit\", or \"event\" for a JSON line's own")
+	flags.BoolVar(&g.query.Newest, "newest", false, "print the newest lines of all files first, by their own times or else their commits")
+	flags.BoolVar(&g.stats, "stats", false, "say how many bytes were read, and how many an index ruled out")
 	flags.Bool("help", false, "help for grep") // Cobra's own would want -h.
 	flags.VarP(positive(&g.query.LimitPerFile), "max-count", "m", "leave a file after so many matching lines")
 	flags.Var(positive(&g.query.Limit), "limit", "stop after so many matching lines in all")
 	addPeriodFlags(cmd, &g.query.Since, &g.query.Until)
 	cmd.MarkFlagsMutuallyExclusive("count", "files-with-matches", "quiet")
 	cmd.MarkFlagsMutuallyExclusive("extended-regexp", "fixed-strings")
+	for _, byFile := range []string{"count", "files-with-matches", "max-count", "after-context", "before-context", "context"} {
+		cmd.MarkFlagsMutuallyExclusive("newest", byFile)
+	}
 	return cmd
 }
 
+// takeOptions completes the query. As in grep(1), -A and -B go before -C.
+func (g *grep) takeOptions(cmd *cobra.Command) error {
+	q := &g.query
+	if !cmd.Flags().Changed("after-context") {
+		q.ContextAfter = g.around
+	}
+	if !cmd.Flags().Changed("before-context") {
+		q.ContextBefore = g.around
+	}
+	if min(q.ContextBefore, q.ContextAfter) < 0 {
+		return usagef("a context is a number of lines, and not below zero")
+	} else if g.counts || g.names || g.quiet {
+		q.ContextBefore, q.ContextAfter = 0, 0
+	}
+	if q.ByEvent = g.by == "event"; !q.ByEvent && g.by != "commit" {
+		return usagef(`--by is "event" or "commit"`)
+	}
+	for _, field := range g.fields {
+		name, value, _ := strings.Cut(field, "=")
+		if name == "" || value == "" {
+			return usagef("--field takes NAME=VALUE, such as level=error")
+		}
+		q.Fields = append(q.Fields, client.Field{Name: name, Value: value})
+	}
+	if g.stats {
+		q.Totals = new(client.SearchTotals)
+	}
+	return nil
+}
+
 func (g *grep) run(cmd *cobra.Command, args []string) (err error) {
+	if len(args) == 1 && len(g.patterns) == 0 && len(g.fields) > 0 {
+		if g.query.Invert || g.words || g.wholeLines || g.ignoreCase {
+			return usagef("-v, -w, -x and -i apply to a pattern, and not to --field")
+		}
+		g.patterns = []string{""}
+	}
+	if err := g.takeOptions(cmd); err != nil {
+		return err
+	}
 	if (len(args) == 2) == (len(g.patterns) > 0) {
 		return usagef("give a PATTERN or -e, and then one BUCKET/PREFIX")
 	}
@@ -92,7 +150,11 @@ func (g *grep) run(cmd *cobra.Command, args []string) (err error) {
 			}
 			return err
 		}
-		switch err := cmp.Or(g.endFile(), out.flush()); {
+		err := cmp.Or(g.endFile(), out.flush())
+		if t := g.query.Totals; t != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "quarry: read %s, and skipped %s by indexes\n", formatBytes(t.ReadBytes), formatBytes(t.SkippedBytes))
+		}
+		switch {
 		case out.troubles > 0 && (!g.quiet || g.inFile == 0): // With -q, one match is the whole answer.
 			return fmt.Errorf("%s could not be searched to the end; the last was %w", formatCount(out.troubles, "file"), out.trouble)
 		case g.inFile > 0 || err != nil:
@@ -135,6 +197,12 @@ func (g *grep) expression(patterns []string) (string, error) {
 }
 
 func (g *grep) show(line client.Line) error {
+	hasContext := g.query.ContextBefore > 0 || g.query.ContextAfter > 0
+	if hasContext && !g.json && g.key != "" && (line.Apart || line.Key != g.key) {
+		if err := g.out.printText("--", ""); err != nil {
+			return err
+		}
+	}
 	if line.Key != g.key {
 		if err := g.endFile(); err != nil {
 			return err
@@ -151,9 +219,13 @@ func (g *grep) show(line client.Line) error {
 	case g.json:
 		return g.out.printJSON(line)
 	}
-	before := g.label()
+	separator := ":"
+	if line.Context {
+		separator = "-"
+	}
+	before := g.label(separator)
 	if g.offsets {
-		before += fmt.Sprint(line.Offset, ":")
+		before += fmt.Sprint(line.Offset, separator)
 	}
 	if err := g.out.printText(before, line.Text); err != nil || !line.Truncated {
 		return err
@@ -161,11 +233,11 @@ func (g *grep) show(line client.Line) error {
 	return g.out.warn(g.key, fmt.Sprintf(`only the start of a long line is shown; "quarry tail --from %d" has all of it`, line.Offset))
 }
 
-func (g *grep) label() string {
+func (g *grep) label(separator string) string {
 	if g.noNames {
 		return ""
 	}
-	return g.out.name(g.key) + ":"
+	return g.out.name(g.key) + separator
 }
 
 func (g *grep) endFile() error {
@@ -175,7 +247,7 @@ func (g *grep) endFile() error {
 	case g.json:
 		return g.printFile(g.inFile)
 	}
-	return g.out.printText(g.label(), fmt.Sprint(g.inFile))
+	return g.out.printText(g.label(":"), fmt.Sprint(g.inFile))
 }
 
 func (g *grep) printFile(count int64) error {

@@ -42,6 +42,7 @@ type lineJSON struct {
 	Line      string `json:"line"`
 	Base64    []byte `json:"base64,omitempty"`
 	Truncated bool   `json:"truncated,omitempty"`
+	Context   bool   `json:"context,omitempty"`
 }
 
 func newLinePrinter(cmd *cobra.Command, bucket string) *linePrinter {
@@ -84,7 +85,7 @@ func (p *linePrinter) printBetween(before, text, after string) error {
 }
 
 func (p *linePrinter) printJSON(line client.Line) error {
-	record := lineJSON{Name: p.bucket + "/" + line.Key, Key: line.Key, Offset: line.Offset, Line: line.Text, Truncated: line.Truncated}
+	record := lineJSON{Name: p.bucket + "/" + line.Key, Key: line.Key, Offset: line.Offset, Line: line.Text, Truncated: line.Truncated, Context: line.Context}
 	if !utf8.ValidString(line.Text) {
 		record.Base64 = []byte(line.Text)
 	}

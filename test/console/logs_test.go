@@ -163,3 +163,24 @@ func TestAKeyWithAPrefixStaysUnderIt(t *testing.T) {
 	v.choose("#keys a", "teams/web/a.log")
 	v.awaitLines("hello")
 }
+
+func TestLogsAreSearchedByFieldsOwnTimesAndContext(t *testing.T) {
+	t.Parallel()
+	v := newLogPage(t, "options")
+	record := func(hour int, level string) string {
+		return fmt.Sprintf(`{"time":"2020-01-01T%02d:00:00Z","level":%q}`, hour, level)
+	}
+	v.post("a.log?append", record(1, "error")+"\n"+record(4, "info")+"\n")
+	v.post("b.log?append", record(2, "info, really")+"\n"+record(3, "error")+"\n")
+	set := func(assignments string) { v.await("("+assignments+", 'set')", "set") }
+	set(`fields.value = 'level=error', order.value = 'newest'`)
+	v.search("", "", "")
+	v.awaitLines(record(3, "error"), record(1, "error"))
+	set(`fields.value = 'level=info, really, time=2020-01-01T02:00:00Z', order.value = '2'`)
+	v.search("", "", "")
+	v.awaitLines(record(2, "info, really"), record(3, "error"))
+	v.awaitText("#lines p.quiet", "error")
+	set(`fields.value = order.value = '', invert.checked = document.getElementById('by-event').checked = true`)
+	v.search("error", "2020-01-01T03:00:00", "2020-01-01T05:00:00")
+	v.awaitLines(record(4, "info"))
+}

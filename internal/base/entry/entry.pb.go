@@ -299,7 +299,9 @@ type Chunk struct {
 	// Set if all stores were emptied when it was written: since which version of the roster. See placement.MustStay.
 	AllEmptiedAt uint64 `protobuf:"varint,11,opt,name=all_emptied_at,json=allEmptiedAt,proto3" json:"all_emptied_at,omitempty"`
 	// Present if a repack made it. See times.go.
-	Times         *ChunkTimes `protobuf:"bytes,15,opt,name=times,proto3" json:"times,omitempty"`
+	Times *ChunkTimes `protobuf:"bytes,15,opt,name=times,proto3" json:"times,omitempty"`
+	// Present if a repack was to index its lines, and empty if it found no text to index. It needs protocol.LineIndexes.
+	Lines         *ChunkLines `protobuf:"bytes,1340,opt,name=lines,proto3" json:"lines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +420,119 @@ func (x *Chunk) GetTimes() *ChunkTimes {
 	return nil
 }
 
+func (x *Chunk) GetLines() *ChunkLines {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+// ChunkLines describes the index of package lineindex, which lies between a chunk's data and its time index.
+type ChunkLines struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index's length, that of the table with which it begins, and the number of zones in that.
+	Length      uint32 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"`
+	TableLength uint32 `protobuf:"varint,2,opt,name=table_length,json=tableLength,proto3" json:"table_length,omitempty"`
+	Zones       uint32 `protobuf:"varint,3,opt,name=zones,proto3" json:"zones,omitempty"`
+	// It authenticates the index, and no store may learn it.
+	Key []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// The seconds since 1970 that span the lines' own times. They are none if no line has one.
+	FirstSecond int64 `protobuf:"varint,5,opt,name=first_second,json=firstSecond,proto3" json:"first_second,omitempty"`
+	Seconds     int64 `protobuf:"varint,6,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// Some line has no time of its own.
+	Untimed bool `protobuf:"varint,7,opt,name=untimed,proto3" json:"untimed,omitempty"`
+	// The chunk ends with a newline.
+	Closed        bool `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkLines) Reset() {
+	*x = ChunkLines{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkLines) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkLines) ProtoMessage() {}
+
+func (x *ChunkLines) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkLines.ProtoReflect.Descriptor instead.
+func (*ChunkLines) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChunkLines) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *ChunkLines) GetTableLength() uint32 {
+	if x != nil {
+		return x.TableLength
+	}
+	return 0
+}
+
+func (x *ChunkLines) GetZones() uint32 {
+	if x != nil {
+		return x.Zones
+	}
+	return 0
+}
+
+func (x *ChunkLines) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ChunkLines) GetFirstSecond() int64 {
+	if x != nil {
+		return x.FirstSecond
+	}
+	return 0
+}
+
+func (x *ChunkLines) GetSeconds() int64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *ChunkLines) GetUntimed() bool {
+	if x != nil {
+		return x.Untimed
+	}
+	return false
+}
+
+func (x *ChunkLines) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
 // ChunkTimes says between which seconds since 1970 a chunk's bytes were first written.
 type ChunkTimes struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -431,7 +546,7 @@ type ChunkTimes struct {
 
 func (x *ChunkTimes) Reset() {
 	*x = ChunkTimes{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[1]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +558,7 @@ func (x *ChunkTimes) String() string {
 func (*ChunkTimes) ProtoMessage() {}
 
 func (x *ChunkTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[1]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +571,7 @@ func (x *ChunkTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkTimes.ProtoReflect.Descriptor instead.
 func (*ChunkTimes) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChunkTimes) GetFirstSecond() int64 {
@@ -492,7 +607,7 @@ type Compression struct {
 
 func (x *Compression) Reset() {
 	*x = Compression{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[2]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +619,7 @@ func (x *Compression) String() string {
 func (*Compression) ProtoMessage() {}
 
 func (x *Compression) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[2]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +632,7 @@ func (x *Compression) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compression.ProtoReflect.Descriptor instead.
 func (*Compression) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Compression) GetPlainEnds() []uint32 {
@@ -551,7 +666,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[3]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +678,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[3]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +691,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Extent) GetOffset() int64 {
@@ -635,7 +750,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[4]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +762,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[4]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +775,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Expiry) GetAt() int64 {
@@ -717,7 +832,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[5]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +844,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[5]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +857,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Link) GetName() string {
@@ -831,7 +946,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[6]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +958,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[6]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +971,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetDue() int64 {
@@ -947,7 +1062,7 @@ type Field struct {
 
 func (x *Field) Reset() {
 	*x = Field{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[7]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1074,7 @@ func (x *Field) String() string {
 func (*Field) ProtoMessage() {}
 
 func (x *Field) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[7]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1087,7 @@ func (x *Field) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Field.ProtoReflect.Descriptor instead.
 func (*Field) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Field) GetName() string {
@@ -1000,7 +1115,7 @@ type PartRun struct {
 
 func (x *PartRun) Reset() {
 	*x = PartRun{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[8]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1127,7 @@ func (x *PartRun) String() string {
 func (*PartRun) ProtoMessage() {}
 
 func (x *PartRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[8]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1140,7 @@ func (x *PartRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRun.ProtoReflect.Descriptor instead.
 func (*PartRun) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartRun) GetCount() int64 {
@@ -1065,7 +1180,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1192,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[9]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1205,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Attributes) GetFields() []*Field {
@@ -1152,7 +1267,7 @@ type ObjectTags struct {
 
 func (x *ObjectTags) Reset() {
 	*x = ObjectTags{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1279,7 @@ func (x *ObjectTags) String() string {
 func (*ObjectTags) ProtoMessage() {}
 
 func (x *ObjectTags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[10]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1292,7 @@ func (x *ObjectTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectTags.ProtoReflect.Descriptor instead.
 func (*ObjectTags) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ObjectTags) GetItems() []*Field {
@@ -1200,7 +1315,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1327,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[11]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1340,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Content) GetEtag() string {
@@ -1265,7 +1380,7 @@ type Trashed struct {
 
 func (x *Trashed) Reset() {
 	*x = Trashed{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1392,7 @@ func (x *Trashed) String() string {
 func (*Trashed) ProtoMessage() {}
 
 func (x *Trashed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[12]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1405,7 @@ func (x *Trashed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trashed.ProtoReflect.Descriptor instead.
 func (*Trashed) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Trashed) GetAt() int64 {
@@ -1410,7 +1525,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1537,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[13]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1550,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entry) GetId() uint64 {
@@ -1787,7 +1902,7 @@ type FormerNames struct {
 
 func (x *FormerNames) Reset() {
 	*x = FormerNames{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1914,7 @@ func (x *FormerNames) String() string {
 func (*FormerNames) ProtoMessage() {}
 
 func (x *FormerNames) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[14]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1927,7 @@ func (x *FormerNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerNames.ProtoReflect.Descriptor instead.
 func (*FormerNames) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FormerNames) GetNames() []string {
@@ -1845,7 +1960,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1972,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[15]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1985,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Arrivals) GetLatest() int64 {
@@ -1915,14 +2030,16 @@ type Rule struct {
 	// How long after its start a new upload in parts is given up. Zero leaves that to other rules.
 	AbortAfter int64 `protobuf:"varint,6,opt,name=abort_after,json=abortAfter,proto3" json:"abort_after,omitempty"`
 	// The rule is kept, and decides nothing.
-	Disabled      bool `protobuf:"varint,7,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	Disabled bool `protobuf:"varint,7,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	// Whether repacks index the files' lines. Without it, that is left to other rules, and then true of ingested files. It needs protocol.LineIndexes.
+	Index         *bool `protobuf:"varint,1340,opt,name=index,proto3,oneof" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2051,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[16]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2064,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rule) GetBucket() string {
@@ -1999,6 +2116,13 @@ func (x *Rule) GetDisabled() bool {
 	return false
 }
 
+func (x *Rule) GetIndex() bool {
+	if x != nil && x.Index != nil {
+		return *x.Index
+	}
+	return false
+}
+
 // BucketSettings is what a bucket has beside its rules. Every setting can be absent, and a change leaves
 // those as they are. So a list must be wrapped in a message.
 type BucketSettings struct {
@@ -2035,7 +2159,7 @@ type BucketSettings struct {
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2171,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[17]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2184,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BucketSettings) GetBucket() string {
@@ -2167,7 +2291,7 @@ type PublicAccessBlock struct {
 
 func (x *PublicAccessBlock) Reset() {
 	*x = PublicAccessBlock{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2303,7 @@ func (x *PublicAccessBlock) String() string {
 func (*PublicAccessBlock) ProtoMessage() {}
 
 func (x *PublicAccessBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[18]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2316,7 @@ func (x *PublicAccessBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicAccessBlock.ProtoReflect.Descriptor instead.
 func (*PublicAccessBlock) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PublicAccessBlock) GetBlockPublicAcls() bool {
@@ -2243,7 +2367,7 @@ type CorsRule struct {
 
 func (x *CorsRule) Reset() {
 	*x = CorsRule{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2379,7 @@ func (x *CorsRule) String() string {
 func (*CorsRule) ProtoMessage() {}
 
 func (x *CorsRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[19]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2392,7 @@ func (x *CorsRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
 func (*CorsRule) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CorsRule) GetId() string {
@@ -2323,7 +2447,7 @@ type Texts struct {
 
 func (x *Texts) Reset() {
 	*x = Texts{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2459,7 @@ func (x *Texts) String() string {
 func (*Texts) ProtoMessage() {}
 
 func (x *Texts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[20]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2472,7 @@ func (x *Texts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Texts.ProtoReflect.Descriptor instead.
 func (*Texts) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Texts) GetItems() []string {
@@ -2377,7 +2501,7 @@ type RuleSet struct {
 
 func (x *RuleSet) Reset() {
 	*x = RuleSet{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2513,7 @@ func (x *RuleSet) String() string {
 func (*RuleSet) ProtoMessage() {}
 
 func (x *RuleSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[21]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2526,7 @@ func (x *RuleSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleSet.ProtoReflect.Descriptor instead.
 func (*RuleSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RuleSet) GetRevision() uint64 {
@@ -2459,7 +2583,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2595,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[22]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2608,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RuleChange) GetRevision() uint64 {
@@ -2552,7 +2676,7 @@ type LifetimeChange struct {
 
 func (x *LifetimeChange) Reset() {
 	*x = LifetimeChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2688,7 @@ func (x *LifetimeChange) String() string {
 func (*LifetimeChange) ProtoMessage() {}
 
 func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2701,7 @@ func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
 func (*LifetimeChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LifetimeChange) GetPrefix() string {
@@ -2666,7 +2790,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[24]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2802,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[24]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2815,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Past) GetCreatedAt() int64 {
@@ -2815,7 +2939,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[25]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2951,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[25]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2964,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Description) GetNames() []string {
@@ -2889,7 +3013,7 @@ var File_internal_base_entry_entry_proto protoreflect.FileDescriptor
 
 const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/entry/entry.proto\x12\fquarry.entry\"\x86\x03\n" +
+	"\x1finternal/base/entry/entry.proto\x12\fquarry.entry\"\xb7\x03\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -2903,7 +3027,19 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x04macs\x18\n" +
 	" \x01(\fR\x04macs\x12$\n" +
 	"\x0eall_emptied_at\x18\v \x01(\x04R\fallEmptiedAt\x12.\n" +
-	"\x05times\x18\x0f \x01(\v2\x18.quarry.entry.ChunkTimesR\x05times\"{\n" +
+	"\x05times\x18\x0f \x01(\v2\x18.quarry.entry.ChunkTimesR\x05times\x12/\n" +
+	"\x05lines\x18\xbc\n" +
+	" \x01(\v2\x18.quarry.entry.ChunkLinesR\x05lines\"\xde\x01\n" +
+	"\n" +
+	"ChunkLines\x12\x16\n" +
+	"\x06length\x18\x01 \x01(\rR\x06length\x12!\n" +
+	"\ftable_length\x18\x02 \x01(\rR\vtableLength\x12\x14\n" +
+	"\x05zones\x18\x03 \x01(\rR\x05zones\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\x12!\n" +
+	"\ffirst_second\x18\x05 \x01(\x03R\vfirstSecond\x12\x18\n" +
+	"\aseconds\x18\x06 \x01(\x03R\aseconds\x12\x18\n" +
+	"\auntimed\x18\a \x01(\bR\auntimed\x12\x16\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\"{\n" +
 	"\n" +
 	"ChunkTimes\x12!\n" +
 	"\ffirst_second\x18\x01 \x01(\x03R\vfirstSecond\x12'\n" +
@@ -3050,7 +3186,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06latest\x18\x01 \x01(\x10R\x06latest\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x16\n" +
 	"\x06moment\x18\x03 \x01(\x03R\x06moment\x12\x16\n" +
-	"\x06others\x18\x04 \x01(\x10R\x06others\"\xd4\x01\n" +
+	"\x06others\x18\x04 \x01(\x10R\x06others\"\xfa\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -3060,7 +3196,10 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"cold_after\x18\x05 \x01(\x03R\tcoldAfter\x12\x1f\n" +
 	"\vabort_after\x18\x06 \x01(\x03R\n" +
 	"abortAfter\x12\x1a\n" +
-	"\bdisabled\x18\a \x01(\bR\bdisabled\"\xbf\x05\n" +
+	"\bdisabled\x18\a \x01(\bR\bdisabled\x12\x1a\n" +
+	"\x05index\x18\xbc\n" +
+	" \x01(\bH\x00R\x05index\x88\x01\x01B\b\n" +
+	"\x06_index\"\xbf\x05\n" +
 	"\x0eBucketSettings\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
 	"\n" +
@@ -3189,7 +3328,7 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),                 // 0: quarry.entry.Code
 	(Anchor)(0),               // 1: quarry.entry.Anchor
@@ -3197,80 +3336,82 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Tier)(0),                 // 3: quarry.entry.Tier
 	(Beginning)(0),            // 4: quarry.entry.Beginning
 	(*Chunk)(nil),             // 5: quarry.entry.Chunk
-	(*ChunkTimes)(nil),        // 6: quarry.entry.ChunkTimes
-	(*Compression)(nil),       // 7: quarry.entry.Compression
-	(*Extent)(nil),            // 8: quarry.entry.Extent
-	(*Expiry)(nil),            // 9: quarry.entry.Expiry
-	(*Link)(nil),              // 10: quarry.entry.Link
-	(*Progress)(nil),          // 11: quarry.entry.Progress
-	(*Field)(nil),             // 12: quarry.entry.Field
-	(*PartRun)(nil),           // 13: quarry.entry.PartRun
-	(*Attributes)(nil),        // 14: quarry.entry.Attributes
-	(*ObjectTags)(nil),        // 15: quarry.entry.ObjectTags
-	(*Content)(nil),           // 16: quarry.entry.Content
-	(*Trashed)(nil),           // 17: quarry.entry.Trashed
-	(*Entry)(nil),             // 18: quarry.entry.Entry
-	(*FormerNames)(nil),       // 19: quarry.entry.FormerNames
-	(*Arrivals)(nil),          // 20: quarry.entry.Arrivals
-	(*Rule)(nil),              // 21: quarry.entry.Rule
-	(*BucketSettings)(nil),    // 22: quarry.entry.BucketSettings
-	(*PublicAccessBlock)(nil), // 23: quarry.entry.PublicAccessBlock
-	(*CorsRule)(nil),          // 24: quarry.entry.CorsRule
-	(*Texts)(nil),             // 25: quarry.entry.Texts
-	(*RuleSet)(nil),           // 26: quarry.entry.RuleSet
-	(*RuleChange)(nil),        // 27: quarry.entry.RuleChange
-	(*LifetimeChange)(nil),    // 28: quarry.entry.LifetimeChange
-	(*Past)(nil),              // 29: quarry.entry.Past
-	(*Description)(nil),       // 30: quarry.entry.Description
+	(*ChunkLines)(nil),        // 6: quarry.entry.ChunkLines
+	(*ChunkTimes)(nil),        // 7: quarry.entry.ChunkTimes
+	(*Compression)(nil),       // 8: quarry.entry.Compression
+	(*Extent)(nil),            // 9: quarry.entry.Extent
+	(*Expiry)(nil),            // 10: quarry.entry.Expiry
+	(*Link)(nil),              // 11: quarry.entry.Link
+	(*Progress)(nil),          // 12: quarry.entry.Progress
+	(*Field)(nil),             // 13: quarry.entry.Field
+	(*PartRun)(nil),           // 14: quarry.entry.PartRun
+	(*Attributes)(nil),        // 15: quarry.entry.Attributes
+	(*ObjectTags)(nil),        // 16: quarry.entry.ObjectTags
+	(*Content)(nil),           // 17: quarry.entry.Content
+	(*Trashed)(nil),           // 18: quarry.entry.Trashed
+	(*Entry)(nil),             // 19: quarry.entry.Entry
+	(*FormerNames)(nil),       // 20: quarry.entry.FormerNames
+	(*Arrivals)(nil),          // 21: quarry.entry.Arrivals
+	(*Rule)(nil),              // 22: quarry.entry.Rule
+	(*BucketSettings)(nil),    // 23: quarry.entry.BucketSettings
+	(*PublicAccessBlock)(nil), // 24: quarry.entry.PublicAccessBlock
+	(*CorsRule)(nil),          // 25: quarry.entry.CorsRule
+	(*Texts)(nil),             // 26: quarry.entry.Texts
+	(*RuleSet)(nil),           // 27: quarry.entry.RuleSet
+	(*RuleChange)(nil),        // 28: quarry.entry.RuleChange
+	(*LifetimeChange)(nil),    // 29: quarry.entry.LifetimeChange
+	(*Past)(nil),              // 30: quarry.entry.Past
+	(*Description)(nil),       // 31: quarry.entry.Description
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
-	7,  // 1: quarry.entry.Chunk.compression:type_name -> quarry.entry.Compression
-	6,  // 2: quarry.entry.Chunk.times:type_name -> quarry.entry.ChunkTimes
-	5,  // 3: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
-	1,  // 4: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
-	0,  // 5: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
-	12, // 6: quarry.entry.Attributes.fields:type_name -> quarry.entry.Field
-	12, // 7: quarry.entry.Attributes.sums:type_name -> quarry.entry.Field
-	13, // 8: quarry.entry.Attributes.parts:type_name -> quarry.entry.PartRun
-	15, // 9: quarry.entry.Attributes.object_tags:type_name -> quarry.entry.ObjectTags
-	12, // 10: quarry.entry.ObjectTags.items:type_name -> quarry.entry.Field
-	9,  // 11: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
-	10, // 12: quarry.entry.Entry.links:type_name -> quarry.entry.Link
-	11, // 13: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
-	3,  // 14: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
-	14, // 15: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
-	17, // 16: quarry.entry.Entry.trashed:type_name -> quarry.entry.Trashed
-	2,  // 17: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
-	16, // 18: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
-	20, // 19: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
-	20, // 20: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
-	20, // 21: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
-	20, // 22: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
-	20, // 23: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
-	20, // 24: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
-	19, // 25: quarry.entry.Entry.former_names:type_name -> quarry.entry.FormerNames
-	9,  // 26: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
-	25, // 27: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
-	25, // 28: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
-	24, // 29: quarry.entry.BucketSettings.cors_rules:type_name -> quarry.entry.CorsRule
-	23, // 30: quarry.entry.BucketSettings.public_access_block:type_name -> quarry.entry.PublicAccessBlock
-	12, // 31: quarry.entry.BucketSettings.s3_documents:type_name -> quarry.entry.Field
-	21, // 32: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	27, // 33: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
-	22, // 34: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
-	21, // 35: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	9,  // 36: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	9,  // 37: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	29, // 38: quarry.entry.Description.past:type_name -> quarry.entry.Past
-	9,  // 39: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
-	3,  // 40: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
-	14, // 41: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	8,  // 1: quarry.entry.Chunk.compression:type_name -> quarry.entry.Compression
+	7,  // 2: quarry.entry.Chunk.times:type_name -> quarry.entry.ChunkTimes
+	6,  // 3: quarry.entry.Chunk.lines:type_name -> quarry.entry.ChunkLines
+	5,  // 4: quarry.entry.Extent.chunk:type_name -> quarry.entry.Chunk
+	1,  // 5: quarry.entry.Expiry.anchor:type_name -> quarry.entry.Anchor
+	0,  // 6: quarry.entry.Progress.awaited_code:type_name -> quarry.entry.Code
+	13, // 7: quarry.entry.Attributes.fields:type_name -> quarry.entry.Field
+	13, // 8: quarry.entry.Attributes.sums:type_name -> quarry.entry.Field
+	14, // 9: quarry.entry.Attributes.parts:type_name -> quarry.entry.PartRun
+	16, // 10: quarry.entry.Attributes.object_tags:type_name -> quarry.entry.ObjectTags
+	13, // 11: quarry.entry.ObjectTags.items:type_name -> quarry.entry.Field
+	10, // 12: quarry.entry.Entry.expiry:type_name -> quarry.entry.Expiry
+	11, // 13: quarry.entry.Entry.links:type_name -> quarry.entry.Link
+	12, // 14: quarry.entry.Entry.progress:type_name -> quarry.entry.Progress
+	3,  // 15: quarry.entry.Entry.tier:type_name -> quarry.entry.Tier
+	15, // 16: quarry.entry.Entry.attributes:type_name -> quarry.entry.Attributes
+	18, // 17: quarry.entry.Entry.trashed:type_name -> quarry.entry.Trashed
+	2,  // 18: quarry.entry.Entry.expiry_source:type_name -> quarry.entry.ExpirySource
+	17, // 19: quarry.entry.Entry.before_appends:type_name -> quarry.entry.Content
+	21, // 20: quarry.entry.Entry.writes:type_name -> quarry.entry.Arrivals
+	21, // 21: quarry.entry.Entry.adjustments:type_name -> quarry.entry.Arrivals
+	21, // 22: quarry.entry.Entry.expiry_changes:type_name -> quarry.entry.Arrivals
+	21, // 23: quarry.entry.Entry.tier_changes:type_name -> quarry.entry.Arrivals
+	21, // 24: quarry.entry.Entry.replaced_expiry_changes:type_name -> quarry.entry.Arrivals
+	21, // 25: quarry.entry.Entry.conditional_tier_changes:type_name -> quarry.entry.Arrivals
+	20, // 26: quarry.entry.Entry.former_names:type_name -> quarry.entry.FormerNames
+	10, // 27: quarry.entry.Rule.expiry:type_name -> quarry.entry.Expiry
+	26, // 28: quarry.entry.BucketSettings.public_prefixes:type_name -> quarry.entry.Texts
+	26, // 29: quarry.entry.BucketSettings.cors_origins:type_name -> quarry.entry.Texts
+	25, // 30: quarry.entry.BucketSettings.cors_rules:type_name -> quarry.entry.CorsRule
+	24, // 31: quarry.entry.BucketSettings.public_access_block:type_name -> quarry.entry.PublicAccessBlock
+	13, // 32: quarry.entry.BucketSettings.s3_documents:type_name -> quarry.entry.Field
+	22, // 33: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
+	28, // 34: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	23, // 35: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
+	22, // 36: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	10, // 37: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	10, // 38: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	30, // 39: quarry.entry.Description.past:type_name -> quarry.entry.Past
+	10, // 40: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
+	3,  // 41: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
+	15, // 42: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -3278,17 +3419,18 @@ func file_internal_base_entry_entry_proto_init() {
 	if File_internal_base_entry_entry_proto != nil {
 		return
 	}
-	file_internal_base_entry_entry_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[14].OneofWrappers = []any{}
 	file_internal_base_entry_entry_proto_msgTypes[17].OneofWrappers = []any{}
 	file_internal_base_entry_entry_proto_msgTypes[18].OneofWrappers = []any{}
 	file_internal_base_entry_entry_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_base_entry_entry_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

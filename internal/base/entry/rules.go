@@ -67,6 +67,27 @@ func (s *RuleSet) ColdAfter(name string) int64 {
 	return Never
 }
 
+// IndexRule returns the rule that decides whether a file of this name has its lines indexed, or nil.
+func (s *RuleSet) IndexRule(name string) *Rule {
+	return s.deciding(name, func(r *Rule) int64 {
+		switch {
+		case r.Index == nil:
+			return 0
+		case *r.Index:
+			return 1
+		}
+		return 2
+	})
+}
+
+// Indexes reports whether repacks index a file's lines. One name that asks for it is enough.
+func (s *RuleSet) Indexes(e *Entry) bool {
+	return slices.ContainsFunc(e.Links, func(link *Link) bool {
+		rule := s.IndexRule(link.Name)
+		return rule.GetIndex() || rule == nil && e.Ingested
+	})
+}
+
 // uploadExpiry is when an upload is taken to be abandoned, under a rule or under none.
 func uploadExpiry(rule *Rule) *Expiry {
 	if rule != nil {

@@ -15,8 +15,11 @@ import (
 // LongestSettledTimes is how long Extent.Times may be and stay in the metadata. A repack moves longer ones into a chunk.
 const LongestSettledTimes = 14
 
-// DataLength is the chunk's stored length without its time index.
-func (c *Chunk) DataLength() int64 { return c.Length - int64(c.Times.GetIndexLength()) }
+// DataLength is the chunk's stored length without its indexes.
+func (c *Chunk) DataLength() int64 { return c.TimeIndexFrom() - int64(c.Lines.GetLength()) }
+
+// TimeIndexFrom is where the time index begins in the chunk's stored bytes.
+func (c *Chunk) TimeIndexFrom() int64 { return c.Length - int64(c.Times.GetIndexLength()) }
 
 // HasTimeIndex reports whether the extent's exact times lie on the stores.
 func (x *Extent) HasTimeIndex() bool { return len(x.Times) == 0 && x.Chunk.Times.GetIndexLength() > 0 }

@@ -1,5 +1,5 @@
-// Package logline says what texts a stored line has beside itself: those that a log shipper or the ingest has wrapped
-// into it as JSON. A search matches a line by any of them, so an index must cover them all. They depend on nothing but its bytes.
+// Package logline says what a stored line has beside its bytes: a time, fields, and the texts that a log shipper or the ingest has
+// wrapped into it as JSON. A search goes by any of them, so an index must cover them all. They depend on nothing but its bytes.
 package logline
 
 import (
@@ -20,9 +20,13 @@ func MayHaveTexts(start []byte) bool { return len(start) > 0 && start[0] == '{' 
 // Texts yields what an envelope says, line by line: its message, and each other string that has an escape, decoded.
 // Any other line has none. A text is valid until the next.
 func (d *Decoder) Texts(line []byte, yield func(text []byte) bool) {
-	if len(line) >= MaxBytes || !isEnvelope(line) {
-		return
+	if len(line) < MaxBytes && isEnvelope(line) {
+		d.AllTexts(line, yield)
 	}
+}
+
+// AllTexts is Texts for any line, as if it were an envelope. So it also has the value of each field that has an escape.
+func (d *Decoder) AllTexts(line []byte, yield func(text []byte) bool) {
 	for in := (stringReader{rest: line}); in.next(); {
 		isMessage := !in.isName && namesMessage(in.name) && (in.depth == 1 || string(in.outermost) == "body")
 		if !isMessage && bytes.IndexByte(in.quoted, '\\') < 0 {

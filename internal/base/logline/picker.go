@@ -20,6 +20,9 @@ type wantedName struct {
 	field, rank int
 }
 
+// MaxNameDots bounds how often a record's nested objects are read again.
+const MaxNameDots = 8
+
 // timeField stands for the record's time in a wantedName.
 const timeField = -1
 

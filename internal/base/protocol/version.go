@@ -85,6 +85,9 @@ const (
 	// PrimedStaging lets a staged record be compressed against a primer in its slab.
 	PrimedStaging = LiveArchive
 
+	// LineIndexes has repacks write an index for searches into their chunks, and lets rules ask for one.
+	LineIndexes = LiveArchive
+
 	// FormerAccess has a store tell a recovery which keys and nodes had ended in the timeline that it has witnessed.
 	FormerAccess = LiveArchive
 

@@ -4,6 +4,7 @@
 package buckets
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -114,7 +115,7 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if err := checkRules(rules, call.Existing); err != nil {
 		return err
 	}
-	if err := checkSettings(call.Settings); err != nil {
+	if err := cmp.Or(checkSettings(call.Settings), s.checkIndexRules(ctx, rules)); err != nil {
 		return err
 	}
 	settings, err := s.checkPipelines(ctx, call.Settings)

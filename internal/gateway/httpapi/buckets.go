@@ -64,6 +64,7 @@ type ruleJSON struct {
 	ColdAfterSeconds  uint32  `json:"cold_after_seconds,omitempty"`
 	NeverCold         bool    `json:"never_cold,omitempty"`
 	AbortAfterSeconds uint32  `json:"abort_after_seconds,omitempty"`
+	Index             *bool   `json:"index,omitempty"`
 	Disabled          bool    `json:"disabled,omitempty"`
 	// Existing is an order, and is not stored.
 	Existing bool `json:"existing,omitempty"`
@@ -102,7 +103,7 @@ func (r ruleJSON) ttl() int64 {
 
 func (r ruleJSON) rule() *entry.Rule {
 	rule := &entry.Rule{
-		Name: r.Name, Prefix: r.Prefix, Disabled: r.Disabled,
+		Name: r.Name, Prefix: r.Prefix, Disabled: r.Disabled, Index: r.Index,
 		ColdAfter: int64(r.ColdAfterSeconds) * int64(time.Second), AbortAfter: int64(r.AbortAfterSeconds) * int64(time.Second),
 	}
 	if r.NeverExpires {
@@ -123,7 +124,7 @@ func describeRule(rule *entry.Rule) ruleJSON {
 	seconds := func(span int64) uint32 { return uint32(span / int64(time.Second)) }
 	r := ruleJSON{
 		Name: rule.Name, Prefix: rule.Prefix, Disabled: rule.Disabled, AbortAfterSeconds: seconds(rule.AbortAfter),
-		NeverExpires: rule.TTL() == entry.Never, NeverCold: rule.ColdAfter == entry.Never,
+		NeverExpires: rule.TTL() == entry.Never, NeverCold: rule.ColdAfter == entry.Never, Index: rule.Index,
 	}
 	if ttl := rule.Expiry.GetTtl(); ttl != 0 {
 		r.TTLSeconds, r.TTLAnchor = new(seconds(ttl)), anchorNames[rule.Expiry.Anchor]

@@ -54,7 +54,7 @@ var routes = map[string][]route{
 		{"list", "GET", "list", []string{"prefix", "delimiter", "after", "limit"}, needsWithin(keyring.Read), (*exchange).list},
 		{"list", "GET", "list", []string{"prefix", "file"}, needsWithin(keyring.Read), (*exchange).listByID},
 		{"prefix_changes", "GET", "changes", []string{"prefix", "after"}, needsWithin(keyring.Read), (*exchange).prefixChanges},
-		{"search", "GET", "grep", []string{"prefix", "file", "since", "until", "limit", "limit-per-file", "after", "checkpoints", "unbroken"}, needsWithin(keyring.Read), whileAwaited((*exchange).search)},
+		{"search", "GET", "grep", []string{"prefix", "file", "since", "until", "limit", "limit-per-file", "after", "checkpoints", "unbroken", "invert", "context-before", "context-after", "field", "by", "order"}, needsWithin(keyring.Read), whileAwaited((*exchange).search)},
 	},
 	"/v1/trash/": {
 		{"list_trash", "GET", "", []string{"prefix", "after", "limit"}, needsWithin(keyring.Read), (*exchange).listTrash},
@@ -211,7 +211,7 @@ func routesOf(path string) (offered []route, name string) {
 
 func (x *exchange) asksFor(r *route) bool {
 	for parameter, values := range x.query {
-		if len(values) > 1 || parameter == "" || parameter != r.parameter && !slices.Contains(r.options, parameter) {
+		if len(values) > 1 && parameter != "field" || parameter == "" || parameter != r.parameter && !slices.Contains(r.options, parameter) {
 			return false
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 
+	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/gateway/problem"
 	"fernhill.example/quarry/internal/gateway/search"
@@ -15,6 +16,9 @@ type searchEndJSON struct {
 	Done  bool             `json:"done,omitempty"`
 	Next  string           `json:"next,omitempty"`
 	Error *searchErrorJSON `json:"error,omitempty"`
+	// These count within one answer, and go with Done and Next.
+	ReadBytes    *int64 `json:"read_bytes,omitempty"`
+	SkippedBytes *int64 `json:"skipped_bytes,omitempty"`
 }
 
 type searchErrorJSON struct {
@@ -32,14 +36,16 @@ func (x *exchange) search() error {
 	}
 	out := &matchStream{x: x, cursor: query.After, checkpoints: x.query.Has("checkpoints")}
 	defer out.stop()
-	done, err := x.Searches.Search(x.ctx, query, out)
+	outcome, err := x.Searches.Search(x.ctx, query, out)
+	end := searchEndJSON{Done: outcome.Done, ReadBytes: &outcome.ReadBytes, SkippedBytes: &outcome.SkippedBytes}
 	switch {
 	case !x.answering:
 		return err
-	case done:
-		return out.end(searchEndJSON{Done: true})
+	case outcome.Done:
+		return out.end(end)
 	case err == nil || httpserver.Stopping(x.ctx):
-		return out.end(searchEndJSON{Next: out.cursor.String()})
+		end.Next = out.cursor.String()
+		return out.end(end)
 	}
 	p := problemOf(err)
 	failure := &searchErrorJSON{Problem: p, Status: p.Status, Retry: out.cursor.String()}
@@ -70,6 +76,29 @@ func (x *exchange) searchQuery() (q search.Query, err error) {
 	if q.File, err = x.fileID(); err != nil {
 		return q, err
 	}
-	q.After, err = search.ParseCursor(x.query.Get("after"))
-	return q, err
+	if q.After, err = search.ParseCursor(x.query.Get("after")); err != nil {
+		return q, err
+	}
+	return q, x.searchOptions(&q)
+}
+
+func (x *exchange) searchOptions(q *search.Query) (err error) {
+	by, order := x.query.Get("by"), x.query.Get("order")
+	q.Invert, q.ByEvent, q.Newest = x.query.Has("invert"), by == "event", order == "newest"
+	switch {
+	case !isSet(x.query.Get("invert")):
+		return invalid("invert takes no value: leave it out for the lines that match")
+	case by != "" && by != "event" && by != "commit":
+		return invalid("by is event or commit")
+	case order != "" && order != "newest":
+		return invalid("order is newest, or is left out for the order of the keys")
+	}
+	for _, field := range x.query["field"] {
+		name, value, _ := strings.Cut(field, "=")
+		q.Fields = append(q.Fields, logline.Field{Name: name, Value: value})
+	}
+	if q.ContextBefore, err = x.number("context-before", 0); err == nil {
+		q.ContextAfter, err = x.number("context-after", 0)
+	}
+	return err
 }

@@ -58,6 +58,12 @@ func appendMatch(record []byte, m search.Match) []byte {
 	if m.Length > int64(len(m.Line)) {
 		record = strconv.AppendInt(append(record, `,"truncated":true,"length":`...), m.Length, 10)
 	}
+	if m.Context {
+		record = append(record, `,"context":true`...)
+	}
+	if m.Apart {
+		record = append(record, `,"apart":true`...)
+	}
 	return append(record, "}\n"...)
 }
 

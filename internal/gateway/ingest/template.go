@@ -18,8 +18,6 @@ const (
 	DefaultTemplate = "logs/{service}/{date}/{hour}.log"
 
 	maxTemplateBytes, maxTemplateFields = 512, 16
-	// maxNameDots bounds how often a record's nested objects are read again.
-	maxNameDots = 8
 	// missingValue stands for a field that a record lacks.
 	missingValue = "unknown"
 )
@@ -72,8 +70,8 @@ func parseTemplate(text string) (*template, error) {
 			p.placeholder = hourPlaceholder
 		case slices.Contains(t.fields, name):
 			p.placeholder = slices.Index(t.fields, name)
-		case len(t.fields) == maxTemplateFields, strings.Count(name, ".") > maxNameDots:
-			return flawed("may name at most %d fields, each with at most %d dots", maxTemplateFields, maxNameDots)
+		case len(t.fields) == maxTemplateFields, strings.Count(name, ".") > logline.MaxNameDots:
+			return flawed("may name at most %d fields, each with at most %d dots", maxTemplateFields, logline.MaxNameDots)
 		default:
 			p.placeholder, t.fields = len(t.fields), append(t.fields, name)
 		}

@@ -17,6 +17,8 @@ type Cursor struct {
 	within place
 	// trail is encoded, as many cursors share one. It is empty while the cluster has no feeds.
 	trail string
+	// newest is all of a cursor in a search for the newest lines: an encoded newestPlace.
+	newest string
 }
 
 // place is the start of a line in one version. While a file keeps its id and its
@@ -28,10 +30,13 @@ type place struct {
 	Reported int64
 }
 
-var errCursor = fmt.Errorf("%w: after takes a cursor that a search of the same prefix has answered with", files.ErrInvalid)
+var errCursor = fmt.Errorf("%w: after takes a cursor that a search of the same prefix and order has answered with", files.ErrInvalid)
 
 // String is safe in a URL. It has a checksum, since a cursor that was cut short would name another key.
 func (c Cursor) String() string {
+	if c.newest != "" {
+		return c.newest
+	}
 	data, _ := binary.Append(nil, binary.BigEndian, c.within) // Its size is fixed.
 	data = append(data, c.key...)
 	return c.trail + sealed(data)
@@ -43,8 +48,8 @@ func sealed(data []byte) string {
 
 // ParseCursor is the reverse of String. An empty text is the start.
 func ParseCursor(text string) (c Cursor, _ error) {
-	if text == "" {
-		return c, nil
+	if text == "" || strings.HasPrefix(text, newestMark) {
+		return Cursor{newest: text}, nil
 	}
 	c.trail = text[:strings.LastIndexByte(text, '.')+1]
 	data, _ := base64.RawURLEncoding.DecodeString(text[len(c.trail):]) // The comparison below finds any fault.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/input"
-	"fernhill.example/quarry/internal/base/logline"
-	"fernhill.example/quarry/internal/gateway/search/match"
+	"fernhill.example/quarry/internal/base/lineindex"
+	"fernhill.example/quarry/internal/gateway/files"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 	// scanBytes hold an unfinished line and a window.
 	scanBytes = MaxLineBytes + windowBytes
 	// A scan pauses when it has found so many lines, or as many bytes as it has room for.
-	mostFound, bytesPerFound = 16 << 10, 32
+	mostFound, bytesPerFound = 16 << 10, 40
 	// A longer line than longestEncoded is kept as it is, since encoding may multiply its bytes by encodingGrowth.
 	longestEncoded, encodingGrowth = 64 << 10, 8
 
@@ -30,16 +30,19 @@ const (
 type found struct {
 	offset, length int64
 	from, to       int
+	// at is its own time, if that is wanted.
+	at int64
 }
 
 // scanner collects the matching lines of a text, in bounded memory.
 type scanner struct {
-	pattern *match.Pattern
-	text    io.Reader
-	key     string
-	encode  Encoder
-	// borrowLine waits for a buffer of logline.MaxBytes.
-	borrowLine func() (buffer []byte, giveBack func(), err error)
+	sieve
+	// mayRank, if set, takes a line's own time.
+	mayRank    func(at int64) bool
+	text       io.Reader
+	key        string
+	encode     Encoder
+	borrowLine lender
 	// lastStart is the greatest offset at which a line may begin. amidLine is set until the first one has begun.
 	lastStart int64
 	amidLine  bool
@@ -106,7 +109,7 @@ func (s *scanner) record(f found) []byte {
 	if f.length <= longestEncoded {
 		return s.lines[f.from:f.to]
 	}
-	return s.encode(nil, Match{s.key, f.offset, s.lines[f.from:f.to], f.length})
+	return s.encode(nil, Match{Key: s.key, Offset: f.offset, Line: s.lines[f.from:f.to], Length: f.length})
 }
 
 func (s *scanner) full() bool { return len(s.found) >= s.most || len(s.lines) >= len(s.room)+edgeBytes }
@@ -130,14 +133,18 @@ func (s *scanner) scanLines(ctx context.Context, text []byte) {
 		}
 	}
 	searched := 0
-	for line := range s.pattern.Lines(ctx, text) {
-		from, m := len(s.lines), Match{s.key, s.offset + int64(line.From), line.Text, int64(len(line.Text))}
+	for line := range s.filter.lines(ctx, text) {
+		from, m := len(s.lines), Match{Key: s.key, Offset: s.offset + int64(line.From), Line: line.Text, Length: int64(len(line.Text))}
+		at, hasFields := s.sieve.read(line.Text)
+		if !hasFields || !s.isTimely(at, m.Offset, s.offset+int64(line.To)) {
+			continue
+		}
 		if m.Length <= longestEncoded {
 			s.lines = s.encode(s.lines, m)
 		} else {
 			s.lines = append(s.lines, m.Line[:min(m.Length, MaxLineBytes)]...)
 		}
-		s.found = append(s.found, found{m.Offset, m.Length, from, len(s.lines)})
+		s.found = append(s.found, found{m.Offset, m.Length, from, len(s.lines), at})
 		if searched = line.To; s.full() {
 			break
 		}
@@ -154,14 +161,14 @@ func (s *scanner) scanLongLine(ctx context.Context) error {
 	f := found{offset: s.offset, from: len(s.lines), to: len(s.lines) + MaxLineBytes}
 	s.lines = append(s.lines, s.unread[:MaxLineBytes]...)
 	line := &longLine{ctx: ctx, scanner: s}
-	matches, err := s.matchesLong(line)
+	at, passes, err := s.judgeLong(s.unread, line, s.borrowLine)
 	if err != nil {
 		return err
 	}
 	if _, err := io.Copy(io.Discard, line); err != nil {
 		return err
 	}
-	if f.length, s.passed = line.length, s.offset; matches {
+	if f.length, f.at, s.passed = line.length, at, s.offset; passes && s.isTimely(at, f.offset, s.offset) {
 		s.found = append(s.found, f)
 	} else {
 		s.lines = s.lines[:f.from]
@@ -169,20 +176,8 @@ func (s *scanner) scanLongLine(ctx context.Context) error {
 	return nil
 }
 
-// matchesLong holds a line whole if it may have texts. A failure to read it shows when its rest is read.
-func (s *scanner) matchesLong(line *longLine) (bool, error) {
-	if !logline.MayHaveTexts(s.unread) {
-		return s.pattern.MatchesStream(line), nil
-	}
-	buffer, giveBack, err := s.borrowLine()
-	if err != nil {
-		return false, err
-	}
-	defer giveBack()
-	if count, _ := io.ReadFull(line, buffer); count < len(buffer) {
-		return s.pattern.MatchesLine(buffer[:count]), nil
-	}
-	return s.pattern.MatchesStream(io.MultiReader(bytes.NewReader(buffer), line)), nil
+func (s *scanner) isTimely(at, from, to int64) bool {
+	return s.inPeriod(lineindex.TimesAt(at), files.Range{From: from, To: to}) && (s.mayRank == nil || s.mayRank(at))
 }
 
 // longLine reads a scanner's next line, without its end.

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"fernhill.example/quarry/internal/base/logline"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/search/match"
 )
 
@@ -43,7 +44,7 @@ func (c trial) scan(t *testing.T) (got []result, err error) {
 	pattern, _ := match.Compile(c.pattern)
 	for from := 0; from < len(c.text) && err == nil; from += c.segmentBytes {
 		rest := strings.NewReader(c.text[from:])
-		s := scanner{pattern: pattern, room: make([]byte, min(scanBytes, rest.Len()+2)), offset: int64(from), lastStart: int64(from + c.segmentBytes), amidLine: from > 0, most: c.most}
+		s := scanner{sieve: sieve{filter: &filter{pattern: pattern, events: files.Always}}, room: make([]byte, min(scanBytes, rest.Len()+2)), offset: int64(from), lastStart: int64(from + c.segmentBytes), amidLine: from > 0, most: c.most}
 		s.borrowLine = func() ([]byte, func(), error) { return make([]byte, logline.MaxBytes), func() {}, nil }
 		s.encode = func(out []byte, m Match) []byte { return append(out, m.Line...) }
 		s.text = readerFunc(func(buffer []byte) (int, error) {

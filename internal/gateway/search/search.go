@@ -1,12 +1,17 @@
-// Package search finds the lines that match a pattern in the files under a prefix. It has no index.
+// Package search finds the lines that match a pattern in the files under a prefix.
 //
 //	walk.go     lists the files, and keeps track of those that are renamed meanwhile
 //	trail.go    is what a cursor says of them
 //	sources.go  opens a few ahead
 //	source.go   is one of them, in one version
-//	search.go   cuts them into segments, has many scanned at once, and reports their matches in order
+//	filter.go   is what a line must have
+//	plan.go     leaves out the parts of a file that its indexes rule out
+//	search.go   cuts the rest into segments, has many scanned at once, and reports their matches in order
 //	scanner.go  scans one segment, window by window
 //	text.go     reads and decodes its bytes
+//	context.go  reads the lines around a match
+//	newest.go   takes the place of search.go's order if the newest lines are to come first
+//	shortlist.go keeps those
 //	core.go     shares the cores between keys, and leaves them to writes
 package search
 
@@ -14,16 +19,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/base/input"
+	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/gateway/search/match"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
@@ -91,7 +98,51 @@ type Query struct {
 	File uint64
 	// These are the most matches to report. Those of a file are counted across cursors.
 	Limit, LimitPerFile int64
-	Encode              Encoder
+	// Invert selects the lines that the pattern does not match. A line must have the Fields in any case.
+	Invert bool
+	Fields []logline.Field
+	// ByEvent has a line's own time decide whether it is of the Period.
+	ByEvent bool
+	// Newest reports the lines of all files by their own times, or else by their commits, from the newest on.
+	Newest bool
+	// So many lines around each match are reported too. They count against no limit.
+	ContextBefore, ContextAfter int64
+	Encode                      Encoder
+}
+
+// mostFields bounds the work for each line.
+const mostFields, mostFieldBytes = 16, 4 << 10
+
+func (q Query) hasContext() bool { return q.ContextBefore > 0 || q.ContextAfter > 0 }
+
+func (q Query) check() error {
+	unfit := func(f logline.Field) bool {
+		return f.Name == "" || f.Value == "" || len(f.Name)+len(f.Value) > mostFieldBytes || strings.Count(f.Name, ".") > logline.MaxNameDots
+	}
+	var flaw string
+	switch {
+	case min(q.Limit, q.LimitPerFile) < 1:
+		flaw = "a limit is at least 1"
+	case min(q.ContextBefore, q.ContextAfter) < 0 || max(q.ContextBefore, q.ContextAfter) > MaxContext:
+		flaw = fmt.Sprintf("a context is at most %d lines", MaxContext)
+	case len(q.Fields) > mostFields || slices.ContainsFunc(q.Fields, unfit):
+		flaw = fmt.Sprintf("a search takes up to %d fields, each as NAME=VALUE with neither empty, in at most %d bytes and with at most %d dots in its name", mostFields, mostFieldBytes, logline.MaxNameDots)
+	case q.Newest && (q.hasContext() || q.LimitPerFile != math.MaxInt64):
+		flaw = "the newest lines of all files come without context, and without a limit for each file"
+	case !q.Newest && (q.After.newest != "" || q.After.key != "" && q.File == 0 && !strings.HasPrefix(q.After.key, q.Prefix)):
+		return errCursor
+	default:
+		return q.Period.Check()
+	}
+	return fmt.Errorf("%w: %s", files.ErrInvalid, flaw)
+}
+
+// Outcome is how far a search has come.
+type Outcome struct {
+	// Done says that it has come to the end. If not, with or without an error, it can go on from the last cursor that it passed.
+	Done bool
+	// ReadBytes counts the files' bytes that were scanned, and SkippedBytes those that indexes have ruled out.
+	ReadBytes, SkippedBytes int64
 }
 
 // Encoder appends the record of a match. Segments call it at once, since one core could not encode all that they find.
@@ -104,9 +155,11 @@ type Match struct {
 	// Line has the first MaxLineBytes of the line's Length.
 	Line   []byte
 	Length int64
+	// Context is set on a line that only stands near a match. In a search with such lines, Apart is set on one that follows a gap.
+	Context, Apart bool
 }
 
-// Sink takes what a search finds, file by file and then by offset.
+// Sink takes what a search finds, in its order.
 type Sink interface {
 	// Begin is called first, once the query has proved valid.
 	Begin() error
@@ -116,13 +169,16 @@ type Sink interface {
 	Passed(Cursor) error
 }
 
-// search is one run of a Query. Only one goroutine changes it.
+// search is one run of a Query. Only one goroutine changes it, but for its counts.
 type search struct {
 	*Service
 	Query
-	ctx     context.Context
-	pattern *match.Pattern
-	sources sources
+	ctx context.Context
+	*filter
+	sources                 sources
+	newest                  newestPlace
+	around                  *surroundings
+	readBytes, skippedBytes atomic.Int64
 	// cutting is the file from which the next segment comes, and queue has the segments that have been started.
 	cutting *source
 	queue   []*segment
@@ -132,43 +188,43 @@ type search struct {
 	borrowed flow.Claim
 }
 
-// Search reports whether it came to the end. If not, with or without an error, it can go on from the last cursor that it passed.
-func (s *Service) Search(ctx context.Context, q Query, sink Sink) (done bool, err error) {
-	switch {
-	case min(q.Limit, q.LimitPerFile) < 1:
-		return false, fmt.Errorf("%w: a limit is at least 1", files.ErrInvalid)
-	case q.Period.Check() != nil:
-		return false, q.Period.Check()
-	case q.After.key != "" && q.File == 0 && !strings.HasPrefix(q.After.key, q.Prefix):
-		return false, errCursor
+// Search runs a query.
+func (s *Service) Search(ctx context.Context, q Query, sink Sink) (outcome Outcome, err error) {
+	if err := q.check(); err != nil {
+		return outcome, err
 	}
 	key := keyring.From(ctx).FlowKey()
 	permit, err := s.searches.Acquire(ctx, key, 1)
 	if err != nil {
-		return false, err
+		return outcome, err
 	}
 	defer permit.Release()
-	pattern, err := match.Compile(q.Pattern)
-	if err == nil {
-		err = input.RefuseGNUSyntax(q.Pattern)
-	}
+	f, err := newFilter(q)
 	if err != nil {
-		return false, fmt.Errorf("%w: %w", files.ErrInvalid, err)
+		return outcome, fmt.Errorf("%w: %w", files.ErrInvalid, err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	r := &search{Service: s, Query: q, ctx: ctx, pattern: pattern, width: firstSegments, cutBytes: segmentBytes, borrowed: s.aheadMemory.Claim(key)}
+	r := &search{Service: s, Query: q, ctx: ctx, filter: f, width: firstSegments, cutBytes: segmentBytes, borrowed: s.aheadMemory.Claim(key)}
 	defer r.close()
 	defer cancel()
+	report := r.report
+	if q.Newest {
+		if r.newest, err = parseNewestPlace(q.After); err != nil {
+			return outcome, err
+		}
+		report, r.After = r.reportNewest, Cursor{}
+	}
 	if err := r.sources.begin(r); err != nil {
-		return false, err
+		return outcome, err
 	}
 	if err := sink.Begin(); err != nil {
-		return false, err
+		return outcome, err
 	}
-	if done, err = r.report(sink); done && r.sources.lostTrack {
-		return false, ErrIncomplete
+	done, err := report(sink)
+	if done && r.sources.lostTrack {
+		done, err = false, ErrIncomplete
 	}
-	return done, err
+	return Outcome{done, r.readBytes.Load(), max(r.skippedBytes.Load(), 0)}, err
 }
 
 func (r *search) report(sink Sink) (done bool, err error) {
@@ -187,15 +243,18 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		if most := max(0, min(left, r.LimitPerFile-s.source.reported)); int64(len(found)) > most {
 			found, passed, ended, failure = found[:most], found[most].offset, false, nil
 		}
-		left, s.source.reported = left-int64(len(found)), s.source.reported+int64(len(found))
-		enough := s.source.reported >= r.LimitPerFile || ended && s.lateFormat != nil
-		for _, f := range found {
-			if err := sink.Match(s.record(f)); err != nil {
-				return false, err
-			}
+		unread, err := r.send(s, found, sink)
+		if err != nil {
+			return false, err
+		} else if left -= int64(len(found)); unread != nil {
+			ended, failure = false, unread
 		}
-		if ended && s.last || enough {
-			err = sink.Passed(s.source.behind)
+		if r.hasContext() { // A cursor that had passed more would lose the lines before the next match.
+			passed = r.surroundingsOf(s).shown
+		}
+		enough := s.source.reported >= r.LimitPerFile && unread == nil || ended && s.lateFormat != nil
+		if r.count(s, ended, enough || left == 0); ended && s.last || enough {
+			err = sink.Passed(s.source.stop.behind)
 		} else if passed > 0 {
 			err = sink.Passed(s.source.cursor(passed))
 		}
@@ -205,7 +264,7 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		case enough:
 			r.dropSource(s.source)
 		case failure != nil:
-			return false, &FileError{s.source.key, failure, s.source.behind}
+			return false, &FileError{s.source.key, failure, s.source.stop.behind}
 		case ended:
 			r.dropSegment()
 		case left > 0:
@@ -213,6 +272,32 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		}
 	}
 	return len(r.queue) == 0 && r.cutting == nil && r.sources.exhausted(), nil
+}
+
+// send reports some of a segment's matches. It tells a failure to read the lines around them from one of the sink.
+func (r *search) send(s *segment, matches []found, sink Sink) (unread, err error) {
+	for i := 0; i < len(matches) && unread == nil && err == nil; i++ {
+		if r.hasContext() {
+			unread, err = r.surroundingsOf(s).show(matches[i], r.Query, sink)
+		} else {
+			s.source.reported++
+			err = sink.Match(s.record(matches[i]))
+		}
+	}
+	return unread, err
+}
+
+// count notes the bytes of a segment that has ended, or that the search leaves.
+func (r *search) count(s *segment, ended, leaves bool) {
+	if ended {
+		r.readBytes.Add(s.length())
+	} else if leaves {
+		r.readBytes.Add(min(max(s.offset-s.from, 0), s.length()))
+	}
+	if s.met == nil && s.lateFormat == nil {
+		r.skippedBytes.Add(s.source.skipped)
+	}
+	s.source.skipped = 0
 }
 
 // adaptTo cuts shorter segments where many lines match. One that is full waits for its turn, and so they would run one by one.
@@ -236,7 +321,7 @@ func (r *search) startSegments() {
 		if len(r.queue) > 0 && !r.borrowed.TryGrow(s.memoryBytes()) {
 			return
 		}
-		if r.cutting.cutTo = s.to; s.last {
+		if r.cutting.pass(s); s.last {
 			r.cutting = nil
 		}
 		r.queue = append(r.queue, s)

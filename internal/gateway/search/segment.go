@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
@@ -18,6 +19,9 @@ type segment struct {
 	search   *search
 	source   *source
 	from, to int64
+	// The first segment of a span begins with a line. No line of its final one begins at to, and none of any goes beyond limit.
+	first, final bool
+	limit        int64
 	// last is set on the segment that closes its source.
 	last bool
 	// lateFormat is set if only the scan has shown the file to be compressed. The segment is then all of the file, and those behind it are void.
@@ -39,7 +43,7 @@ func (s *segment) bufferBytes() int64 {
 	if s.format() != nil {
 		return scanBytes
 	}
-	return min(scanBytes, s.source.size-s.from+2)
+	return min(scanBytes, s.limit-s.from+2)
 }
 
 func (s *segment) memoryBytes() int64 {
@@ -55,34 +59,57 @@ func (s *segment) memoryBytes() int64 {
 func (s *segment) start() {
 	if s.met != nil { // Only the first in the queue is started again, and the search owns the memory for any one segment.
 		s.releaseBuffers()
-		s.scanner, s.lateFormat, s.met, s.to = scanner{}, s.met, nil, math.MaxInt64
+		s.scanner, s.lateFormat, s.met, s.to, s.source.to = scanner{}, s.met, nil, math.MaxInt64, math.MaxInt64
 	}
 	s.scanning = task.Start(s.search.rt, func() (ended bool, err error) {
-		if s.from == s.to {
-			return true, nil
-		}
-		defer s.core.leave(s.search)
-		if s.buffer == nil {
-			s.buffer = s.search.buffers.Get(int(s.bufferBytes()))
-			s.lineBuffer = s.search.buffers.Get(len(*s.buffer))
-			s.lines, s.key, s.encode = *s.lineBuffer, s.source.key, s.search.Encode
-			s.pattern, s.room, s.offset, s.lastStart = s.search.pattern, *s.buffer, s.from, s.to
-			s.borrowLine = s.borrowLongLine
-			s.most = int(min(s.search.Limit, s.search.LimitPerFile, mostFound))
-			// Only the segment before can tell whether a line begins right at the edge, so that line is its own.
-			if s.amidLine = s.from > s.source.from; s.last {
-				s.lastStart--
-			}
-			if s.text, err = s.openText(s.from); err != nil {
-				return false, err
-			}
-		}
-		ended, err = s.scan(s.source.ctx)
+		ended, err = s.scanOn()
 		if name, ok := errors.AsType[compressedError](err); ok && s.format() == nil {
 			s.met, err = formatNamed(string(name))
 		}
 		return ended, err
 	})
+}
+
+func (s *segment) scanOn() (ended bool, err error) {
+	if s.from == s.to {
+		return true, nil
+	}
+	defer s.core.leave(s.search)
+	if s.buffer == nil {
+		s.buffer = s.search.buffers.Get(int(s.bufferBytes()))
+		s.lineBuffer = s.search.buffers.Get(len(*s.buffer))
+		s.lines, s.key, s.encode = *s.lineBuffer, s.source.key, s.search.Encode
+		s.sieve, s.room, s.offset, s.lastStart = s.newSieve(), *s.buffer, s.from, s.to
+		s.borrowLine = s.borrowLongLine
+		if s.most = mostFound; !s.search.Newest {
+			s.most = int(min(s.search.Limit, s.search.LimitPerFile, mostFound))
+		}
+		// Only the segment before can tell whether a line begins right at the edge, so that line is its own.
+		if s.amidLine = !s.first; s.final {
+			s.lastStart--
+		}
+		if s.text, err = s.openText(s.from); err != nil {
+			return false, err
+		}
+	}
+	return s.scan(s.source.ctx)
+}
+
+// newSieve takes a compressed file as a whole, like the search of a period does.
+func (s *segment) newSieve() sieve {
+	v := s.search.sieveFor(s.source)
+	if s.format() != nil && v.committed.From < v.committed.To {
+		v.committed = files.Range{To: math.MaxInt64}
+	}
+	return v
+}
+
+// length counts the bytes of the file that the segment stands for.
+func (s *segment) length() int64 {
+	if s.format() != nil {
+		return s.source.size
+	}
+	return s.to - s.from
 }
 
 // borrowLongLine waits without a core, which those who have the buffers may need.

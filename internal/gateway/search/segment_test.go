@@ -14,7 +14,7 @@ func TestASegmentIsChargedForItsMatcher(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return &segment{search: &search{pattern: pattern}, source: &source{size: segmentBytes}}
+		return &segment{search: &search{filter: &filter{pattern: pattern}}, source: &source{size: segmentBytes}, limit: segmentBytes}
 	}
 	plain, costly := segmentFor("a"), segmentFor("a"+strings.Repeat("[ab]{0,1000}", 4)+"c")
 	line := strings.NewReader(strings.Repeat("a", 1000))

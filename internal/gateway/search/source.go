@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 
+	"fernhill.example/quarry/internal/base/lineindex"
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
@@ -16,16 +17,19 @@ const segmentBytes = 8 << 20
 // source is one version of a file that is being searched.
 type source struct {
 	*files.Snapshot
-	key string
-	// behind is the place at which the search has passed it.
-	behind Cursor
+	key  string
+	stop stop
 	// size is that of the version in which the search of this file began.
 	size int64
 	// format is nil unless the file is compressed. Offsets then count its decoded bytes.
 	format *format
-	// The lines that begin in [from, to) are searched, and one does at from. Segments have been cut up to cutTo.
-	from, cutTo, to int64
-	reported        int64
+	// The lines that begin in [from, to) are searched, and one does at from.
+	from, to int64
+	// spans are those of them that no index rules out. Segments have been cut up to cutTo, and the spans before that dropped.
+	spans           []span
+	cutTo, reported int64
+	// skipped counts the bytes between the spans.
+	skipped int64
 	// ctx ends once no more of the file is wanted.
 	ctx     context.Context
 	abandon context.CancelFunc
@@ -37,20 +41,62 @@ func (s *source) Close() {
 }
 
 func (s *source) cursor(offset int64) Cursor {
-	return Cursor{s.behind.key, place{s.Info.File, s.Info.RewriteVersion, s.size, offset, s.reported}, s.behind.trail}
+	c := s.stop.behind
+	c.within = place{s.Info.File, s.Info.RewriteVersion, s.size, offset, s.reported}
+	return c
 }
 
-func (s *source) nextSegment(r *search) *segment {
-	next := &segment{search: r, source: s, from: s.cutTo, to: s.to}
-	if s.format == nil {
-		next.to = min(s.to, s.cutTo-s.cutTo%r.cutBytes+r.cutBytes)
+func (s *source) whole() span {
+	return span{Range: files.Range{From: s.from, To: s.to}, limit: s.size, times: lineindex.AnyTimes}
+}
+
+// length counts the bytes of the file that are searched.
+func (s *source) length() int64 {
+	if s.format != nil {
+		return s.size
 	}
-	next.last = next.to == s.to
+	return s.to - s.from
+}
+
+// segmentAt returns the segment of a span that begins at an offset.
+func (s *source) segmentAt(r *search, p span, from int64) *segment {
+	next := &segment{search: r, source: s, from: from, to: p.To, limit: p.limit, first: from == p.From}
+	if s.format == nil && p.To-from > r.cutBytes {
+		next.to = from - from%r.cutBytes + r.cutBytes
+	}
+	next.final = next.to == p.To
 	return next
+}
+
+func (s *source) segmentsOf(r *search, p span) (segments []*segment) {
+	for from := p.From; from < p.To; from = segments[len(segments)-1].to {
+		segments = append(segments, s.segmentAt(r, p, from))
+	}
+	return segments
+}
+
+// nextSegment is empty if all of the file is ruled out.
+func (s *source) nextSegment(r *search) *segment {
+	if len(s.spans) == 0 {
+		return &segment{search: r, source: s, last: true}
+	}
+	next := s.segmentAt(r, s.spans[0], max(s.cutTo, s.spans[0].From))
+	next.last = next.final && len(s.spans) == 1
+	return next
+}
+
+// pass takes what nextSegment has returned.
+func (s *source) pass(next *segment) {
+	if s.cutTo = next.to; next.final {
+		s.spans = s.spans[1:]
+	}
 }
 
 // open returns nil for a file that is gone, unless a part of it has been searched.
 func (r *search) open(at stop) (*source, error) {
+	if r.newest.skips(at.name) {
+		return nil, nil
+	}
 	snapshot, key, err := r.find(at)
 	if errors.Is(err, files.ErrNotFound) {
 		if at.within == (place{}) {
@@ -61,37 +107,55 @@ func (r *search) open(at stop) (*source, error) {
 	if err != nil {
 		return nil, &FileError{at.name, err, at.behind}
 	}
-	s := &source{Snapshot: snapshot, key: key, behind: at.behind, size: snapshot.Info.Size}
+	s := &source{Snapshot: snapshot, key: key, stop: at, size: snapshot.Info.Size}
 	s.ctx, s.abandon = context.WithCancel(r.ctx)
-	if err := s.narrow(r.ctx, at.within); err != nil {
+	grain := joinedZones
+	if r.Newest {
+		grain = wholeChunks
+	}
+	if err = s.narrow(r.ctx, at.within, r.linesIn(snapshot)); err == nil {
+		s.spans, err = r.plan(s, s.whole(), grain)
+	}
+	if err != nil {
 		s.Close()
 		return nil, &FileError{key, err, at.behind}
 	}
-	s.cutTo = s.from
+	s.skipped = s.length()
+	for _, p := range s.spans {
+		s.skipped -= min(p.To-p.From, s.skipped)
+	}
 	return s, nil
 }
 
-// narrow chooses the lines to search: those behind a place that have a byte in the snapshot's span.
-func (s *source) narrow(ctx context.Context, at place) (err error) {
+// linesIn returns where the lines of the period can lie. Any line may have its own time in it.
+func (r *search) linesIn(s *files.Snapshot) files.Range {
+	if r.byEvent() {
+		return files.Range{To: s.Info.Size}
+	}
+	return s.Span
+}
+
+// narrow chooses the lines to search: those behind a place that have a byte in a range.
+func (s *source) narrow(ctx context.Context, at place, part files.Range) (err error) {
 	if at != (place{}) {
 		if at.File != s.Info.File || at.RewriteVersion != s.Info.RewriteVersion || at.Size > s.size {
 			return ErrChanged
 		}
 		s.size, s.reported = at.Size, at.Reported
 	}
-	to := min(s.Span.To, s.size)
-	if s.Span.From >= to {
+	to := min(part.To, s.size)
+	if part.From >= to {
 		return nil
 	}
-	switch s.format, err = s.findFormat(ctx, max(s.Span.From, at.Offset)); {
+	switch s.format, err = s.findFormat(ctx, max(part.From, at.Offset)); {
 	case err != nil:
 	case s.format != nil:
 		s.from, s.to = at.Offset, math.MaxInt64
-	case at.Offset >= s.Span.From:
+	case at.Offset >= part.From:
 		s.from, s.to = min(at.Offset, to), to
 	default:
 		s.to = to
-		s.from, err = s.startOfLine(ctx, s.Span.From)
+		s.from, err = s.startOfLine(ctx, part.From)
 	}
 	return err
 }

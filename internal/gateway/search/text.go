@@ -130,9 +130,13 @@ func (s *segment) openText(offset int64) (io.Reader, error) {
 }
 
 func (s *segment) openStored(offset int64) io.Reader {
-	section := s.source.Section(s.source.ctx, files.Range{From: offset, To: s.source.size})
+	limit := s.limit
+	if s.format() != nil {
+		limit = s.source.size
+	}
+	section := s.source.Section(s.source.ctx, files.Range{From: offset, To: limit})
 	return readerFunc(func(buffer []byte) (int, error) {
-		if offset >= s.source.size {
+		if offset >= limit {
 			return 0, io.EOF
 		}
 		// Reading decompresses, which is most of the work. Beside writes, that too must leave some cores free.

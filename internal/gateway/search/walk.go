@@ -94,7 +94,11 @@ func (r *search) pageAfter(before page) (page, error) {
 	if p.more = more; more {
 		last = listed[len(listed)-1].Key
 	}
-	p.fill(listed, last, moved, r.Period)
+	committed := r.Period
+	if r.byEvent() {
+		committed = files.Always
+	}
+	p.fill(listed, last, moved, committed)
 	return p, nil
 }
 

@@ -44,10 +44,11 @@ func (r *reader) Passed(c search.Cursor) error {
 func (r *reader) answer(c *rig.Cluster, prefix string, limit int64) (done bool, err error) {
 	after, err := search.ParseCursor(r.cursor)
 	c.Must(err)
-	return search.NewService(c.Runtime, c.Files).Search(context.Background(), search.Query{
+	outcome, err := search.NewService(c.Runtime, c.Files).Search(context.Background(), search.Query{
 		Bucket: "default", Prefix: prefix, Period: files.Always, After: after, Limit: limit, LimitPerFile: math.MaxInt64,
 		Encode: func(record []byte, m search.Match) []byte { return append(record, m.Line...) },
 	}, r)
+	return outcome.Done, err
 }
 
 // finish goes on behind files that have gone.

@@ -1,8 +1,6 @@
 package repack
 
 import (
-	"slices"
-
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeindex"
@@ -20,6 +18,9 @@ type output struct {
 	blocks        *entry.Compression
 	index         timeindex.Index
 	times         *entry.ChunkTimes
+	// key is set if its lines are to be indexed.
+	key   []byte
+	lines *entry.ChunkLines
 }
 
 // encode cuts the swaps' bytes into chunks, and compresses those where it pays.
@@ -29,19 +30,20 @@ func (r *Repacker) encode(swaps []*swap) {
 	for _, s := range swaps {
 		times := s.times()
 		room := roomFor(times, longest)
-		// Equal parts, so that a long range leaves no small extent.
-		count, from, cursor := (len(s.data)+longest-room-1)/(longest-room), int64(0), times.Cursor()
-		for plain := range slices.Chunk(s.data, (len(s.data)+count-1)/count) {
+		from, cursor := int64(0), times.Cursor()
+		for _, plain := range s.parts(longest - room) {
 			index := timeindex.Builder{MostBytes: room}
 			index.AddAll(cursor.Runs(from, from+int64(len(plain))))
 			s.outputs, from = append(s.outputs, &output{swap: s, plain: plain, index: index.Index()}), from+int64(len(plain))
+			s.outputs[len(s.outputs)-1].drawKey(r.rt.Random)
 		}
 		outputs = append(outputs, s.outputs...)
 	}
 	task.Each(r.rt, len(outputs), encodesAtOnce, func(i int) {
 		o := outputs[i]
 		defer o.date()
-		if o.stored, o.blocks = codec.Encode(o.plain, o.swap.tier); o.blocks == nil {
+		defer o.indexLines()
+		if o.stored, o.blocks = o.compress(); o.blocks == nil {
 			return
 		}
 		if err := codec.Verify(o.plain, o.stored, o.blocks); err != nil {
@@ -54,5 +56,6 @@ func (r *Repacker) encode(swaps []*swap) {
 // landed adds the chunk that an output has become to its swap.
 func (o *output) landed(w chunks.Written) {
 	w.Chunk.Compression, w.Chunk.Times, w.Chunk.Cold = o.blocks, o.times, o.swap.tier == entry.Tier_TIER_COLD
+	w.Chunk.Lines = o.lines
 	o.swap.written = append(o.swap.written, w)
 }

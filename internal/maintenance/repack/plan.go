@@ -49,6 +49,8 @@ type Window struct {
 	HotAfter int64
 	// Narrowings is what a thorough plan has in place of the file's recent refusals.
 	Narrowings uint32
+	// Indexed is set if the file's chunks are to have an index of their lines.
+	Indexed bool
 }
 
 // Range is consecutive extents, to be rewritten by one swap.
@@ -206,7 +208,7 @@ func (w Window) large(x *entry.Extent) bool { return x.Length >= w.largeExtent()
 // mustMove leaves a cold file's stripes alone that are wider than new ones could be.
 func (w Window) mustMove(x *entry.Extent) bool {
 	thawed := x.Chunk.Code.Striped() && w.Entry.GetTier() == entry.Tier_TIER_HOT
-	return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] || x.Chunk.Code < w.Code || thawed || w.wouldShrink(x) || len(x.Times) > entry.LongestSettledTimes
+	return x.Chunk.Staged || w.Sparse[x.Chunk.Slab] || x.Chunk.Code < w.Code || thawed || w.wouldShrink(x) || w.lacksIndex(x) || len(x.Times) > entry.LongestSettledTimes
 }
 
 // wouldShrink is true of an upload that looked compressible, and once of each extent

@@ -31,7 +31,7 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 		})
 	}
 	if q.Detail {
-		a.Entry, a.Now = e, v.now
+		a.Entry, a.Now, a.Indexed = e, v.now, v.rules.indexes(e)
 		for _, slab := range entry.Slabs(a.Extents) {
 			hold := v.holds.records.load(v.r, slab) // The table would grow with each page of a scan.
 			if hold != nil {

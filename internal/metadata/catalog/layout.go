@@ -30,7 +30,7 @@ func chunksWellFormed(chunks []*NewChunk) bool {
 		if length := c.GetChunk().GetLength(); length <= 0 || length > longestChunk || c.Chunk.Offset < 0 || !c.Chunk.Code.Known() {
 			return false
 		}
-		if t := c.Chunk.Times; t != nil && (c.Chunk.DataLength() <= 0 || t.IndexLength > timeindex.MaxBytes || t.FirstSecond < 0) {
+		if t := c.Chunk.Times; c.Chunk.DataLength() <= 0 || t != nil && (t.IndexLength > timeindex.MaxBytes || t.FirstSecond < 0) {
 			return false
 		}
 		if blocks := c.Chunk.Compression; blocks != nil && (!blocks.Describes(c.Chunk.DataLength()) || c.Chunk.PlainLength() > longestChunk) {

@@ -1450,7 +1450,9 @@ type Answer struct {
 	// How long the oldest file in the repack queue has been due.
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// To a FileQuery with detail, and to a query for the summary: the shard's time.
-	Now         int64     `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
+	Now int64 `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
+	// To a FileQuery with detail: repacks are to index the file's lines. It needs protocol.LineIndexes.
+	Indexed     bool      `protobuf:"varint,1340,opt,name=indexed,proto3" json:"indexed,omitempty"`
 	Parts       []*Part   `protobuf:"bytes,21,rep,name=parts,proto3" json:"parts,omitempty"`
 	RemoteLinks []*Target `protobuf:"bytes,25,rep,name=remote_links,json=remoteLinks,proto3" json:"remote_links,omitempty"`
 	// The query is too long for a lookup. It has no answer yet, and must be asked as a long one.
@@ -1686,6 +1688,13 @@ func (x *Answer) GetNow() int64 {
 		return x.Now
 	}
 	return 0
+}
+
+func (x *Answer) GetIndexed() bool {
+	if x != nil {
+		return x.Indexed
+	}
+	return false
 }
 
 func (x *Answer) GetParts() []*Part {
@@ -2189,7 +2198,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
 	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12\x19\n" +
-	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\x96\v\n" +
+	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xb1\v\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
@@ -2221,7 +2230,9 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x06owners\x18G \x03(\v2\x15.quarry.catalog.OwnerR\x06owners\x121\n" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +
 	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12\x10\n" +
-	"\x03now\x18\x14 \x01(\x03R\x03now\x12*\n" +
+	"\x03now\x18\x14 \x01(\x03R\x03now\x12\x19\n" +
+	"\aindexed\x18\xbc\n" +
+	" \x01(\bR\aindexed\x12*\n" +
 	"\x05parts\x18\x15 \x03(\v2\x14.quarry.catalog.PartR\x05parts\x129\n" +
 	"\fremote_links\x18\x19 \x03(\v2\x16.quarry.catalog.TargetR\vremoteLinks\x12\x1a\n" +
 	"\bdeferred\x18\x18 \x01(\bR\bdeferred\x12J\n" +

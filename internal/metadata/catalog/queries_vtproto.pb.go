@@ -589,6 +589,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Summary = m.Summary.CloneVT()
 	r.Overdue = m.Overdue
 	r.Now = m.Now
+	r.Indexed = m.Indexed
 	r.Deferred = m.Deferred
 	r.InventoryDigest = m.InventoryDigest.CloneVT()
 	r.Founding = m.Founding
@@ -2180,6 +2181,9 @@ func (this *Answer) EqualVT(that *Answer) bool {
 		return false
 	}
 	if !this.PrefixFeed.EqualVT(that.PrefixFeed) {
+		return false
+	}
+	if this.Indexed != that.Indexed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3913,6 +3917,18 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Indexed {
+		i--
+		if m.Indexed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x53
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.PrefixFeed != nil {
 		size, err := m.PrefixFeed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5521,6 +5537,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.PrefixFeed != nil {
 		l = m.PrefixFeed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Indexed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9983,6 +10002,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Indexed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Indexed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15143,6 +15182,26 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Indexed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Indexed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,6 +80,8 @@ func (t *ruleTable) adopt(rules *entry.RuleSet) {
 	}
 	t.queueChanged(rules, before)
 	t.queueChanged(t.current(), rules)
+	t.queueChangedIndexRules(rules, before)
+	t.queueChangedIndexRules(t.current(), rules)
 	t.ruleSet = (&entry.RuleSet{Revision: rules.Revision, Rules: rules.Rules, Settings: shardSettings(rules.Settings)}).CloneVT()
 	save(t.w, ruleSetSpace.key(), t.ruleSet)
 }
@@ -138,9 +140,9 @@ func (s *Shard) walkPrefix(key []byte) {
 	}
 }
 
-// announceName tells a file's shard if a name of the file lies under a transition rule.
+// announceName tells a file's shard if a name of the file lies under a transition rule, or one that asks for an index.
 func (s *Shard) announceName(name string) {
-	if pointer := s.names.get(name).GetPointer(); pointer != nil && s.rules.current().ColdAfter(name) != entry.Never {
+	if pointer, rules := s.names.get(name).GetPointer(), s.rules.current(); pointer != nil && (rules.ColdAfter(name) != entry.Never || rules.IndexRule(name).GetIndex()) {
 		s.notify(entry.ShardOf(pointer.File), &Command{Kind: &Command_RecheckRules{&RecheckRules{File: pointer.File, Revision: s.rules.current().Revision}}})
 	}
 }
@@ -186,6 +188,7 @@ func (s *Shard) sweepRules() {
 	}
 	for _, key := range s.rules.dueRechecks(s.rules.filesAllowed(sweepLimit)) {
 		s.w.Delete(key)
+		s.recheckIndex(number(key, 1))
 		s.checkTransition(number(key, 1))
 	}
 	for _, key := range s.dueKeys(transitionQueue, s.summary.Now, s.rules.filesAllowed(sweepLimit)) {

@@ -76,7 +76,7 @@ func keepingNever(old, rules []*entry.Rule) []*entry.Rule {
 		hasTTL[rule.Prefix] = hasTTL[rule.Prefix] || rule.Expiry != nil && !rule.Disabled
 		hasCold[rule.Prefix] = hasCold[rule.Prefix] || rule.ColdAfter != 0 && !rule.Disabled
 	}
-	rules = slices.Clone(rules)
+	rules = keepingIndex(old, rules)
 	for i, rule := range old {
 		kept := &entry.Rule{Bucket: rule.Bucket, Prefix: rule.Prefix, Name: rule.Name}
 		if rule.TTL() == entry.Never && !hasTTL[rule.Prefix] {
@@ -88,6 +88,26 @@ func keepingNever(old, rules []*entry.Rule) []*entry.Rule {
 		if !rule.Disabled && (kept.Expiry != nil || kept.ColdAfter != 0) {
 			rules = slices.Insert(rules, min(i, len(rules)), kept)
 		}
+	}
+	return rules
+}
+
+// keepingIndex returns a copy of some rules with what the old ones say about indexes, which a lifecycle cannot say.
+func keepingIndex(old, rules []*entry.Rule) []*entry.Rule {
+	rules = slices.Clone(rules)
+	for i, rule := range old {
+		if rule.Index == nil {
+			continue
+		}
+		heir := slices.IndexFunc(rules, func(r *entry.Rule) bool {
+			return r.Prefix == rule.Prefix && r.Name == rule.Name && r.Disabled == rule.Disabled && r.Index == nil
+		})
+		if heir < 0 {
+			heir = min(i, len(rules))
+			rules = slices.Insert(rules, heir, &entry.Rule{Bucket: rule.Bucket, Prefix: rule.Prefix, Name: rule.Name, Disabled: rule.Disabled})
+		}
+		rules[heir] = rules[heir].CloneVT()
+		rules[heir].Index = rule.Index
 	}
 	return rules
 }

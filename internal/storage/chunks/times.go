@@ -18,7 +18,7 @@ func TimeIndexParts(extents []*entry.Extent) (indexes entry.TimeIndexes, parts [
 		}
 		stored, index := x.Chunk.CloneVT(), make(timeindex.Index, x.Chunk.Times.IndexLength)
 		stored.Compression = nil // The index lies behind the blocks, as it is.
-		parts = append(parts, Part{&entry.Extent{Chunk: stored, Skip: stored.DataLength(), Length: int64(len(index))}, index})
+		parts = append(parts, Part{&entry.Extent{Chunk: stored, Skip: stored.TimeIndexFrom(), Length: int64(len(index))}, index})
 		indexes[x.Chunk.Place()] = index.Cursor()
 	}
 	return indexes, parts
@@ -29,7 +29,7 @@ func TimeIndexParts(extents []*entry.Extent) (indexes entry.TimeIndexes, parts [
 func (e *ReadError) DropMissed(indexes entry.TimeIndexes, extents []*entry.Extent) (final bool) {
 	final = true
 	for _, x := range extents {
-		if x.HasTimeIndex() && e.missedStored(x.Chunk, x.Chunk.DataLength(), x.Chunk.Length) {
+		if x.HasTimeIndex() && e.missedStored(x.Chunk, x.Chunk.TimeIndexFrom(), x.Chunk.Length) {
 			delete(indexes, x.Chunk.Place())
 			final = final && !e.MayReturn(x.Chunk)
 		}

@@ -6,6 +6,7 @@
 package codec
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -90,6 +91,22 @@ func Promising(plain []byte) bool {
 // Encode returns what to store for a chunk of a tier, and its blocks. Where
 // compression does not pay, that is the plain bytes themselves, and no blocks.
 func Encode(plain []byte, tier entry.Tier) (stored []byte, blocks *entry.Compression) {
+	return encode(plain, tier, func(block []byte) int { return len(block) })
+}
+
+// EncodeLines is Encode with blocks that end with a line if one is near, so that a search can read the lines of one block alone.
+func EncodeLines(plain []byte, tier entry.Tier) (stored []byte, blocks *entry.Compression) {
+	return encode(plain, tier, func(block []byte) int {
+		near := len(block) - len(block)/16
+		if newline := bytes.LastIndexByte(block[near:], '\n'); newline >= 0 {
+			return near + newline + 1
+		}
+		return len(block)
+	})
+}
+
+// encode asks keep how much it is to take of each block that is not the last.
+func encode(plain []byte, tier entry.Tier, keep func(block []byte) int) (stored []byte, blocks *entry.Compression) {
 	e := hot
 	if tier == entry.Tier_TIER_COLD {
 		e = cold
@@ -100,6 +117,9 @@ func Encode(plain []byte, tier entry.Tier) (stored []byte, blocks *entry.Compres
 	var out output
 	for compressing := false; out.plainBytes < len(plain); {
 		block := plain[out.plainBytes:min(out.plainBytes+e.blockBytes, len(plain))]
+		if out.plainBytes+len(block) < len(plain) {
+			block = block[:keep(block)]
+		}
 		var frame []byte
 		if compressing || len(block) < leastSampledBytes || Promising(block) {
 			frame = e.compress(block)

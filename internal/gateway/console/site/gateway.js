@@ -69,8 +69,8 @@ async function* recordsOf(response) {
 }
 
 // search returns the matching lines of a file with an id, or else of a prefix, and the record that ended the answer.
-export async function search({ bucket, prefix, file, pattern, since, until }, page, signal) {
-  const options = Object.entries({ prefix, file, since, until, ...page }).filter(([, value]) => value);
+export async function search({ bucket, prefix, file, pattern, since, until, invert, fields = [] }, page, signal) {
+  const options = [...Object.entries({ prefix, file, since, until, invert, ...page }).filter(([, value]) => value), ...fields.map((field) => ['field', field])];
   const lines = [];
   for await (const record of recordsOf(await request('GET', `${path(bucket, '')}?unbroken&${query([['grep', pattern], ...options])}`, signal))) {
     signal.throwIfAborted();

@@ -9,10 +9,10 @@ const shownCharacters = 4000;
 const pane = byId('lines');
 let lastKey;
 
-function lineOf({ line, offset, truncated }) {
+function lineOf({ line, offset, truncated, context, apart }) {
   const text = line.slice(0, shownCharacters).split('\t').map(legible).join('\t');
   const rest = truncated || line.length > shownCharacters ? html('span', { class: 'quiet' }, ' … (download the file for the rest)') : '';
-  return html('p', { title: `At byte ${count(offset)}` }, text, rest);
+  return html('p', { title: `At byte ${count(offset)}`, class: [context && 'quiet', apart && 'apart'].filter(Boolean).join(' ') }, text, rest);
 }
 
 export function clearLines() {

@@ -40,9 +40,9 @@ async function findPage(subject, progress, signal) {
   await aim(subject, signal);
   const wanted = progress.lines + pageLines;
   while (progress.after !== undefined && progress.lines < wanted) {
-    const { lines, next, error } = await gateway.search(subject, { limit: wanted - progress.lines, after: progress.after }, signal);
+    const { lines, next, error } = await gateway.search(subject, { ...subject.arrangement, limit: wanted - progress.lines, after: progress.after }, signal);
     addLines(lines);
-    progress.lines += lines.length;
+    progress.lines += lines.filter((line) => !line.context).length;
     if (error?.code === 'search_incomplete') {
       Object.assign(progress, { after: undefined, incomplete: true });
       return warn('Files were renamed during the search, and some may have been missed. Search again.');
@@ -79,7 +79,17 @@ function follow(subject) {
 const toField = (time) => (Date.parse(time) ? new Date(time).toISOString().slice(0, 19) : '');
 const fromField = (id) => byId(id).value && new Date(`${byId(id).value}Z`).toISOString();
 
-function fillForm({ grep = '', exact, since, until, live }) {
+// A comma parts two fields only before the next name, so that a value can have one.
+const fieldsIn = (text) => text.split(/,\s*(?=[^\s,=]+=)/).map((field) => field.trim()).filter(Boolean);
+
+// Live shows lines as they come, so it has no use for these.
+const arrangementOf = ({ by, order }) => (order === 'newest' ? { by, order } : { by, 'context-before': order, 'context-after': order });
+
+function fillForm({ grep = '', exact, invert, fields = '', by, order = '', since, until, live }) {
+  byId('invert').checked = Boolean(invert);
+  byId('fields').value = fields;
+  byId('by-event').checked = Boolean(by);
+  byId('order').value = order;
   byId('pattern').value = grep;
   byId('exact').checked = Boolean(exact);
   byId('since').value = toField(since);
@@ -88,23 +98,24 @@ function fillForm({ grep = '', exact, since, until, live }) {
 }
 
 export function watchLogs(place) {
-  const { bucket, prefix = '', key, grep = '', exact, since, until, live } = place;
-  if (!watcher.begin(bucket, key ?? prefix, Boolean(key), grep, exact, since, until, live, searches) || !bucket) return;
+  const { bucket, prefix = '', key, grep = '', exact, invert, fields = '', by, order, since, until, live } = place;
+  if (!watcher.begin(bucket, key ?? prefix, Boolean(key), grep, exact, invert, fields, by, order, since, until, live, searches) || !bucket) return;
   fillForm(place);
   clearLines();
   [warnings, byId('log-warning').textContent] = [[], ''];
   byId('more-lines').hidden = true;
   byId('log-name').textContent = legible(key ? `${bucket}/${key}` : `${bucket}/${prefix}…`);
   Object.assign(byId('whole-folder'), { href: link({ key: '' }), hidden: !key });
-  const subject = { bucket, prefix, key, since, pattern: grep && !exact ? `(?i)${grep}` : grep };
+  const subject = { bucket, prefix, key, since, pattern: grep && !exact ? `(?i)${grep}` : grep, invert: grep && invert && 'true', fields: fieldsIn(fields) };
   if (live) follow(subject);
-  else if (key || grep || since || until) showPage({ ...subject, until }, { after: '', lines: 0, skipped: 0 }, watcher.signal);
+  else if (key || grep || fields || order === 'newest' || since || until) showPage({ ...subject, until, arrangement: arrangementOf(place) }, { after: '', lines: 0, skipped: 0 }, watcher.signal);
   else note('Choose a file. For all files under this prefix, give a pattern or a time, or press Live.');
 }
 
 function ask(changes) {
   const asked = { grep: byId('pattern').value, exact: byId('exact').checked && 'yes', since: fromField('since'), until: fromField('until') };
-  location.assign(link({ ...asked, ...changes }));
+  const options = { invert: byId('invert').checked && 'yes', fields: byId('fields').value, by: byId('by-event').checked && 'event', order: byId('order').value };
+  location.assign(link({ ...asked, ...options, ...changes }));
   searchAgain();
 }
 

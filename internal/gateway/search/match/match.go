@@ -13,6 +13,7 @@ import (
 	"slices"
 	"unicode/utf16"
 
+	"fernhill.example/quarry/internal/base/lineindex"
 	"fernhill.example/quarry/internal/base/logline"
 )
 
@@ -25,6 +26,8 @@ const passesPerDFA = 16
 // Pattern may be used by many goroutines at once.
 type Pattern struct {
 	required
+	// Need is what an index can tell of it.
+	Need lineindex.Need
 	// Unless the literals are exact, dfa decides. If it is nil, expression does.
 	dfa          *dfa
 	expression   *regexp.Regexp
@@ -58,7 +61,7 @@ func Compile(pattern string) (*Pattern, error) {
 	if p.dfa != nil && len(p.literals) > passesPerDFA {
 		p.required = required{}
 	}
-	p.spellings, p.asserts = spellingsOf(p.literals), asserts(simplified)
+	p.spellings, p.asserts, p.Need = spellingsOf(p.literals), asserts(simplified), lineindex.NeedOf(simplified)
 	if parsed.MaxCap() > 0 {
 		pattern = withoutCaptures(pattern)
 	}
@@ -125,6 +128,34 @@ func (p *Pattern) Lines(ctx context.Context, text []byte) iter.Seq[Line] {
 				return
 			}
 			from = line.To
+		}
+	}
+}
+
+// OtherLines returns the lines that Lines leaves out.
+func (p *Pattern) OtherLines(ctx context.Context, text []byte) iter.Seq[Line] {
+	return func(yield func(Line) bool) {
+		from := 0
+		yieldUpTo := func(end int) bool {
+			for whole := range bytes.Lines(text[from:end]) {
+				line := Line{whole, from, from + len(whole)}
+				if ended, ok := bytes.CutSuffix(whole, []byte("\n")); ok {
+					line.Text = bytes.TrimSuffix(ended, []byte("\r"))
+				}
+				if from = line.To; !yield(line) {
+					return false
+				}
+			}
+			return true
+		}
+		for matching := range p.Lines(ctx, text) {
+			if !yieldUpTo(matching.From) {
+				return
+			}
+			from = matching.To
+		}
+		if ctx.Err() == nil {
+			yieldUpTo(len(text))
 		}
 	}
 }

@@ -1,0 +1,149 @@
+package lineindex
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/input"
+	"fernhill.example/quarry/internal/base/logline"
+)
+
+// A Bloom filter errs least when half of its bits are set, which takes 1.44 bits for each that a key sets.
+const filterBitsPer100 = 144
+
+// builder has the buffers for one chunk at a time.
+type builder struct {
+	keyFinder
+	decoder logline.Decoder
+	records *logline.RecordReader
+	// keys has those of one zone after another, each mostly once. seen has the latest of the present zone.
+	keys   []key
+	seen   [1 << 15]key
+	filter []byte
+}
+
+var builders = sync.Pool{New: func() any { return &builder{records: logline.NewRecordReader()} }}
+
+// Build returns the index of a chunk, in at most so many bytes, and what the metadata keeps of it. Its zones end where the blocks do,
+// or with the lines that cross those ends. Both results are empty if the chunk is no text, or if the room is too small.
+func Build(plain []byte, blockEnds []uint32, mostBytes int, sealKey [KeyBytes]byte) ([]byte, *entry.ChunkLines) {
+	whole := bytes.LastIndexByte(plain, '\n') + 1
+	if whole == 0 || input.IsUTF16(plain) || input.Compression(plain) != "" { // A search must meet the start of such a file.
+		return nil, &entry.ChunkLines{}
+	}
+	b := builders.Get().(*builder)
+	defer builders.Put(b)
+	head := bytes.IndexByte(plain, '\n') + 1
+	table := &Table{Zones: cutZones(plain[:whole], blockEnds), HeadLength: int64(head), Head: edge(plain[:head]), Tail: edge(plain[whole:])}
+	keyEnds, mostBits, all := make([]int, len(table.Zones)), 0, noTimes
+	b.keys = b.keys[:0]
+	for i := range table.Zones {
+		z := &table.Zones[i]
+		mostBits = max(mostBits, b.read(z, plain[z.From:z.To]))
+		all.add(z.Times)
+		keyEnds[i] = len(b.keys)
+	}
+	seal, _ := newSeal(sealKey[:]) // Its length is right.
+	index, s := seal.Seal(nil, nonceAt(0), table.encode(), nil), shapeFor(len(table.Zones))
+	lines := &entry.ChunkLines{TableLength: uint32(len(index)), Zones: uint32(s.zones), Key: sealKey[:], Untimed: all.Untimed, Closed: whole == len(plain)}
+	if all.First <= all.Last {
+		lines.FirstSecond = all.First / int64(time.Second)
+		lines.Seconds = all.Last/int64(time.Second) - lines.FirstSecond + 1
+	}
+	if s.pages = min(mostBits*filterBitsPer100/100/(s.rowsPerPage*placesPerCell)+1, (mostBytes-len(index))/s.pageBytes()); s.pages < 1 {
+		return nil, &entry.ChunkLines{}
+	}
+	index = append(index, make([]byte, s.pages*s.pageBytes())...)
+	b.fill(index[lines.TableLength:], s, keyEnds)
+	for at := int(lines.TableLength); at < len(index); at += s.pageBytes() {
+		seal.Seal(index[at:at], nonceAt(int64(at)), index[at:at+s.pageBytes()-sealBytes], nil)
+	}
+	lines.Length = uint32(len(index))
+	return index, lines
+}
+
+func edge(text []byte) []byte {
+	if len(text) > longestEdge {
+		return nil
+	}
+	return text
+}
+
+// cutZones takes whole lines.
+func cutZones(text []byte, blockEnds []uint32) (zones []Zone) {
+	from := 0
+	for _, end := range blockEnds {
+		if int(end) >= len(text) || int(end)-from <= len(text)/mostZones {
+			continue
+		}
+		to := int(end) + bytes.IndexByte(text[end-1:], '\n')
+		zones, from = append(zones, Zone{From: int64(from), To: int64(to)}), to
+	}
+	if from < len(text) {
+		zones = append(zones, Zone{From: int64(from), To: int64(len(text))})
+	}
+	return zones
+}
+
+// read describes a zone and appends its keys. It returns how many bits those set.
+func (b *builder) read(z *Zone, text []byte) (bits int) {
+	first := len(b.keys)
+	addText := func(text []byte) bool {
+		b.keys, z.opaque = b.appendKeys(b.keys, text), z.opaque || foldsToASCII(text)
+		return true
+	}
+	addText(text)
+	z.Times = noTimes
+	for line := range bytes.Lines(text) {
+		line = bytes.TrimSuffix(line[:len(line)-1], []byte("\r"))
+		at, _ := b.records.Read(line)
+		if z.add(TimesAt(at)); escapesAWordByte(line) {
+			b.decoder.AllTexts(line, addText)
+		}
+	}
+	if bytes.HasPrefix(text, []byte("\ufeff")) { // It is part of its line only if no file begins with it.
+		z.Times, z.opaque = AnyTimes, true
+	}
+	clear(b.seen[:])
+	keys, count, words := b.keys, first, 0
+	for _, k := range keys[first:] {
+		slot := &b.seen[k>>2%key(len(b.seen))]
+		isNew := oneIf(*slot != k)
+		*slot, keys[count] = k, k
+		count, words = count+isNew, words+isNew&int(k)
+	}
+	b.keys = keys[:count]
+	return words*bitsOfWord + (count-first-words)*bitsOfGram
+}
+
+// foldsToASCII looks for the Kelvin sign and the long s, which match k and s where case is ignored.
+func foldsToASCII(text []byte) bool {
+	return bytes.Contains(text, []byte("\u212a")) || bytes.Contains(text, []byte("\u017f"))
+}
+
+// escapesAWordByte is true of \n and \u0041, but not of \". Without such an escape, a line's texts have only words of the line itself.
+func escapesAWordByte(line []byte) bool {
+	for at := bytes.IndexByte(line, '\\'); 0 <= at && at+1 < len(line); at++ {
+		if line[at] == '\\' && isWordByte(line[at+1]) {
+			return true
+		}
+	}
+	return false
+}
+
+// fill makes one zone's filter after another, where the cache holds it, and deals its cells to the pages.
+func (b *builder) fill(pages []byte, s shape, keyEnds []int) {
+	from, rows := 0, s.rows()
+	for zone, to := range keyEnds {
+		b.filter = append(b.filter[:0], make([]byte, rows*cellBytes)...)
+		for _, k := range b.keys[from:to] {
+			k.setIn((*[cellBytes]byte)(b.filter[k.cell(rows)*cellBytes:]))
+		}
+		for row := range rows {
+			*s.cell(pages[row/s.rowsPerPage*s.pageBytes():], row, zone) = [cellBytes]byte(b.filter[row*cellBytes:])
+		}
+		from = to
+	}
+}

@@ -1,0 +1,75 @@
+package lineindex
+
+import (
+	"slices"
+
+	"fernhill.example/quarry/internal/base/entry"
+)
+
+// Piece is a part of an index that a probe needs.
+type Piece struct {
+	Offset int64
+	Into   []byte
+}
+
+// Probe asks one index for a Need. Its caller fills the pieces, from a source that need not be trusted.
+type Probe struct {
+	// Pieces are the table, and then pages in rising order.
+	Pieces []Piece
+
+	need  Need
+	key   []byte
+	shape shape
+	pages []int
+}
+
+// Exists reports whether a chunk has an index.
+func Exists(lines *entry.ChunkLines) bool {
+	zones := int(lines.GetZones())
+	return 0 < zones && zones <= mostZones && int64(lines.Length)-int64(lines.TableLength) >= int64(shapeFor(zones).pageBytes())
+}
+
+// NewProbe takes an index that exists.
+func NewProbe(lines *entry.ChunkLines, need Need) *Probe {
+	p := &Probe{need: need, key: lines.Key, shape: shapeFor(int(lines.Zones))}
+	pageBytes, tableBytes := p.shape.pageBytes(), int(lines.TableLength)
+	p.shape.pages = (int(lines.Length) - tableBytes) / pageBytes
+	need.eachKey(func(k key) { p.pages = append(p.pages, k.cell(p.shape.rows())/p.shape.rowsPerPage) })
+	slices.Sort(p.pages)
+	p.pages = slices.Compact(p.pages)
+	buffer := make([]byte, tableBytes+len(p.pages)*pageBytes)
+	p.Pieces = append(make([]Piece, 0, 1+len(p.pages)), Piece{0, buffer[:tableBytes]})
+	for i, page := range p.pages {
+		p.Pieces = append(p.Pieces, Piece{int64(tableBytes + page*pageBytes), buffer[tableBytes+i*pageBytes:][:pageBytes]})
+	}
+	return p
+}
+
+// Answer uses the pieces up. After ErrDamaged they may be filled again.
+func (p *Probe) Answer() (*Table, error) {
+	seal, err := newSeal(p.key)
+	if err != nil {
+		return nil, err
+	}
+	for _, piece := range p.Pieces {
+		if _, err := seal.Open(piece.Into[:0], nonceAt(piece.Offset), piece.Into, nil); err != nil {
+			return nil, ErrDamaged
+		}
+	}
+	table := decodeTable(p.Pieces[0].Into[:len(p.Pieces[0].Into)-sealBytes], p.shape.zones)
+	possible := p.need.zones(func(k key) (zones uint64) {
+		row := k.cell(p.shape.rows())
+		i, _ := slices.BinarySearch(p.pages, row/p.shape.rowsPerPage)
+		for zone := range p.shape.zones {
+			zones |= uint64(oneIf(k.isIn(p.shape.cell(p.Pieces[1+i].Into, row, zone)))) << zone
+		}
+		return zones
+	})
+	for i := range table.Zones {
+		table.Zones[i].RuledOut = possible>>i&1 == 0 && !table.Zones[i].opaque
+	}
+	return table, nil
+}
+
+// Bytes is the length of all pieces.
+func (p *Probe) Bytes() int { return len(p.Pieces[0].Into) + len(p.pages)*p.shape.pageBytes() }
