@@ -1,6 +1,6 @@
 #!/bin/sh
 # Starts a cluster, ships the logs of three services into it, and shows them being repacked meanwhile.
-# Then it finds one line by pattern and by time, verifies every byte, and cleans up.
+# Then it finds one line by pattern, by time and by index, verifies every byte, and cleans up.
 set -eu
 
 quarry=${QUARRY_BINARY:-$(PATH=$(dirname "$0")/../bin:$PATH && command -v quarry || true)}
@@ -143,6 +143,18 @@ grep -q '"order":20,' "$work/shown" || fail "the search missed it"
 show cat shop/billing.log --since "$(cat "$work/since")" --until "$(cat "$work/until")"
 grep -q declined "$work/shown" || fail "the read by time missed it"
 if grep -q '"order":1,' "$work/shown"; then fail "the read by time began too early"; fi
+
+echo
+echo "A day of 100,000 older requests arrives late. A repack indexes them, so a search for one reads next to nothing."
+awk 'BEGIN { srand(1); for (i = 0; i < 100000; i++) printf "{\"time\":%d,\"service\":\"web\",\"trace\":\"%07x%07x%07x%07x\",\"msg\":\"request served\"}\n",
+	1700000000 + i * 0.864, rand() * 2^28, rand() * 2^28, rand() * 2^28, rand() * 2^28 }' >"$work/late"
+curl -qfsS --noproxy '*' --retry 5 -o /dev/null -u "shipper:$token" -H "Idempotency-Key: late" --data-binary "@$work/late" "http://$gateway/v1/ingest/shop"
+"$quarry" repack shop/web.log >/dev/null 2>&1 || "$quarry" repack shop/web.log >/dev/null # The first may lose to the repacker.
+show grep --stats "$(sed -n '54321s/.*"trace":"\([^"]*\)".*/\1/p' "$work/late")" shop/ 2>"$work/stats"
+cat "$work/stats"
+grep -qF "$(sed -n 54321p "$work/late")" "$work/shown" || fail "the search by index missed it"
+grep -q 'skipped [0-9.]* MiB' "$work/stats" || fail "the search used no index"
+show grep --field service=web --by event --until 2023-11-15 --newest --limit 2 shop/
 
 echo
 for log in $logs; do
