@@ -73,7 +73,7 @@ func (c *NewChunk) differsByRow(o *NewChunk) bool {
 	a, b := c.Chunk, o.Chunk
 	return c.Serial == o.Serial && slices.Equal(c.ExcludedShards, o.ExcludedShards) && a.Slab == b.Slab && a.Staged == b.Staged &&
 		a.Code == b.Code && a.Compressible == b.Compressible && a.Cold == b.Cold && a.AllEmptiedAt == b.AllEmptiedAt &&
-		a.Times.EqualVT(b.Times)
+		a.Times.EqualVT(b.Times) && a.Lines.EqualVT(b.Lines)
 }
 
 // plainLengthOf is zero for a chunk that is not compressed.
