@@ -430,10 +430,10 @@ func (x *Chunk) GetLines() *ChunkLines {
 // ChunkLines describes the index of package lineindex, which lies between a chunk's data and its time index.
 type ChunkLines struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index's length, that of the table with which it begins, and the number of zones in that.
+	// The index's length, that of the table with which it begins, and the number of bands in that.
 	Length      uint32 `protobuf:"varint,1,opt,name=length,proto3" json:"length,omitempty"`
 	TableLength uint32 `protobuf:"varint,2,opt,name=table_length,json=tableLength,proto3" json:"table_length,omitempty"`
-	Zones       uint32 `protobuf:"varint,3,opt,name=zones,proto3" json:"zones,omitempty"`
+	Bands       uint32 `protobuf:"varint,3,opt,name=bands,proto3" json:"bands,omitempty"`
 	// It authenticates the index, and no store may learn it.
 	Key []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// The seconds since 1970 that span the lines' own times. They are none if no line has one.
@@ -491,9 +491,9 @@ func (x *ChunkLines) GetTableLength() uint32 {
 	return 0
 }
 
-func (x *ChunkLines) GetZones() uint32 {
+func (x *ChunkLines) GetBands() uint32 {
 	if x != nil {
-		return x.Zones
+		return x.Bands
 	}
 	return 0
 }
@@ -3034,7 +3034,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"ChunkLines\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12!\n" +
 	"\ftable_length\x18\x02 \x01(\rR\vtableLength\x12\x14\n" +
-	"\x05zones\x18\x03 \x01(\rR\x05zones\x12\x10\n" +
+	"\x05bands\x18\x03 \x01(\rR\x05bands\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12!\n" +
 	"\ffirst_second\x18\x05 \x01(\x03R\vfirstSecond\x12\x18\n" +
 	"\aseconds\x18\x06 \x01(\x03R\aseconds\x12\x18\n" +

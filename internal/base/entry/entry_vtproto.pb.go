@@ -61,7 +61,7 @@ func (m *ChunkLines) CloneVT() *ChunkLines {
 	r := new(ChunkLines)
 	r.Length = m.Length
 	r.TableLength = m.TableLength
-	r.Zones = m.Zones
+	r.Bands = m.Bands
 	r.FirstSecond = m.FirstSecond
 	r.Seconds = m.Seconds
 	r.Untimed = m.Untimed
@@ -895,7 +895,7 @@ func (this *ChunkLines) EqualVT(that *ChunkLines) bool {
 	if this.TableLength != that.TableLength {
 		return false
 	}
-	if this.Zones != that.Zones {
+	if this.Bands != that.Bands {
 		return false
 	}
 	if string(this.Key) != string(that.Key) {
@@ -2298,8 +2298,8 @@ func (m *ChunkLines) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.Zones != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Zones))
+	if m.Bands != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bands))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -4669,8 +4669,8 @@ func (m *ChunkLines) SizeVT() (n int) {
 	if m.TableLength != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TableLength))
 	}
-	if m.Zones != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Zones))
+	if m.Bands != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bands))
 	}
 	l = len(m.Key)
 	if l > 0 {
@@ -6031,9 +6031,9 @@ func (m *ChunkLines) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Zones", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Bands", wireType)
 			}
-			m.Zones = 0
+			m.Bands = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6043,7 +6043,7 @@ func (m *ChunkLines) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Zones |= uint32(b&0x7F) << shift
+				m.Bands |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12476,9 +12476,9 @@ func (m *ChunkLines) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Zones", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Bands", wireType)
 			}
-			m.Zones = 0
+			m.Bands = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12488,7 +12488,7 @@ func (m *ChunkLines) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Zones |= uint32(b&0x7F) << shift
+				m.Bands |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

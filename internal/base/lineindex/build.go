@@ -18,7 +18,7 @@ type builder struct {
 	keyFinder
 	decoder logline.Decoder
 	records *logline.RecordReader
-	// keys has those of one zone after another, each mostly once. seen has the latest of the present zone.
+	// keys has those of one band after another, each mostly once. seen has the latest of the present band.
 	keys   []key
 	seen   [1 << 15]key
 	filter []byte
@@ -26,7 +26,7 @@ type builder struct {
 
 var builders = sync.Pool{New: func() any { return &builder{records: logline.NewRecordReader()} }}
 
-// Build returns the index of a chunk, in at most so many bytes, and what the metadata keeps of it. Its zones end where the blocks do,
+// Build returns the index of a chunk, in at most so many bytes, and what the metadata keeps of it. Its bands end where the blocks do,
 // or with the lines that cross those ends. Both results are empty if the chunk is no text, or if the room is too small.
 func Build(plain []byte, blockEnds []uint32, mostBytes int, sealKey [KeyBytes]byte) ([]byte, *entry.ChunkLines) {
 	whole := bytes.LastIndexByte(plain, '\n') + 1
@@ -36,18 +36,18 @@ func Build(plain []byte, blockEnds []uint32, mostBytes int, sealKey [KeyBytes]by
 	b := builders.Get().(*builder)
 	defer builders.Put(b)
 	head := bytes.IndexByte(plain, '\n') + 1
-	table := &Table{Zones: cutZones(plain[:whole], blockEnds), HeadLength: int64(head), Head: edge(plain[:head]), Tail: edge(plain[whole:])}
-	keyEnds, mostBits, all := make([]int, len(table.Zones)), 0, noTimes
+	table := &Table{Bands: cutBands(plain[:whole], blockEnds), HeadLength: int64(head), Head: edge(plain[:head]), Tail: edge(plain[whole:])}
+	keyEnds, mostBits, all := make([]int, len(table.Bands)), 0, noTimes
 	b.keys = b.keys[:0]
-	for i := range table.Zones {
-		z := &table.Zones[i]
+	for i := range table.Bands {
+		z := &table.Bands[i]
 		mostBits = max(mostBits, b.read(z, plain[z.From:z.To]))
 		all.add(z.Times)
 		keyEnds[i] = len(b.keys)
 	}
 	seal, _ := newSeal(sealKey[:]) // Its length is right.
-	index, s := seal.Seal(nil, nonceAt(0), table.encode(), nil), shapeFor(len(table.Zones))
-	lines := &entry.ChunkLines{TableLength: uint32(len(index)), Zones: uint32(s.zones), Key: sealKey[:], Untimed: all.Untimed, Closed: whole == len(plain)}
+	index, s := seal.Seal(nil, nonceAt(0), table.encode(), nil), shapeFor(len(table.Bands))
+	lines := &entry.ChunkLines{TableLength: uint32(len(index)), Bands: uint32(s.bands), Key: sealKey[:], Untimed: all.Untimed, Closed: whole == len(plain)}
 	if all.First <= all.Last {
 		lines.FirstSecond = all.First / int64(time.Second)
 		lines.Seconds = all.Last/int64(time.Second) - lines.FirstSecond + 1
@@ -71,24 +71,24 @@ func edge(text []byte) []byte {
 	return text
 }
 
-// cutZones takes whole lines.
-func cutZones(text []byte, blockEnds []uint32) (zones []Zone) {
+// cutBands takes whole lines.
+func cutBands(text []byte, blockEnds []uint32) (bands []Band) {
 	from := 0
 	for _, end := range blockEnds {
-		if int(end) >= len(text) || int(end)-from <= len(text)/mostZones {
+		if int(end) >= len(text) || int(end)-from <= len(text)/mostBands {
 			continue
 		}
 		to := int(end) + bytes.IndexByte(text[end-1:], '\n')
-		zones, from = append(zones, Zone{From: int64(from), To: int64(to)}), to
+		bands, from = append(bands, Band{From: int64(from), To: int64(to)}), to
 	}
 	if from < len(text) {
-		zones = append(zones, Zone{From: int64(from), To: int64(len(text))})
+		bands = append(bands, Band{From: int64(from), To: int64(len(text))})
 	}
-	return zones
+	return bands
 }
 
-// read describes a zone and appends its keys. It returns how many bits those set.
-func (b *builder) read(z *Zone, text []byte) (bits int) {
+// read describes a band and appends its keys. It returns how many bits those set.
+func (b *builder) read(z *Band, text []byte) (bits int) {
 	first := len(b.keys)
 	addText := func(text []byte) bool {
 		b.keys, z.opaque = b.appendKeys(b.keys, text), z.opaque || foldsToASCII(text)
@@ -133,16 +133,16 @@ func escapesAWordByte(line []byte) bool {
 	return false
 }
 
-// fill makes one zone's filter after another, where the cache holds it, and deals its cells to the pages.
+// fill makes one band's filter after another, where the cache holds it, and deals its cells to the pages.
 func (b *builder) fill(pages []byte, s shape, keyEnds []int) {
 	from, rows := 0, s.rows()
-	for zone, to := range keyEnds {
+	for band, to := range keyEnds {
 		b.filter = append(b.filter[:0], make([]byte, rows*cellBytes)...)
 		for _, k := range b.keys[from:to] {
 			k.setIn((*[cellBytes]byte)(b.filter[k.cell(rows)*cellBytes:]))
 		}
 		for row := range rows {
-			*s.cell(pages[row/s.rowsPerPage*s.pageBytes():], row, zone) = [cellBytes]byte(b.filter[row*cellBytes:])
+			*s.cell(pages[row/s.rowsPerPage*s.pageBytes():], row, band) = [cellBytes]byte(b.filter[row*cellBytes:])
 		}
 		from = to
 	}

@@ -1,9 +1,9 @@
 // Package lineindex says which parts of a chunk can have the lines that a search wants. It depends on nothing but the chunk's plain bytes.
 //
-// It cuts a chunk's whole lines into zones, and keeps the range of each zone's own times, and a Bloom filter of its words:
+// It cuts a chunk's whole lines into bands, and keeps the range of each band's own times, and a Bloom filter of its words:
 //
-//	table   each zone's length and times; the chunk's first line, and what follows its last newline
-//	pages   each has the same few cells of every zone's filter, so that one page answers for a key in all zones
+//	table   each band's length and times; the chunk's first line, and what follows its last newline
+//	pages   each has the same few cells of every band's filter, so that one page answers for a key in all bands
 //
 // The table and each page are sealed by themselves with AES-GCM, under a key that only the metadata has. So a reader can trust a
 // kilobyte without the frame around it. journal/line-index.md has the numbers behind the constants.
@@ -27,7 +27,7 @@ const (
 	// KeyBytes is the length of the key that seals an index.
 	KeyBytes = 16
 
-	mostZones = 64
+	mostBands = 64
 	// longestEdge bounds what the table keeps of a line that may go on in another chunk.
 	longestEdge = 4 << 10
 	// A page has at least leastCells, so that its seal is small beside them.
@@ -74,8 +74,8 @@ func TimesOf(lines *entry.ChunkLines) Times {
 	}
 }
 
-// Zone is the whole lines in [From, To) of a chunk. The first begins where the chunk does.
-type Zone struct {
+// Band is the whole lines in [From, To) of a chunk. The first begins where the chunk does.
+type Band struct {
 	From, To int64
 	Times
 	// RuledOut says that it lacks a word which the probe needs.
@@ -86,8 +86,8 @@ type Zone struct {
 
 // Table is what a probe has found out about a chunk.
 type Table struct {
-	Zones []Zone
-	// Head is the chunk's first HeadLength bytes, up to and with its first newline. Tail is those behind its last zone. Each is empty if it is long.
+	Bands []Band
+	// Head is the chunk's first HeadLength bytes, up to and with its first newline. Tail is those behind its last band. Each is empty if it is long.
 	HeadLength int64
 	Head, Tail []byte
 }
@@ -100,7 +100,7 @@ func (t *Table) encode() (data []byte) {
 			data = binary.AppendUvarint(data, uint64(number))
 		}
 	}
-	for _, z := range t.Zones {
+	for _, z := range t.Bands {
 		put(z.To-z.From, int64(oneIf(z.Untimed)*untimedFlag|oneIf(z.opaque)*opaqueFlag), z.First, z.Last-z.First)
 	}
 	put(t.HeadLength, int64(len(t.Head)))
@@ -108,16 +108,16 @@ func (t *Table) encode() (data []byte) {
 }
 
 // decodeTable takes bytes that have proved authentic.
-func decodeTable(data []byte, zones int) *Table {
+func decodeTable(data []byte, bands int) *Table {
 	next := func() int64 {
 		number, length := binary.Uvarint(data)
 		data = data[max(length, 0):]
 		return int64(number)
 	}
-	t, from := &Table{Zones: make([]Zone, zones)}, int64(0)
-	for i := range t.Zones {
+	t, from := &Table{Bands: make([]Band, bands)}, int64(0)
+	for i := range t.Bands {
 		length, flags, first, span := next(), next(), next(), next()
-		t.Zones[i] = Zone{From: from, To: from + length, Times: Times{first, first + span, flags&untimedFlag != 0}, opaque: flags&opaqueFlag != 0}
+		t.Bands[i] = Band{From: from, To: from + length, Times: Times{first, first + span, flags&untimedFlag != 0}, opaque: flags&opaqueFlag != 0}
 		from += length
 	}
 	t.HeadLength = next()
@@ -126,19 +126,19 @@ func decodeTable(data []byte, zones int) *Table {
 	return t
 }
 
-// shape is how a filter is laid out. A page has rows, and a row has one cell of each zone.
-type shape struct{ zones, rowsPerPage, pages int }
+// shape is how a filter is laid out. A page has rows, and a row has one cell of each band.
+type shape struct{ bands, rowsPerPage, pages int }
 
-func shapeFor(zones int) shape {
-	return shape{zones: zones, rowsPerPage: (leastCells + zones - 1) / zones}
+func shapeFor(bands int) shape {
+	return shape{bands: bands, rowsPerPage: (leastCells + bands - 1) / bands}
 }
 
 func (s shape) rows() int      { return s.pages * s.rowsPerPage }
-func (s shape) pageBytes() int { return s.rowsPerPage*s.zones*cellBytes + sealBytes }
+func (s shape) pageBytes() int { return s.rowsPerPage*s.bands*cellBytes + sealBytes }
 
-// cell returns a zone's cell in the page that has a row.
-func (s shape) cell(page []byte, row, zone int) *[cellBytes]byte {
-	return (*[cellBytes]byte)(page[(row%s.rowsPerPage*s.zones+zone)*cellBytes:])
+// cell returns a band's cell in the page that has a row.
+func (s shape) cell(page []byte, row, band int) *[cellBytes]byte {
+	return (*[cellBytes]byte)(page[(row%s.rowsPerPage*s.bands+band)*cellBytes:])
 }
 
 func newSeal(key []byte) (cipher.AEAD, error) {

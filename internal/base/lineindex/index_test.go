@@ -33,7 +33,7 @@ func ask(index []byte, lines *entry.ChunkLines, need Need) (*Table, error) {
 
 var textParts = []string{"a", "K", "s", "7", "0123456789ab", "cDeF0123", "_", "-", " ", "\u212a", "\u017f", "é", "\xff", `\n`, `\u0041`, `\\`, `\\t`, `\"`, `\u212A`, `\u005cn`, `{\"log\":\"`, `\"}`}
 
-func TestNoZoneWithAMatchIsRuledOut(t *testing.T) {
+func TestNoBandWithAMatchIsRuledOut(t *testing.T) {
 	around := rapid.SampledFrom([]string{"", "", `\b`, `\B`, "^", "$", `\W`, `\W*`, `\W+`, `[^\pL\pN_]`, `(?:^|\W)`, `(?:\W|$)`, `(?:-|a)`, "a?", "()", ".", `\s?`})
 	rapid.Check(t, func(t *rapid.T) {
 		line := strings.Join(rapid.SliceOfN(rapid.SampledFrom(textParts), 1, 12).Draw(t, "line"), "")
@@ -50,7 +50,7 @@ func TestNoZoneWithAMatchIsRuledOut(t *testing.T) {
 			literal := regexp.QuoteMeta(string(text[from:rapid.IntRange(from, len(text)).Draw(t, "to")]))
 			form := rapid.SampledFrom([]string{"%s%s%s", "(?i)%s%s%s", "%s(%s|other)%s", "%s(?:%s)+%s", "%s(?:%s){1,2}%s", "%s(?:%s)?%s"}).Draw(t, "form")
 			pattern := fmt.Sprintf(form, around.Draw(t, "left"), literal, around.Draw(t, "right"))
-			if table, err := ask(index, lines, needOfPattern(pattern)); err != nil || table.Zones[0].RuledOut && slices.ContainsFunc(texts, regexp.MustCompile(pattern).MatchString) {
+			if table, err := ask(index, lines, needOfPattern(pattern)); err != nil || table.Bands[0].RuledOut && slices.ContainsFunc(texts, regexp.MustCompile(pattern).MatchString) {
 				t.Fatalf("%q is ruled out for %q: %v", line, pattern, err)
 			}
 		}
@@ -93,10 +93,10 @@ func TestAnIDIsFoundByAnyLongPartAndRulesOutTheRest(t *testing.T) {
 		left := 0
 		for range 1000 {
 			table, _ := ask(index, lines, needOfPattern(fmt.Sprintf(form, fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64()))))
-			left += len(slices.DeleteFunc(table.Zones, func(z Zone) bool { return z.RuledOut }))
+			left += len(slices.DeleteFunc(table.Bands, func(z Band) bool { return z.RuledOut }))
 		}
-		if percent := float64(left) / 10 / float64(lines.Zones); percent > mostPercent {
-			t.Errorf("%s leaves %.3f %% of the zones", form, percent)
+		if percent := float64(left) / 10 / float64(lines.Bands); percent > mostPercent {
+			t.Errorf("%s leaves %.3f %% of the bands", form, percent)
 		}
 	}
 }

@@ -110,7 +110,7 @@ func oneIf(condition bool) int {
 	return 0
 }
 
-// A zone's keys are in a Bloom filter of cells, and all of one key's bits in one cell. A long word has several keys, so each needs fewer bits.
+// A band's keys are in a Bloom filter of cells, and all of one key's bits in one cell. A long word has several keys, so each needs fewer bits.
 const (
 	cellBytes                = 64
 	bitsOfWord, bitsOfGram   = 7, 3

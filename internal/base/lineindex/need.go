@@ -9,13 +9,13 @@ import (
 // mostGrams of a conjunction are looked up. Each is a read, and more would rule out little more.
 const mostGrams = 8
 
-// Need is what a zone must have if one of its lines is to match: all of some keys, and one of each set of choices. Its zero value is nothing.
+// Need is what a band must have if one of its lines is to match: all of some keys, and one of each set of choices. Its zero value is nothing.
 type Need struct {
 	keys    []key
 	choices [][]Need
 }
 
-// IsZero reports whether any zone will do.
+// IsZero reports whether any band will do.
 func (n Need) IsZero() bool { return len(n.keys) == 0 && len(n.choices) == 0 }
 
 // And returns what both need.
@@ -116,8 +116,8 @@ func (n Need) eachKey(visit func(key)) {
 	}
 }
 
-// zones takes and returns a bit for each zone that may have what is asked for.
-func (n Need) zones(withKey func(key) uint64) uint64 {
+// bands takes and returns a bit for each band that may have what is asked for.
+func (n Need) bands(withKey func(key) uint64) uint64 {
 	all := ^uint64(0)
 	for _, k := range n.keys {
 		all &= withKey(k)
@@ -125,7 +125,7 @@ func (n Need) zones(withKey func(key) uint64) uint64 {
 	for _, choice := range n.choices {
 		some := uint64(0)
 		for _, option := range choice {
-			some |= option.zones(withKey)
+			some |= option.bands(withKey)
 		}
 		all &= some
 	}

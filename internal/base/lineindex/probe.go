@@ -25,13 +25,13 @@ type Probe struct {
 
 // Exists reports whether a chunk has an index.
 func Exists(lines *entry.ChunkLines) bool {
-	zones := int(lines.GetZones())
-	return 0 < zones && zones <= mostZones && int64(lines.Length)-int64(lines.TableLength) >= int64(shapeFor(zones).pageBytes())
+	bands := int(lines.GetBands())
+	return 0 < bands && bands <= mostBands && int64(lines.Length)-int64(lines.TableLength) >= int64(shapeFor(bands).pageBytes())
 }
 
 // NewProbe takes an index that exists.
 func NewProbe(lines *entry.ChunkLines, need Need) *Probe {
-	p := &Probe{need: need, key: lines.Key, shape: shapeFor(int(lines.Zones))}
+	p := &Probe{need: need, key: lines.Key, shape: shapeFor(int(lines.Bands))}
 	pageBytes, tableBytes := p.shape.pageBytes(), int(lines.TableLength)
 	p.shape.pages = (int(lines.Length) - tableBytes) / pageBytes
 	need.eachKey(func(k key) { p.pages = append(p.pages, k.cell(p.shape.rows())/p.shape.rowsPerPage) })
@@ -56,17 +56,17 @@ func (p *Probe) Answer() (*Table, error) {
 			return nil, ErrDamaged
 		}
 	}
-	table := decodeTable(p.Pieces[0].Into[:len(p.Pieces[0].Into)-sealBytes], p.shape.zones)
-	possible := p.need.zones(func(k key) (zones uint64) {
+	table := decodeTable(p.Pieces[0].Into[:len(p.Pieces[0].Into)-sealBytes], p.shape.bands)
+	possible := p.need.bands(func(k key) (bands uint64) {
 		row := k.cell(p.shape.rows())
 		i, _ := slices.BinarySearch(p.pages, row/p.shape.rowsPerPage)
-		for zone := range p.shape.zones {
-			zones |= uint64(oneIf(k.isIn(p.shape.cell(p.Pieces[1+i].Into, row, zone)))) << zone
+		for band := range p.shape.bands {
+			bands |= uint64(oneIf(k.isIn(p.shape.cell(p.Pieces[1+i].Into, row, band)))) << band
 		}
-		return zones
+		return bands
 	})
-	for i := range table.Zones {
-		table.Zones[i].RuledOut = possible>>i&1 == 0 && !table.Zones[i].opaque
+	for i := range table.Bands {
+		table.Bands[i].RuledOut = possible>>i&1 == 0 && !table.Bands[i].opaque
 	}
 	return table, nil
 }

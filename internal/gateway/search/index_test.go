@@ -136,7 +136,7 @@ func (s *story) compare(seed uint64) {
 			data = append([]byte("\ufeff"), data...)
 		case kind < 2 && size > 0:
 			offset, data = s.IntN(size), data[:s.IntN(min(len(data), 3000))+1]
-			if x := pick(s.author, s.extents(in[i].key)...); kind == 0 { // The newline at a chunk's or a zone's end.
+			if x := pick(s.author, s.extents(in[i].key)...); kind == 0 { // The newline at a chunk's or a band's end.
 				offset = max(int(pick(s.author, x.End(), x.BlockStart(x.End()-1)))-1-pick(s.author, 0, len(data)-1), 0)
 			}
 		case kind == 2 && size > 100_000:

@@ -153,7 +153,7 @@ func (a *author) line() string {
 	switch kind := a.IntN(6000); {
 	case kind == 0:
 		return id + " is " + strings.Repeat("long ", a.IntN(30_000)) + a.id() + "\n"
-	case kind == 1 && a.IntN(3) == 0: // These have a whole zone scanned.
+	case kind == 1 && a.IntN(3) == 0: // These have a whole band scanned.
 		return fmt.Sprintf(`{"time":%q,"message":"%s%s"}`+"\n", at, pick(a, `\u212as`, "\u212a\u017f"), id)
 	case kind < 200:
 		return fmt.Sprintf(`{"time":%q,"message":"first\n%s\t%s\u0041\u0062%s","user":{"id":"x\n%s"}}`+"\n", at, id, a.id(), a.id(), a.id())

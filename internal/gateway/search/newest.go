@@ -18,7 +18,7 @@ import (
 )
 
 // A search for the newest lines goes in rounds, each of which finds the newest that are older than its cursor. A round first
-// walks over all files, and notes how new each one's lines can be. It then scans files, their chunks and their zones,
+// walks over all files, and notes how new each one's lines can be. It then scans files, their chunks and their bands,
 // each from the newest on, and leaves out all that cannot beat the lines it has.
 
 const (
@@ -152,12 +152,12 @@ func (o *round) scanChunk(s *source, chunk span) error {
 	if !o.wants(bestOf(s, chunk)) {
 		return nil
 	}
-	zones, err := o.plan(s, chunk, singleZones)
-	for _, zone := range o.newestFirst(s, zones) {
-		if err != nil || !o.wants(bestOf(s, zone)) {
+	bands, err := o.plan(s, chunk, singleBands)
+	for _, band := range o.newestFirst(s, bands) {
+		if err != nil || !o.wants(bestOf(s, band)) {
 			break
 		}
-		err = each(o.rt, s.segmentsOf(o.search, zone), spansAtOnce, o.scanSegment)
+		err = each(o.rt, s.segmentsOf(o.search, band), spansAtOnce, o.scanSegment)
 	}
 	return err
 }

@@ -12,8 +12,8 @@ import (
 )
 
 // A plan leaves out the lines that an index rules out. An index speaks of a chunk, and a file may have any part of that beside
-// any other bytes. So a zone counts only if one extent has all of it, and if a line is known to begin where it does.
-// Everything between such zones is scanned: staged tails, overwrites, holes, chunks without an index or with a damaged one.
+// any other bytes. So a band counts only if one extent has all of it, and if a line is known to begin where it does.
+// Everything between such bands is scanned: staged tails, overwrites, holes, chunks without an index or with a damaged one.
 
 // probedBytes bounds the pieces of indexes that one plan has in memory.
 const probedBytes = 1 << 20
@@ -32,10 +32,10 @@ type span struct {
 type grain int
 
 const (
-	// joinedZones probes for all that the filter asks, and joins neighbouring spans.
-	joinedZones grain = iota
-	// singleZones keeps each zone's times.
-	singleZones
+	// joinedBands probes for all that the filter asks, and joins neighbouring spans.
+	joinedBands grain = iota
+	// singleBands keeps each band's times.
+	singleBands
 	// wholeChunks has only times, and takes those from the metadata where it can.
 	wholeChunks
 )
@@ -57,7 +57,7 @@ type planner struct {
 func (r *search) plan(s *source, whole span, g grain) ([]span, error) {
 	if whole.From >= whole.To {
 		return nil, nil
-	} else if s.format != nil || r.need.IsZero() && !r.byEvent() && g == joinedZones {
+	} else if s.format != nil || r.need.IsZero() && !r.byEvent() && g == joinedBands {
 		return []span{whole}, nil
 	}
 	p := &planner{sieve: r.sieveFor(s), source: s, grain: g, whole: whole, open: whole.From, closedAt: whole.From}
@@ -108,17 +108,17 @@ func (p *planner) probeFor(x *entry.Extent) *chunks.LineProbe {
 	}
 	decided := p.grain == wholeChunks || !p.inPeriod(times, files.Range{From: x.Offset, To: x.End()})
 	if decided && beginsLine && lines.Closed && x.Length == length && x.End() <= p.whole.limit {
-		probe.Table = &lineindex.Table{Zones: []lineindex.Zone{{To: length, Times: times}}, HeadLength: length}
+		probe.Table = &lineindex.Table{Bands: []lineindex.Band{{To: length, Times: times}}, HeadLength: length}
 	} else {
 		probe.Probe = lineindex.NewProbe(lines, need)
 	}
 	return probe
 }
 
-// take plans the zones that an extent has, and the lines before them.
+// take plans the bands that an extent has, and the lines before them.
 func (p *planner) take(x *entry.Extent, t *lineindex.Table) {
 	origin, end, written := x.Offset-x.Skip, min(x.End(), p.whole.limit), x.Hull()
-	for _, z := range t.Zones {
+	for _, z := range t.Bands {
 		from, to := origin+z.From, origin+z.To
 		switch {
 		case from < x.Offset || to > end || to <= p.open:
@@ -158,7 +158,7 @@ func (p *planner) add(end int64, times lineindex.Times, written timeindex.Run) {
 	next := span{files.Range{From: p.open, To: min(end, p.whole.To)}, end, times, written}
 	switch last := len(p.spans) - 1; {
 	case next.From >= next.To || !p.inPeriod(times, files.Range{From: p.open, To: end}):
-	case p.grain == joinedZones && last >= 0 && p.spans[last].To == next.From:
+	case p.grain == joinedBands && last >= 0 && p.spans[last].To == next.From:
 		p.spans[last].To, p.spans[last].limit = next.To, end
 	default:
 		p.spans = append(p.spans, next)

@@ -109,7 +109,7 @@ func (r *search) open(at stop) (*source, error) {
 	}
 	s := &source{Snapshot: snapshot, key: key, stop: at, size: snapshot.Info.Size}
 	s.ctx, s.abandon = context.WithCancel(r.ctx)
-	grain := joinedZones
+	grain := joinedBands
 	if r.Newest {
 		grain = wholeChunks
 	}
