@@ -88,6 +88,8 @@ type account struct {
 	holding
 	key     Key
 	waiters []*waiter
+	// permits counts its requests in the Limit's Shedder, if there is one.
+	permits int
 }
 
 // NewLimit returns a Limit of which nothing is held.
@@ -195,10 +197,8 @@ func (c *Claim) GrowWithin(ctx context.Context, weight int64, wait time.Duration
 	l := c.limit
 	l.mu.Lock()
 	a := l.account(c.key)
-	if a.isNext(c.held) && l.allows(a, weight) {
-		l.charge(a, weight)
+	if c.growAtOnce(a, weight) {
 		l.mu.Unlock()
-		c.held += weight
 		return nil
 	}
 	if wait == 0 || len(a.waiters) >= l.config.Queue || weight > l.capacity(a) {
@@ -215,16 +215,30 @@ func (c *Claim) GrowWithin(ctx context.Context, weight int64, wait time.Duration
 	return nil
 }
 
+// growAtOnce needs the mutex, and the claim's account.
+func (c *Claim) growAtOnce(a *account, weight int64) bool {
+	allowed := a.isNext(c.held) && c.limit.allows(a, weight)
+	if allowed {
+		c.limit.charge(a, weight)
+		c.held += weight
+	}
+	return allowed
+}
+
 // Shrink gives a part of the claim back.
 func (c *Claim) Shrink(weight int64) {
 	if weight == 0 {
 		return
 	}
-	c.held -= weight
+	c.limit.mu.Lock()
+	defer c.limit.mu.Unlock()
+	c.giveBack(c.limit.account(c.key), weight)
+}
+
+// giveBack needs the mutex, and the claim's account.
+func (c *Claim) giveBack(a *account, weight int64) {
 	l := c.limit
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	a := l.account(c.key)
+	c.held -= weight
 	l.charge(a, -weight)
 	l.dispatch()
 	l.forgetIfIdle(a)
@@ -276,7 +290,7 @@ func (l *Limit) account(key Key) *account {
 }
 
 func (l *Limit) forgetIfIdle(a *account) {
-	if a.key != NoKey && a.held == 0 && len(a.waiters) == 0 {
+	if a.key != NoKey && a.held == 0 && len(a.waiters) == 0 && a.permits == 0 {
 		delete(l.accounts, a.key)
 		l.spare = a
 	}

@@ -21,15 +21,15 @@ type Shedder struct {
 	// shedding spares Sheds the mutex while there is no overload.
 	shedding atomic.Bool
 
-	mu       task.BriefMutex
+	// The Limit's mutex guards these too, so that a request takes one lock as it comes and one as it goes.
 	overload overload
-	// inFlight has the keys that have requests in the Limit or waiting for it.
-	inFlight map[Key]int
+	// keys counts those that have requests in the Limit or waiting for it.
+	keys int
 }
 
 // NewShedder returns a Shedder in front of a new Limit.
 func NewShedder(rt task.Runtime, config Config) *Shedder {
-	return &Shedder{Limit: NewLimit(rt, config), overload: newOverload(rt.Elapsed()), inFlight: map[Key]int{}}
+	return &Shedder{Limit: NewLimit(rt, config), overload: newOverload(rt.Elapsed())}
 }
 
 // Permit is a request that a Shedder has let in. It must be released, once.
@@ -41,10 +41,19 @@ type Permit struct {
 
 // Acquire is like that of a Limit. After an error there is nothing to release.
 func (s *Shedder) Acquire(ctx context.Context, key Key, weight int64) (Permit, error) {
-	permit := Permit{s, s.Limit.Claim(key), s.Limit.rt.Elapsed()}
-	if !s.admit(key, permit.began) {
-		s.Limit.noteRefusal(key)
+	l, permit := s.Limit, Permit{s, s.Limit.Claim(key), s.Limit.rt.Elapsed()}
+	l.mu.Lock()
+	a := l.account(key)
+	if s.refuses(a, permit.began) {
+		l.forgetIfIdle(a)
+		l.mu.Unlock()
+		l.noteRefusal(key)
 		return Permit{}, ErrOverloaded
+	}
+	s.admit(a, permit.began)
+	grown := permit.claim.growAtOnce(a, weight)
+	if l.mu.Unlock(); grown {
+		return permit, nil
 	}
 	if err := permit.claim.Grow(ctx, weight); err != nil {
 		permit.Release()
@@ -55,11 +64,15 @@ func (s *Shedder) Acquire(ctx context.Context, key Key, weight int64) (Permit, e
 
 // TryAcquire is Acquire that never waits. Its failure does not count as a refusal.
 func (s *Shedder) TryAcquire(key Key, weight int64) (_ Permit, ok bool) {
-	permit := Permit{shedder: s, began: s.Limit.rt.Elapsed()}
-	if permit.claim, ok = s.Limit.TryAcquire(key, weight); !ok || !s.admit(key, permit.began) {
-		permit.claim.Release()
+	l, permit := s.Limit, Permit{s, s.Limit.Claim(key), s.Limit.rt.Elapsed()}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	a := l.account(key)
+	if s.refuses(a, permit.began) || !permit.claim.growAtOnce(a, weight) {
+		l.forgetIfIdle(a)
 		return Permit{}, false
 	}
+	s.admit(a, permit.began)
 	return permit, true
 }
 
@@ -68,19 +81,21 @@ func (s *Shedder) Sheds(key Key) bool {
 	if !s.shedding.Load() {
 		return false
 	}
-	now := s.Limit.rt.Elapsed()
-	s.mu.Lock()
-	refused := s.refuses(key, now)
-	if s.mu.Unlock(); refused {
-		s.Limit.noteRefusal(key)
+	l, now := s.Limit, s.Limit.rt.Elapsed()
+	l.mu.Lock()
+	a := l.account(key)
+	refused := s.refuses(a, now)
+	l.forgetIfIdle(a)
+	if l.mu.Unlock(); refused {
+		l.noteRefusal(key)
 	}
 	return refused
 }
 
 // refuses spares a key that has no more than an equal share, so that the excess is taken from those who cause it.
-func (s *Shedder) refuses(key Key, now time.Duration) bool {
+func (s *Shedder) refuses(a *account, now time.Duration) bool {
 	o := &s.overload
-	refused := o.full(now) && s.inFlight[key]*len(s.inFlight) >= o.limit
+	refused := o.full(now) && a.permits*s.keys >= o.limit
 	if refused {
 		o.refusedAt = now
 	}
@@ -90,25 +105,22 @@ func (s *Shedder) refuses(key Key, now time.Duration) bool {
 	return refused
 }
 
-func (s *Shedder) admit(key Key, now time.Duration) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.refuses(key, now) {
-		return false
-	}
+func (s *Shedder) admit(a *account, now time.Duration) {
 	s.overload.begin(now)
-	s.inFlight[key]++
-	return true
+	if a.permits++; a.permits == 1 {
+		s.keys++
+	}
 }
 
 // Release ends the request.
 func (p *Permit) Release() {
-	p.claim.Release()
-	s, key, now := p.shedder, p.claim.key, p.shedder.Limit.rt.Elapsed()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.inFlight[key]--; s.inFlight[key] == 0 {
-		delete(s.inFlight, key)
+	s, l, now := p.shedder, p.shedder.Limit, p.shedder.Limit.rt.Elapsed()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	a := l.account(p.claim.key)
+	if a.permits--; a.permits == 0 {
+		s.keys--
 	}
-	s.overload.end(now, now-p.began, len(s.inFlight))
+	s.overload.end(now, now-p.began, s.keys)
+	p.claim.giveBack(a, p.claim.held)
 }
