@@ -14,7 +14,7 @@ func (s *Stager) Begin(t *Ticket, key flow.Key, w Write, answered func()) (begun
 	r := &t.request
 	*r = request{answered: answered}
 	r.plan(w)
-	if t.permit, begun = s.admission.TryAcquire(key, int64(8*r.commandBytes+r.bytes)); begun {
+	if t.permit, begun = s.admission.TryAcquire(key, int64(CommandWeight*r.commandBytes+r.bytes)); begun {
 		s.small.pacer.begin()
 		s.enqueue(r, &s.small, key)
 	}

@@ -46,6 +46,6 @@ func (s *Stager) CommitIfCrowded(key flow.Key, change Write) bool {
 	}
 	r := newRequest([]Write{change})
 	r.leastNotice = s.meta.NextNotice() // An earlier check of the time could stamp it with a time from before its request.
-	s.serve(r, &s.small, key, 8*r.commandBytes)
+	s.serve(r, &s.small, key, CommandWeight*r.commandBytes)
 	return true
 }

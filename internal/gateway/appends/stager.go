@@ -30,6 +30,8 @@ const (
 	SmallBytes = 64 << 10
 	// QueueBytes is the capacity that a Stager's admission must have.
 	QueueBytes = 32 << 20
+	// CommandWeight is what a byte of a command counts there. That one limit protects two queues: the batcher's, and a shard's, which is shorter.
+	CommandWeight = QueueBytes / meta.QueuedCommandBytes
 	// MostWrites bounds the writes of one request, and those of one log entry. So no entry keeps its
 	// shard busy for long, and an overloaded shard can take some of the writes and shed the others.
 	MostWrites = 1024
@@ -110,12 +112,11 @@ func (s *Stager) open(q *queue, data *chunks.Client, limits task.BatchLimits, pa
 // slab, and those for one shard share a log entry, in order. It returns when all are answered.
 func (s *Stager) Commit(key flow.Key, writes ...Write) {
 	r := newRequest(writes)
-	// This one limit protects two queues: the batcher's, and a shard's. The shard's is an eighth
-	// as long, so commands count eightfold. A medium write's bytes are bounded by its memory.
+	// A medium write's bytes are bounded by its memory.
 	if r.bytes > SmallBytes {
-		s.serve(r, &s.medium, key, 8*r.commandBytes)
+		s.serve(r, &s.medium, key, CommandWeight*r.commandBytes)
 	} else {
-		s.serve(r, &s.small, key, 8*r.commandBytes+r.bytes)
+		s.serve(r, &s.small, key, CommandWeight*r.commandBytes+r.bytes)
 	}
 }
 
@@ -123,7 +124,7 @@ func (s *Stager) Commit(key flow.Key, writes ...Write) {
 func (s *Stager) CommitIngested(key flow.Key, gate Gate, writes ...Write) {
 	r := newRequest(writes)
 	r.gate, r.ingested = gate, true
-	s.serve(r, &s.ingested, key, 8*r.commandBytes)
+	s.serve(r, &s.ingested, key, CommandWeight*r.commandBytes)
 }
 
 func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
