@@ -14,9 +14,6 @@ const (
 	// mostFetchedPerByte bounds a record and its primer together, as they are stored, by the record's plain length.
 	// So a read keeps to its bound on what it fetches even if each of its records has another primer.
 	mostFetchedPerByte = 4
-
-	// A sample has pieces of so many records, unless those would be shorter than leastPieceBytes.
-	samplePieces, leastPieceBytes = 16, 128
 )
 
 // sampleSizes are tried in turn. A longer sample saves more of a record, but makes a primer that short records may not use.
@@ -33,14 +30,14 @@ type Press struct {
 func NewPress(records [][]byte) (best *Press) {
 	scratch := scratches.Get().(*primed.Scratch)
 	defer scratches.Put(scratch)
-	sampled, tried := records[:len(records)/3], records[len(records)/3:]
+	sample, tried := primed.Distill(records[:len(records)/3]), records[len(records)/3:]
 	plainBytes := 0
 	for _, record := range tried {
 		plainBytes += len(record)
 	}
 	bestBytes := plainBytes
 	for _, size := range sampleSizes {
-		encoder := primed.Train(sampleOf(sampled, size), tried, scratch)
+		encoder := primed.Train(sample[:min(size, len(sample))], tried, scratch)
 		primer, err := LoadPrimer(hot.frame(encoder.Bytes()))
 		if err != nil {
 			return nil
@@ -51,21 +48,16 @@ func NewPress(records [][]byte) (best *Press) {
 				storedBytes -= len(record) - primedHeaderBytes - len(bits)
 			}
 		}
-		if storedBytes == plainBytes {
-			break
-		} else if storedBytes < bestBytes-bestBytes/32 && pays(storedBytes, plainBytes) {
+		if storedBytes < bestBytes-bestBytes/32 && pays(storedBytes, plainBytes) {
 			best, bestBytes = p, storedBytes
+		} else if storedBytes == plainBytes || best != nil && storedBytes > bestBytes {
+			break
+		}
+		if size >= len(sample) {
+			break
 		}
 	}
 	return best
-}
-
-func sampleOf(records [][]byte, size int) []byte {
-	sample, pieceBytes := make([]byte, 0, size), max(size/samplePieces, leastPieceBytes)
-	for _, record := range records {
-		sample = append(sample, record[:min(len(record), pieceBytes, size-len(sample))]...)
-	}
-	return sample
 }
 
 // encode returns nil unless the record gains an eighth, and may use this primer.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -65,6 +66,25 @@ func TestAPrimedRecordNamesItsPrimerAndBoundsWhatAReadFetches(t *testing.T) {
 	}
 }
 
+// Staged records outlive an upgrade, so these files never change.
+func TestAStoredRecordStillDecodes(t *testing.T) {
+	read := func(name string) []byte {
+		content, err := os.ReadFile("testdata/" + name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return content
+	}
+	primer, err := codec.LoadPrimer(read("primer"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	want, same := read("record"), false
+	if err := primer.Decode(entry.Block{To: int64(len(want))}, read("record.primed"), func(plain []byte) { same = bytes.Equal(plain, want) }); err != nil || !same {
+		t.Errorf("the record has changed: %v", err)
+	}
+}
+
 func TestNoiseIsNotPrimed(t *testing.T) {
 	noise := recordsOf("noise", 80, exactly(1000))
 	if codec.NewPress(noise) != nil {
@@ -81,6 +101,18 @@ func BenchmarkPress(b *testing.B) {
 	b.Run("train", func(b *testing.B) {
 		for b.Loop() {
 			codec.NewPress(sample)
+		}
+	})
+	b.Run("decode", func(b *testing.B) {
+		stored := recordsOf("json", 4096, exactly(1<<10))
+		for i := range stored {
+			stored[i] = press.Append(nil, stored[i])
+		}
+		b.SetBytes(1 << 10)
+		for i := 0; b.Loop(); i++ {
+			if err := press.Decode(entry.Block{To: 1 << 10}, stored[i%len(stored)], func([]byte) {}); err != nil {
+				b.Fatal(err)
+			}
 		}
 	})
 	for _, kind := range []string{"json", "noise"} {

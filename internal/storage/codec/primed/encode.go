@@ -2,68 +2,37 @@ package primed
 
 import "encoding/binary"
 
-// writer gathers bits in a word. Between two flushes there is room for 56.
-type writer struct {
-	word   uint64
-	filled uint
-	at     int
-}
-
-func (w writer) put(c code) writer {
-	return writer{w.word | c.bits()<<(w.filled&63), w.filled + c.length(), w.at}
-}
-
-// flush goes round in a stream that has become too long, which is then dropped.
-func (w writer) flush(stream *buffer) writer {
-	binary.LittleEndian.PutUint64(stream[uint16(w.at):], w.word)
-	return writer{w.word >> (w.filled & 56), w.filled & 7, w.at + int(w.filled>>3)}
-}
-
-func (w writer) putLong(c code, number int, stream *buffer) writer {
-	return w.put(c).put(code(number)<<8 | numberBits).flush(stream)
-}
+// headerRoom is enough for a record's uvarints.
+const headerRoom = 16
 
 // Encode returns a record's stored form, which lies in the Scratch, or nil if that would have more than so many bytes.
 func (e *Encoder) Encode(record []byte, most int, s *Scratch) []byte {
 	if most = min(most, MostRecordBytes); len(record) > MostRecordBytes {
 		return nil
 	}
-	total, last := e.parse(record, s)
-	if total > most && e.guessBytes(s.literals[:total]) > most {
+	sequenceBytes, literalBytes := e.parse(record, s)
+	if literalBytes > most && e.guessBytes(s.literals[:literalBytes]) > most {
 		return nil
 	}
-	stream, codes, rest := &s.stream, &e.codes, s.literals[:total]
-	w := writer{word: uint64(total), filled: totalBits(len(record))}.flush(stream)
-	for ; len(rest) >= 5; rest = rest[5:] {
-		of := &codes[literals]
-		w = w.put(of[rest[0]]).put(of[rest[1]]).put(of[rest[2]]).put(of[rest[3]]).put(of[rest[4]]).flush(stream)
-	}
-	for _, b := range rest {
-		w = w.put(codes[literals][b])
-	}
-	w = w.flush(stream)
-	for _, q := range s.sequences {
-		if q.literals < escape {
-			w = w.put(codes[counts][q.literals])
-		} else {
-			w = w.putLong(codes[counts][escape], int(q.literals), stream)
+	*(*[columns]byte)(s.literals[literalBytes:]) = [columns]byte{}
+	sequenceRows, literalRows := sequenceBytes/columns, (literalBytes+columns-1)/columns
+	header := binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, headerRoom), uint64(sequenceRows)), uint64(literalRows))
+	end := headerRoom
+	for column := range columns {
+		w := writer{at: end}
+		w = w.putColumn(&s.stream, &e.codes[column], &s.sequences, column, sequenceRows)
+		w = w.putColumn(&s.stream, &e.codes[literals], &s.literals, column, literalRows)
+		length := w.at + int(w.filled+7)>>3 - end
+		if end += length; column < columns-1 {
+			header = binary.AppendUvarint(header, uint64(length))
 		}
-		if q.length < escape {
-			w = w.put(codes[lengths][q.length])
-		} else {
-			w = w.putLong(codes[lengths][escape], int(q.length), stream)
-		}
-		w = w.put(codes[highPlaces][q.place>>8]).put(codes[lowPlaces][uint8(q.place)]).flush(stream)
 	}
-	if last < escape {
-		w = w.put(codes[counts][last]).flush(stream)
-	} else {
-		w = w.putLong(codes[counts][escape], last, stream)
+	start := headerRoom - len(header)
+	if end-start > most {
+		return nil
 	}
-	if length := w.at + int(w.filled+7)>>3; length <= most {
-		return stream[:length]
-	}
-	return nil
+	copy(s.stream[start:], header)
+	return s.stream[start:end]
 }
 
 // guessBytes tells from a few literals what all would take, so that bytes which do not compress cost next to nothing.
@@ -74,4 +43,33 @@ func (e *Encoder) guessBytes(all []byte) int {
 		sum += int(e.codeLengths[literals][all[i*len(all)/few]])
 	}
 	return sum * len(all) / (8 * few)
+}
+
+// writer gathers bits in a word. Between two flushes there is room for codesInAWord.
+type writer struct {
+	word   uint64
+	filled uint
+	at     int
+}
+
+const codesInAWord = 56 / longestCode
+
+func (w writer) put(c code) writer {
+	return writer{w.word | c.bits()<<(w.filled&63), w.filled + c.length(), w.at}
+}
+
+func (w writer) flush(stream *buffer) writer {
+	binary.LittleEndian.PutUint64(stream.from(w.at)[:], w.word)
+	return writer{w.word >> (w.filled & 56), w.filled & 7, w.at + int(w.filled>>3)}
+}
+
+func (w writer) putColumn(stream *buffer, codes *[256]code, symbols *buffer, at, rows int) writer {
+	for ; rows >= codesInAWord; at, rows = at+codesInAWord*columns, rows-codesInAWord {
+		next := symbols.from(at)
+		w = w.put(codes[next[0]]).put(codes[next[4]]).put(codes[next[8]]).put(codes[next[12]]).put(codes[next[16]]).flush(stream)
+	}
+	for ; rows > 0; at, rows = at+columns, rows-1 {
+		w = w.put(codes[symbols.from(at)[0]])
+	}
+	return w.flush(stream)
 }

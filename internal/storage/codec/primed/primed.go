@@ -2,24 +2,25 @@
 // their text, and Huffman codes that were fitted to it. So nothing is built for a record, which is
 // what zstd spends its time on, and each can be decoded alone. journal/primed-staging.md has the numbers.
 //
-// A record is cut into sequences: some literal bytes, and then a match, which repeats bytes of the
-// sample or earlier ones of the record. Its stored form is a stream of bits, the lowest first:
+// A record is cut into sequences: some literal bytes, and then a match, which repeats bytes of the sample or
+// earlier ones of the record. The literals that follow the last match belong to none. A sequence is four symbols:
 //
-//	the number of all literals    as many bits as the record's length has
-//	the literals                  a code each
-//	each sequence:
-//	  the number of its literals  a number. If the record is then complete, it ends here
-//	  the match's length          a number, less leastMatch
-//	  the match's place           two codes, for the high and the low byte. From MostSampleBytes on it is a distance in the record
+//	the number of its literals
+//	the length of its match, which may be zero
+//	the high and the low byte of the match's place: in the sample, or from MostSampleBytes on a distance in the record
 //
-// A number is a code. That for 255 says that the number follows in numberBits.
+// Symbols are coded in rows of four, each column in a stream of bits of its own, so that a CPU decodes four at once.
+// The rows of the sequences come first, and then those of the literals. Zeros fill the last. A stored record is:
+//
+//	uvarints   the numbers of the two kinds of rows, and the lengths of all streams but the last
+//	streams    the lowest bit first, each up to a whole byte
+//
 // The record's length is not stored: whoever decodes must know it.
 package primed
 
 import (
 	"encoding/binary"
 	"errors"
-	"math/bits"
 	"slices"
 )
 
@@ -31,11 +32,10 @@ const (
 	// MostPrimerBytes bounds what Primer.Bytes returns.
 	MostPrimerBytes = codeBytes + MostSampleBytes
 
-	leastMatch      = 5
 	longestDistance = 1<<16 - 1 - MostSampleBytes
-	escape          = 255
-	numberBits      = 17
+	longestRun      = 255
 	longestCode     = 11
+	columns         = 4
 
 	// slack behind a buffer lets whole words be read and copied.
 	slack = 64
@@ -43,11 +43,11 @@ const (
 
 // Each kind of symbol has its own codes.
 const (
-	literals = iota
-	counts
+	counts = iota
 	lengths
 	highPlaces
 	lowPlaces
+	literals
 	alphabets
 
 	// codeBytes has four bits for the length of each code.
@@ -59,11 +59,10 @@ var ErrMalformed = errors.New("the bytes are no primer")
 
 // Primer decodes records. It never changes, so any number of goroutines can use it.
 type Primer struct {
-	sample      [MostSampleBytes + slack]byte
+	sample      [MostSampleBytes]byte
 	sampleBytes int
 	codeLengths [alphabets][256]uint8
-	// symbols has, for the next bits of a stream, the symbol in the high byte and the length of its code in the low one.
-	symbols [alphabets][1 << longestCode]uint16
+	symbols     [alphabets]symbolTable
 }
 
 // Bytes returns the stored form: the length of each code, and then the sample.
@@ -106,22 +105,36 @@ func (p *Primer) fillSymbols() {
 	}
 }
 
-// buffer can be indexed by any uint16, which spares the checks of bounds.
-type buffer [MostRecordBytes + slack]byte
+// buffer is indexed through a mask, which spares the checks of bounds. Only a part of it is ever touched.
+type buffer [bufferMask + 1 + slack]byte
 
-func (b *buffer) word(at int) uint64 { return binary.LittleEndian.Uint64(b[uint16(at):]) }
+const bufferMask = 1<<17 - 1
 
-func (p *Primer) word(at int) uint64 {
-	return binary.LittleEndian.Uint64(p.sample[at&(MostSampleBytes-1):])
-}
+func (b *buffer) word(at int) uint64 { return binary.LittleEndian.Uint64(b.from(at)[:]) }
+
+func (b *buffer) from(at int) *[slack]byte { return (*[slack]byte)(b[at&bufferMask:][:slack]) }
+
+// copy16 compiles to two instructions. A longer array would call memmove, as the two may overlap.
+func copy16(to, from *[slack]byte, at int) { *(*[16]byte)(to[at:]) = *(*[16]byte)(from[at:]) }
 
 // Scratch is the memory for one call at a time. What earlier calls have left in it decides nothing.
 type Scratch struct {
-	record, literals, stream buffer
-	sequences                []sequence
+	// window has the sample of primer, and from MostSampleBytes on the record.
+	window buffer
+	primer *Primer
+	// sequences and literals have rows.
+	sequences, literals, stream buffer
 	// recent has the last position in the record for each hash.
 	recent [1 << mostRecentBits]uint16
 }
 
-// totalBits is how many bits the number of a record's literals has.
-func totalBits(recordBytes int) uint { return uint(bits.Len(uint(recordBytes))) }
+func (s *Scratch) use(p *Primer) {
+	if s.primer != p {
+		stale := 0
+		if s.primer != nil {
+			stale = s.primer.sampleBytes
+		}
+		copy(s.window[:], p.sample[:max(stale, p.sampleBytes)])
+		s.primer = p
+	}
+}

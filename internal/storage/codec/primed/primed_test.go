@@ -111,6 +111,29 @@ func TestARecordIsEncodedOnlyWithinItsLimit(t *testing.T) {
 	}
 }
 
+func TestAMatchEndsWithTheSample(t *testing.T) {
+	t.Parallel()
+	s, random := new(primed.Scratch), rand.New(rand.NewPCG(5, 5))
+	sample, start := noise(random, primed.MostSampleBytes), jsonLines(random, 2000)
+	record := slices.Concat(start, make([]byte, 60_000), sample[len(sample)-400:], start)
+	encoder := primed.Train(sample, [][]byte{record}, s)
+	if stored := encoder.Encode(record, len(record), s); !bytes.Equal(encoder.Decode(stored, len(record), s), record) {
+		t.Error("the record has changed")
+	}
+}
+
+func TestASampleBeginsWithWhatIsCommonest(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(6, 6))
+	common, rare, records := noise(random, 128), noise(random, 128), [][]byte{}
+	for i := range 20 {
+		records = append(records, noise(random, 128), [][]byte{rare, common, common, common}[i%4])
+	}
+	if sample := primed.Distill(records); !bytes.HasPrefix(sample, slices.Concat(common, rare)) || bytes.Count(sample, common) != 1 {
+		t.Errorf("the sample has %d bytes, and the two pieces at %d and %d", len(sample), bytes.Index(sample, common), bytes.Index(sample, rare))
+	}
+}
+
 func FuzzRoundTrip(f *testing.F) {
 	s := new(primed.Scratch)
 	f.Add([]byte("a line of a log\n"), []byte("a line of a log\nand a line of another log\n"), uint8(1))
@@ -127,12 +150,14 @@ func FuzzRoundTrip(f *testing.F) {
 // A scratch serves all keys, so nothing that it had may show in a record.
 func FuzzDecode(f *testing.F) {
 	s, other := new(primed.Scratch), new(primed.Scratch)
-	encoder, record := trainOnJSON(s), jsonLines(rand.New(rand.NewPCG(3, 3)), 1000)
+	record := jsonLines(rand.New(rand.NewPCG(3, 3)), 2000)
+	encoder := primed.Train(record[:500], [][]byte{record}, s)
 	secret := noise(rand.New(rand.NewPCG(4, 4)), 4000)
+	stranger := primed.Train(bytes.Repeat(secret, 5), nil, other)
 	f.Add(slices.Clone(encoder.Encode(record, len(record), s)), uint32(len(record)))
-	f.Add(slices.Clone(encoder.Encode(make([]byte, primed.MostRecordBytes), 100, s)), uint32(primed.MostRecordBytes))
+	f.Add(slices.Clone(encoder.Encode(make([]byte, primed.MostRecordBytes), 2000, s)), uint32(primed.MostRecordBytes))
 	f.Fuzz(func(t *testing.T, stored []byte, length uint32) {
-		encoder.Encode(secret, 2*len(secret), other)
+		stranger.Encode(secret, 2*len(secret), other)
 		length %= primed.MostRecordBytes + 2
 		got := encoder.Decode(stored, int(length), s)
 		if got != nil && len(got) != int(length) || !bytes.Equal(got, encoder.Decode(stored, int(length), other)) {

@@ -13,23 +13,20 @@ type Encoder struct {
 func Train(sample []byte, records [][]byte, s *Scratch) *Encoder {
 	e := &Encoder{Primer: new(Primer)}
 	e.sampleBytes = copy(e.sample[:MostSampleBytes], sample)
+	s.use(e.Primer)
 	// The first of equal strings wins, so that few places are used often, and get short codes.
 	for at := e.sampleBytes - 8; at >= 0; at-- {
-		e.places[hash(e.word(at))>>(64-placeBits)] = uint16(at)
+		e.places[hash(s.window.word(at))>>(64-placeBits)] = uint16(at)
 	}
 	var seen [alphabets][256]int
 	for _, record := range records {
-		total, last := e.parse(record[:min(len(record), MostRecordBytes)], s)
-		for _, b := range s.literals[:total] {
-			seen[literals][b]++
+		sequenceBytes, literalBytes := e.parse(record[:min(len(record), MostRecordBytes)], s)
+		for i, symbol := range s.sequences[:sequenceBytes] {
+			seen[i%columns][symbol]++
 		}
-		for _, q := range s.sequences {
-			seen[counts][min(q.literals, escape)]++
-			seen[lengths][min(q.length, escape)]++
-			seen[highPlaces][q.place>>8]++
-			seen[lowPlaces][uint8(q.place)]++
+		for _, symbol := range s.literals[:literalBytes] {
+			seen[literals][symbol]++
 		}
-		seen[counts][min(last, escape)]++
 	}
 	for a := range seen {
 		e.codeLengths[a] = fit(&seen[a])
