@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
@@ -35,20 +36,35 @@ type block struct {
 	err error
 }
 
+// blockMemory is what one read needs for its blocks. Staged records have a block each, so that would be 300 bytes of garbage for each.
+type blockMemory struct {
+	blocks  []block
+	sorted  []*block
+	extents []entry.Extent
+	parts   []Part
+}
+
+var blockMemories = sync.Pool{New: func() any { return new(blockMemory) }}
+
+func (m *blockMemory) release() {
+	clear(m.blocks)
+	clear(m.extents)
+	clear(m.parts)
+	blockMemories.Put(m)
+}
+
 // blocksOf returns the blocks that parts touch, in the order in which they are stored.
-func blocksOf(parts []Part) (blocks []*block) {
-	var spare []block // A repack has a block for each record, so they are allocated together.
-	for i, p := range parts {
-		for position := p.Skip; hasBlocks(p.Chunk) && position < p.Skip+p.Length; spare = spare[1:] {
-			if len(spare) == 0 {
-				spare = make([]block, len(parts)-i)
-				blocks = slices.Grow(blocks, len(spare))
-			}
-			b := &spare[0]
-			b.Block, b.chunk, b.single[0], b.parts = blockAt(p.Chunk, position), p.Chunk, p, b.single[:]
-			blocks, position = append(blocks, b), b.To
+func (m *blockMemory) blocksOf(parts []Part) []*block {
+	m.blocks, m.sorted = m.blocks[:0], m.sorted[:0]
+	for _, p := range parts {
+		for position := p.Skip; hasBlocks(p.Chunk) && position < p.Skip+p.Length; position = m.blocks[len(m.blocks)-1].To {
+			m.blocks = append(m.blocks, block{Block: blockAt(p.Chunk, position), chunk: p.Chunk, single: [1]Part{p}})
 		}
 	}
+	for i := range m.blocks {
+		m.blocks[i].parts, m.sorted = m.blocks[i].single[:], append(m.sorted, &m.blocks[i])
+	}
+	blocks := m.sorted
 	slices.SortFunc(blocks, compareBlocks)
 	distinct := blocks[:0]
 	for _, b := range blocks {
@@ -62,27 +78,37 @@ func blocksOf(parts []Part) (blocks []*block) {
 }
 
 func compareBlocks(a, b *block) int {
-	return cmp.Or(compareChunks(a.chunk, b.chunk), cmp.Compare(a.From, b.From))
+	if order := compareChunks(a.chunk, b.chunk); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.From, b.From)
 }
 
 func compareChunks(a, b *entry.Chunk) int {
-	return cmp.Or(cmp.Compare(a.Slab, b.Slab), cmp.Compare(a.Offset, b.Offset))
+	if a.Slab != b.Slab {
+		return cmp.Compare(a.Slab, b.Slab)
+	}
+	return cmp.Compare(a.Offset, b.Offset)
 }
 
-// storedParts gives each block its share of a buffer, and returns the parts that
+// storedParts gives each block its share of a buffer, and returns some plain parts and those that
 // fill it. Neighbours make one part, or the frame between them would be fetched twice.
-func storedParts(blocks []*block, buffer []byte) (parts []Part) {
-	parts, extents := make([]Part, 0, len(blocks)), make([]entry.Extent, len(blocks))
+func (m *blockMemory) storedParts(plain []Part, blocks []*block, buffer []byte) []Part {
+	clear(m.extents)
+	clear(m.parts)
+	parts := append(m.parts[:0], plain...)
+	m.extents = slices.Grow(m.extents[:0], len(blocks))[:len(blocks)]
 	for i, b := range blocks {
 		if i == 0 || compareChunks(blocks[i-1].chunk, b.chunk) != 0 || blocks[i-1].To != b.From {
-			extents[i].Skip, extents[i].Chunk = b.StoredFrom, b.chunk
-			parts = append(parts, Part{&extents[i], buffer[:0]})
+			m.extents[i].Skip, m.extents[i].Chunk = b.StoredFrom, b.chunk
+			parts = append(parts, Part{&m.extents[i], buffer[:0]})
 		}
 		part := &parts[len(parts)-1]
 		part.Length += b.StoredLength()
 		part.Into = part.Into[:part.Length]
 		b.stored, buffer = buffer[:b.StoredLength()], buffer[b.StoredLength():]
 	}
+	m.parts = parts
 	return parts
 }
 

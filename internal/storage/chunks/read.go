@@ -144,7 +144,9 @@ func (e *ReadError) givesUp(b *block) bool {
 // Read fills the parts with verified bytes, and uses the slice up. Of a compressed
 // chunk it fetches the blocks that the parts touch, each once.
 func (c *Client) Read(ctx context.Context, parts []Part) error {
-	blocks := blocksOf(parts)
+	memory := blockMemories.Get().(*blockMemory)
+	defer memory.release()
+	blocks := memory.blocksOf(parts)
 	plain := slices.DeleteFunc(parts, func(p Part) bool { return hasBlocks(p.Chunk) })
 	var failure ReadError
 	for len(plain) > 0 || len(blocks) > 0 {
@@ -157,7 +159,7 @@ func (c *Client) Read(ctx context.Context, parts []Part) error {
 			_ = turn.Grow(ctx, 1) // If the context has ended, so does the read.
 		}
 		batch, buffer := blocks[:count], c.buffers.Get(bytes)
-		c.readStored(ctx, append(plain, storedParts(batch, *buffer)...), &failure)
+		c.readStored(ctx, memory.storedParts(plain, batch, *buffer), &failure)
 		c.decodeAll(ctx, batch, &failure)
 		c.buffers.Put(buffer)
 		turn.Release()
@@ -255,11 +257,11 @@ func requestsFor(parts []Part) (requests [][]Part) {
 		return cmp.Or(compareChunks(a.Chunk, b.Chunk), cmp.Compare(a.Skip, b.Skip))
 	})
 	for len(parts) > 0 {
-		count, wanted := 0, spanList{}
-		for count < len(parts) && len(wanted.offsets) < requestParts && wanted.bytes < requestBytes && parts[count].Chunk.Slab == parts[0].Chunk.Slab {
-			offset, length, _ := parts[count].frames()
-			wanted.add(offset, length)
-			count++
+		count, spans, bytes := 0, 0, int64(0)
+		for last := (slab.Span{}); count < len(parts) && spans < requestParts && bytes < requestBytes && parts[count].Chunk.Slab == parts[0].Chunk.Slab; count++ {
+			if offset, length, _ := parts[count].frames(); last != (slab.Span{Offset: offset, Length: length}) { // As spanList.add does.
+				last, spans, bytes = slab.Span{Offset: offset, Length: length}, spans+1, bytes+length
+			}
 		}
 		requests, parts = append(requests, parts[:count:count]), parts[count:]
 	}

@@ -13,8 +13,9 @@ import (
 // readCopies is a hedged read: it asks one copy after another, the next as soon as the last
 // has failed or is slow. It returns the parts that none of them had intact.
 func (c *Client) readCopies(ctx context.Context, places *placesInUse, parts []Part) (_ []Part, err error) {
-	var wanted spanList
-	starts := make([]int64, len(parts))
+	count := len(parts)
+	numbers := make([]int64, 3*count)
+	starts, wanted := numbers[:count], spanList{offsets: numbers[count : count : 2*count], lengths: numbers[2*count : 2*count]}
 	for i, part := range parts {
 		offset, length, _ := part.frames()
 		starts[i] = wanted.add(offset, length)
