@@ -20,6 +20,9 @@ type StuckFirstShard struct {
 // Leading is always true.
 func (StuckFirstShard) Leading(uint32) (term uint64, ok bool) { return 1, true }
 
+// AwaitFollowers does not wait.
+func (StuckFirstShard) AwaitFollowers(context.Context, uint32) {}
+
 // Peek gives no answer, so that the caller finds nothing to do.
 func (s StuckFirstShard) Peek(shard uint32, query *catalog.Query) (answer *catalog.Answer, leading bool) {
 	if shard == 1 {

@@ -94,6 +94,9 @@ const (
 	// SideFiles lets a shard keep parts of its state, such as its receipts, in files beside the key-value store.
 	SideFiles = LiveArchive
 
+	// FollowerLag has a follower tell its leader how far it is behind with applying.
+	FollowerLag = LiveArchive
+
 	// ResultRows has a shard answer the appends that came as rows in rows.
 	ResultRows = LiveArchive
 

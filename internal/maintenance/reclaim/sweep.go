@@ -38,6 +38,7 @@ func (s *shardGC) sweep(ctx context.Context, pendingGC *catalog.PendingGC) error
 		}
 		if more = results[len(results)-1].SweepAgain; more {
 			task.Sleep(ctx, s.Runtime, min(max(sweepIdleFactor*(s.Runtime.Elapsed()-began), shortestSweepPause), longestSweepPause))
+			s.Local.AwaitFollowers(ctx, s.shard)
 		}
 	}
 	s.sweepsBehind = 0

@@ -49,6 +49,7 @@ func (l *leadership) takeAnswer(from uint64, m *Message, unknownIncarnation bool
 	f.heardTick, f.recoveryState = l.now, max(f.recoveryState, RecoveryState(m.RecoveryState))
 	f.voteless, f.slow = m.Voteless && f.recoveryState != Confirmed, m.Slow
 	f.logTime = time.Duration(m.LogMicros) * time.Microsecond
+	f.lagTicks = int(m.LagTicks)
 	f.unknownIncarnation = unknownIncarnation && f.recoveryState != Confirmed
 	f.vouched = !unknownIncarnation && slices.Contains(l.vouched, from)
 

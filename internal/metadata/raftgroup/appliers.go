@@ -16,9 +16,6 @@ const (
 	// All followers together would keep a core for tens of milliseconds, which a small machine cannot
 	// spare. So after each longestStretch of work, a part of the next delay is taken early.
 	longestStretch, pauseFactor = time.Millisecond, 4
-	// A follower that has gathered busyDelayBytes during one delay waits for another, up to mostDelays in a row.
-	busyDelayBytes = 8 << 10
-	mostDelays     = 5
 	// longRunBytes of commands take longer to apply than it takes to wake another worker.
 	longRunBytes = 1 << 10
 )
@@ -116,9 +113,7 @@ func (p *appliers) serveDelayed(ctx context.Context) {
 		delayed := p.delayed
 		p.delayed = nil
 		for _, a := range delayed {
-			if a.delayed = false; a.delaysAgain() {
-				p.place(a)
-			} else if !a.taken && ctx.Err() == nil {
+			if a.delayed = false; !a.taken && ctx.Err() == nil {
 				a.taken = true
 				a.wantWriteBack()
 				p.run(a)
@@ -138,18 +133,10 @@ func (p *appliers) serveDelayed(ctx context.Context) {
 	}
 }
 
-// delaysAgain reports whether an applier whose delay is over should wait for another. The caller holds the mutex.
-func (a *applier) delaysAgain() bool {
-	gathered := a.queuedBytes - a.bytesBeforeDelay
-	a.delays, a.bytesBeforeDelay = a.delays+1, a.queuedBytes
-	return gathered >= busyDelayBytes && a.delays < mostDelays
-}
-
 // run does an applier's jobs. The caller holds the mutex, which is released meanwhile.
 func (p *appliers) run(a *applier) {
 	jobs, long := a.queue, a.queuedBytes >= longRunBytes
 	a.queue, a.queuedBytes, a.awaited = nil, 0, false
-	a.delays, a.bytesBeforeDelay = 0, 0
 	p.mu.Unlock()
 	for _, j := range jobs {
 		long = long || len(j.entries) == 0 // It installs or deletes a whole state.

@@ -47,6 +47,8 @@ type cluster struct {
 	carryPage func(page *raftgroup.Page, deliver func() error) error
 	// beforeApply, if set, runs once, in the next machine that applies a command.
 	beforeApply func()
+	// adapt, if set, changes each node's configuration before it starts.
+	adapt func(*node, *raftgroup.Config)
 }
 
 type node struct {
@@ -135,7 +137,11 @@ func (c *cluster) open(n *node, founding map[uint32][]uint64) (err error) {
 	n.process, n.machines, n.ended = process, 0, false
 	c.on(n, func(context.Context) {
 		var host *raftgroup.Host
-		if host, err = raftgroup.Open(c.config(n, founding)); err != nil {
+		config := c.config(n, founding)
+		if c.adapt != nil {
+			c.adapt(n, &config)
+		}
+		if host, err = raftgroup.Open(config); err != nil {
 			return
 		}
 		mux := rpc.Mux{}

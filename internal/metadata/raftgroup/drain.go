@@ -103,6 +103,7 @@ func (g *group) toWire(m *raftpb.Message) *Message {
 		message.CandidateIncarnation, message.Forgotten = g.election.candidateIncarnation, g.forgottenTowards(g.recovery())
 	}
 	if m.GetType() == raftpb.MsgHeartbeatResp || m.GetType() == raftpb.MsgAppResp {
+		g.tellLag(message)
 		message.LogMicros = uint64(time.Duration(g.host.logTimes.usual.Load()).Microseconds())
 	}
 	if m.GetType() == raftpb.MsgPreVote {

@@ -58,6 +58,7 @@ type group struct {
 	foundMark, formerMark *Position
 	// applyingTicks is for how long committed entries have waited without any being applied.
 	applyingTicks int
+	commitMarks   []commitMark
 	// arrears is the commit that the replica was last seen far behind, and the term of the leader that told it.
 	arrears struct{ index, term uint64 }
 

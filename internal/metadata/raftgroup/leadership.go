@@ -49,6 +49,8 @@ type follower struct {
 	forked bool
 	// slow is set if its disk has lately kept it waiting.
 	slow bool
+	// lagTicks is how far it is behind with applying.
+	lagTicks int
 	// logTime is how long a write to its log usually takes.
 	logTime time.Duration
 	// transfers counts the attempts to hand it the lead. It is not fit for another before unfitUntilTick.

@@ -82,6 +82,7 @@ func (m *Message) CloneVT() *Message {
 	r.ForkedIncarnation = m.ForkedIncarnation
 	r.Slow = m.Slow
 	r.LogMicros = m.LogMicros
+	r.LagTicks = m.LagTicks
 	r.AgreedUnixNanos = m.AgreedUnixNanos
 	r.Applied = m.Applied.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
@@ -574,6 +575,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.ForkedIncarnation != that.ForkedIncarnation {
+		return false
+	}
+	if this.LagTicks != that.LagTicks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1172,6 +1176,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagTicks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagTicks))
+		i--
+		dAtA[i] = 0x4e
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ForkedIncarnation != 0 {
 		i -= 8
@@ -2318,6 +2329,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.ForkedIncarnation != 0 {
 		n += 10
 	}
+	if m.LagTicks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagTicks))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3444,6 +3458,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ForkedIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagTicks", wireType)
+			}
+			m.LagTicks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagTicks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6288,6 +6321,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ForkedIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagTicks", wireType)
+			}
+			m.LagTicks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagTicks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,7 @@ func (g *group) tickApplying() {
 		g.applyingTicks = 0
 	}
 	g.noteArrears()
+	g.tickLag()
 }
 
 // hearCommit takes in a leader's append.

@@ -16,7 +16,7 @@ type GroupStatus struct {
 	// End is the last entry of the log.
 	End *Position
 	// CaughtUp is set on the leader: the members, itself included, that are
-	// confirmed, answer, and are being sent entries as they come.
+	// confirmed, answer, are being sent entries as they come, and apply them.
 	CaughtUp []uint64
 	// FitToLead are those of them whose disks are quick and have not stalled lately, and who have not just failed to take over.
 	FitToLead []uint64
@@ -64,7 +64,7 @@ func (g *group) status() GroupStatus {
 	return GroupStatus{
 		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, RecoveryState: g.recoveryState,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners), End: g.log.end(),
-		CaughtUp: g.lead.caughtUp(), TimeUnknown: g.established() && g.lead.timeUnknown, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
+		CaughtUp: g.lead.applying(g.lead.caughtUp()), TimeUnknown: g.established() && g.lead.timeUnknown, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
 		HeldByClocks: g.heldByClocks(), FitToLead: g.lead.fitToLead(), Outrun: g.outrun(), Stalled: g.waitsForDisk(stalledTicks, hungTicks),
 		Panel: g.history.GetPanel(), Estranged: g.isEstranged(), Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
