@@ -1,22 +1,26 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 )
 
-// syncSeconds is how many seconds with an fsync a disk is judged by.
-const syncSeconds = 5
+// syncPeriods is how many periods with an fsync a disk is judged by.
+const syncPeriods = 5
 
 // SyncTimes measures how long a node's own disk takes to make a write durable. The zero value has seen none.
 type SyncTimes struct {
+	// Period is a second unless it is set.
+	Period time.Duration
+
 	mu sync.Mutex
-	// seconds are the last ones in which an fsync ended, the newest last.
-	seconds []syncSecond
+	// periods are the last ones in which an fsync ended, the newest last.
+	periods []syncPeriod
 }
 
-type syncSecond struct {
+type syncPeriod struct {
 	began, total time.Duration
 	count        int
 }
@@ -25,14 +29,14 @@ type syncSecond struct {
 func (s *SyncTimes) Note(took, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.seconds) == 0 || now-s.seconds[len(s.seconds)-1].began >= time.Second {
-		s.seconds = append(s.seconds[max(len(s.seconds)+1-syncSeconds, 0):], syncSecond{began: now})
+	if len(s.periods) == 0 || now-s.periods[len(s.periods)-1].began >= cmp.Or(s.Period, time.Second) {
+		s.periods = append(s.periods[max(len(s.periods)+1-syncPeriods, 0):], syncPeriod{began: now})
 	}
-	last := &s.seconds[len(s.seconds)-1]
+	last := &s.periods[len(s.periods)-1]
 	last.total, last.count = last.total+took, last.count+1
 }
 
-// Usual returns the median of those seconds' mean times, so that one hiccup does not move it. It is zero before the first fsync.
+// Usual returns the median of those periods' mean times, so that one hiccup does not move it. It is zero before the first fsync.
 func (s *SyncTimes) Usual() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -43,17 +47,17 @@ func (s *SyncTimes) Usual() time.Duration {
 func (s *SyncTimes) Lasting() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.seconds) < syncSeconds {
+	if len(s.periods) < syncPeriods {
 		return 0
 	}
 	return s.median()
 }
 
 func (s *SyncTimes) median() time.Duration {
-	var means [syncSeconds]time.Duration
-	for i, second := range s.seconds {
-		means[i] = second.total / time.Duration(second.count)
+	var means [syncPeriods]time.Duration
+	for i, period := range s.periods {
+		means[i] = period.total / time.Duration(period.count)
 	}
-	slices.Sort(means[:len(s.seconds)])
-	return means[len(s.seconds)/2]
+	slices.Sort(means[:len(s.periods)])
+	return means[len(s.periods)/2]
 }

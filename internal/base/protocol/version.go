@@ -105,6 +105,9 @@ const (
 
 	// BriefWitnesses lets a store answer that it has just what it was told, and not repeat that.
 	BriefWitnesses = LiveArchive
+
+	// ComparedLeaders has followers tell their leader how their own machines fare.
+	ComparedLeaders = LiveArchive
 )
 
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.

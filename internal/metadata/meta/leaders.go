@@ -77,10 +77,12 @@ func (s *Server) checkSlowLeader() {
 }
 
 // Slow reports whether this node would rather not lead.
-func (s *Server) Slow() bool {
-	s.slowLeader.mu.Lock()
-	defer s.slowLeader.mu.Unlock()
-	return s.slowLeader.cooldown > 0
+func (s *Server) Slow() bool { return s.slowLeader.coolsDown() || s.host.CoolsDown() }
+
+func (s *slowLeader) coolsDown() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cooldown > 0
 }
 
 // LogTime returns how long a write to the Raft log has lately taken, or zero if that is not known yet.

@@ -41,7 +41,7 @@ func TestOnlyLastingSlownessMakesANodeCoolDown(t *testing.T) {
 			}
 			s.slowLeader.check()
 		}
-		return s.Slow()
+		return s.slowLeader.coolsDown()
 	}
 	const fast, slow = 0, 1
 	got := []bool{spend(badChecks-1, slow), spend(1, fast), spend(badChecks-1, slow), spend(1, slow), spend(cooldownChecks-1, fast), spend(1, fast)}
@@ -73,7 +73,7 @@ func TestANodeBeginsAfreshAfterItsCooldown(t *testing.T) {
 		}
 		s.slowLeader.check()
 	}
-	if s.Slow() {
+	if s.slowLeader.coolsDown() {
 		t.Error("one bad check began a second rest")
 	}
 }
@@ -100,8 +100,8 @@ func TestAPeakShieldsOnlyOneOfThreeAndOnlyWhileItLasts(t *testing.T) {
 			s.load.Add(load)
 			s.checkSlowLeader()
 		}
-		if s.Slow() != c.rests {
-			t.Errorf("%s: rests is %v", name, s.Slow())
+		if s.slowLeader.coolsDown() != c.rests {
+			t.Errorf("%s: rests is %v", name, s.slowLeader.coolsDown())
 		}
 	}
 }

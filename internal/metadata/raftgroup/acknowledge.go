@@ -48,8 +48,8 @@ func (l *leadership) takeAnswer(from uint64, m *Message, unknownIncarnation bool
 	f := l.followers[from]
 	f.heardTick, f.recoveryState = l.now, max(f.recoveryState, RecoveryState(m.RecoveryState))
 	f.voteless, f.slow = m.Voteless && f.recoveryState != Confirmed, m.Slow
-	f.logTime = time.Duration(m.LogMicros) * time.Microsecond
 	f.lagTicks = int(m.LagTicks)
+	f.logTime, f.lost = time.Duration(m.LogMicros)*time.Microsecond, time.Duration(m.LostMicros)*time.Microsecond
 	f.unknownIncarnation = unknownIncarnation && f.recoveryState != Confirmed
 	f.vouched = !unknownIncarnation && slices.Contains(l.vouched, from)
 

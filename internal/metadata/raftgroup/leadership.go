@@ -21,6 +21,8 @@ type leadership struct {
 
 	term           uint64
 	sinceTick, now int // in the replica's ticks
+	// soundTick is the last at which it was no slower than its followers (see cooldown.go).
+	soundTick int
 	// followers has an entry for each member, the leader included.
 	followers map[uint64]*follower
 	// vouched are those whose incarnations at its election count in full (see vouching.go).
@@ -51,8 +53,8 @@ type follower struct {
 	slow bool
 	// lagTicks is how far it is behind with applying.
 	lagTicks int
-	// logTime is how long a write to its log usually takes.
-	logTime time.Duration
+	// logTime is how long a write to its log usually takes, and lost for how long its machine has lately stood still.
+	logTime, lost time.Duration
 	// transfers counts the attempts to hand it the lead. It is not fit for another before unfitUntilTick.
 	transfers, unfitUntilTick int
 	catchUp

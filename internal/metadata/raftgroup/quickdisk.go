@@ -20,6 +20,8 @@ const (
 	// Between two such probes lie probeRest times the last write's time, within these bounds.
 	probeRest                 = 10
 	shortestRest, longestRest = time.Second, 30 * time.Second
+	// logTimePeriod lets a busy disk that has become slow show that within a second and a half.
+	logTimePeriod = time.Second / 2
 )
 
 // logTimes is how long a host's group commits take.
@@ -54,17 +56,22 @@ func (h *Host) probeLog() {
 
 // quickBound returns the longest log time with which a member is handed the lead.
 func (l *leadership) quickBound() time.Duration {
+	return max(quickCommit, quickFactor*l.medianVoter(func(f *follower) time.Duration { return f.logTime }))
+}
+
+// medianVoter returns the median of a measure over the voters that answer.
+func (l *leadership) medianVoter(measure func(*follower) time.Duration) time.Duration {
 	times := make([]time.Duration, 0, 8)
 	for _, node := range l.known.members.voters {
 		if _, answering := l.answering(node); answering {
-			times = append(times, l.followers[node].logTime)
+			times = append(times, measure(l.followers[node]))
 		}
 	}
 	if len(times) == 0 {
-		return quickCommit
+		return 0
 	}
 	slices.Sort(times)
-	return max(quickCommit, quickFactor*times[len(times)/2])
+	return times[len(times)/2]
 }
 
 // hasSlowerDisk reports whether a leader's commits wait much longer for its own log than for a quorum's.

@@ -221,6 +221,8 @@ type Message struct {
 	LogMicros uint64 `protobuf:"varint,40,opt,name=log_micros,json=logMicros,proto3" json:"log_micros,omitempty"`
 	// Likewise: how far the sender is behind with applying, if that is much. It needs protocol.FollowerLag.
 	LagTicks uint32 `protobuf:"varint,1260,opt,name=lag_ticks,json=lagTicks,proto3" json:"lag_ticks,omitempty"`
+	// Likewise: for how long the sender's machine has lately stood still.
+	LostMicros uint64 `protobuf:"varint,1300,opt,name=lost_micros,json=lostMicros,proto3" json:"lost_micros,omitempty"`
 	// In a heartbeat: the time by a majority of the group's clocks as the envelope left, if the leader can tell.
 	AgreedUnixNanos int64 `protobuf:"fixed64,21,opt,name=agreed_unix_nanos,json=agreedUnixNanos,proto3" json:"agreed_unix_nanos,omitempty"`
 	// In a request for a pre-vote: the last entry that the candidate has applied.
@@ -404,6 +406,13 @@ func (x *Message) GetLogMicros() uint64 {
 func (x *Message) GetLagTicks() uint32 {
 	if x != nil {
 		return x.LagTicks
+	}
+	return 0
+}
+
+func (x *Message) GetLostMicros() uint64 {
+	if x != nil {
+		return x.LostMicros
 	}
 	return 0
 }
@@ -1322,7 +1331,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"leaptNanos\x12\x1d\n" +
 	"\n" +
 	"time_check\x18\v \x01(\x04R\ttimeCheck\x12.\n" +
-	"\x13answered_time_check\x18\f \x01(\x04R\x11answeredTimeCheckJ\x04\b\x04\x10\x05\"\xb0\x06\n" +
+	"\x13answered_time_check\x18\f \x01(\x04R\x11answeredTimeCheckJ\x04\b\x04\x10\x05\"\xd2\x06\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -1347,7 +1356,10 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\x04slow\x18\x14 \x01(\bR\x04slow\x12\x1d\n" +
 	"\n" +
 	"log_micros\x18( \x01(\x04R\tlogMicros\x12\x1c\n" +
-	"\tlag_ticks\x18\xec\t \x01(\rR\blagTicks\x12*\n" +
+	"\tlag_ticks\x18\xec\t \x01(\rR\blagTicks\x12 \n" +
+	"\vlost_micros\x18\x94\n" +
+	" \x01(\x04R\n" +
+	"lostMicros\x12*\n" +
 	"\x11agreed_unix_nanos\x18\x15 \x01(\x10R\x0fagreedUnixNanos\x124\n" +
 	"\aapplied\x18\x16 \x01(\v2\x1a.quarry.raftgroup.PositionR\aapplied\x126\n" +
 	"\brecovery\x18\x17 \x01(\v2\x1a.quarry.raftgroup.RecoveryR\brecovery\"R\n" +

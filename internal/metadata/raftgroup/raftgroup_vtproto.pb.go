@@ -83,6 +83,7 @@ func (m *Message) CloneVT() *Message {
 	r.Slow = m.Slow
 	r.LogMicros = m.LogMicros
 	r.LagTicks = m.LagTicks
+	r.LostMicros = m.LostMicros
 	r.AgreedUnixNanos = m.AgreedUnixNanos
 	r.Applied = m.Applied.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
@@ -578,6 +579,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.LagTicks != that.LagTicks {
+		return false
+	}
+	if this.LostMicros != that.LostMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1176,6 +1180,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostMicros))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.LagTicks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagTicks))
@@ -2332,6 +2343,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.LagTicks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagTicks))
 	}
+	if m.LostMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3473,6 +3487,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LagTicks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostMicros", wireType)
+			}
+			m.LostMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostMicros |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6336,6 +6369,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LagTicks |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostMicros", wireType)
+			}
+			m.LostMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostMicros |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -70,7 +70,7 @@ func (h *Host) noteSlowTick() {
 }
 
 func (h *Host) isSlow() bool {
-	return h.ticks.Load() < max(h.slowUntil.Load(), h.catchesUpUntil.Load()) || h.cutOff.Load()
+	return h.ticks.Load() < max(h.slowUntil.Load(), h.catchesUpUntil.Load()) || h.cutOff.Load() || h.CoolsDown()
 }
 
 // fitToLead returns GroupStatus.FitToLead.
@@ -78,10 +78,10 @@ func (l *leadership) fitToLead() []uint64 {
 	if l == nil {
 		return nil
 	}
-	quick := l.quickBound()
+	quick, steady := l.quickBound(), l.steadyBound()
 	return slices.DeleteFunc(l.caughtUp(), func(node uint64) bool {
 		f := l.followers[node]
-		return f.slow || f.logTime > quick || l.now < f.unfitUntilTick
+		return f.slow || f.logTime > quick || f.lost > steady || l.now < f.unfitUntilTick
 	})
 }
 
@@ -97,8 +97,9 @@ func (l *leadership) transfer(to uint64) {
 
 // handOverIfSlow has a slow leader pass its group on. Its groups go to different voters.
 func (g *group) handOverIfSlow() {
+	slower := g.judgeOwnPace()
 	g.lead.own().slow = g.host.isSlow()
-	if g.hasSlowerDisk() || g.host.slowUntil.Load()-g.host.ticks.Load() >= handOverTicks {
+	if slower || g.host.slowUntil.Load()-g.host.ticks.Load() >= handOverTicks {
 		g.handOverToFitVoter()
 	}
 }

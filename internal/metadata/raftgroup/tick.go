@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -41,6 +42,9 @@ func (h *Host) runTicker(ctx context.Context) {
 	for task.Sleep(ctx, h.rt, task.ToGrain(h.rt, tickInterval)) {
 		h.ticks.Add(1)
 		h.clocks.tick()
+		h.tellsLoad.Store(h.config.Allows == nil || h.config.Allows(protocol.ComparedLeaders))
+		h.coolsDown.Store(h.cooldown.Lasts(h.rt.Elapsed()))
+		h.tickStalls()
 		slow := false
 		for _, g := range h.allGroups() {
 			g.doUnsent(func() {
