@@ -88,26 +88,41 @@ func (s *slowLeader) coolsDown() bool {
 // LogTime returns how long a write to the Raft log has lately taken, or zero if that is not known yet.
 func (s *Server) LogTime() time.Duration { return s.host.LogTime() }
 
-// spreadLeaders hands each group to the replica that should lead it.
-func (s *Server) spreadLeaders() {
-	current := s.client.Roster()
-	for _, status := range s.host.Status() {
+// placeLeaders hands each group to the replica that should lead it.
+func (s *Server) placeLeaders() {
+	current, statuses := s.client.Roster(), s.host.Status()
+	var leads map[uint64]int
+	if s.checkGathering(statuses) {
+		s.slowLeader.reset() // The clients have no other leader to compare this one with.
+		leads = map[uint64]int{}
+		for _, status := range statuses {
+			if status.Group != roster.RootGroup {
+				leads[status.Leader]++
+			}
+		}
+	}
+	s.checkSlowLeader()
+	for _, status := range statuses {
 		if status.Leader != s.id || int(status.Group) >= len(current.Groups) {
 			continue
 		}
-		if next := nextLeader(current, status.Group, s.id, status.FitToLead); next != s.id {
+		if next := nextLeader(current, status.Group, s.id, status.FitToLead, leads); next != s.id {
 			s.host.TransferLeadership(status.Group, next)
 		}
 	}
 }
 
-// nextLeader is a group's first replica, unless that is behind, or excused because it is slow.
-// Then it is the present leader, unless that is excused too.
-func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []uint64) uint64 {
-	replicas := current.Groups[group].Replicas
-	metas := slices.DeleteFunc(current.WithRole(config.Meta), func(n *roster.Node) bool { // Other cells cannot relieve this one.
-		return !current.InCell(n.Id, current.HomeOf(group)) && !slices.Contains(replicas, n.Id)
+// cellmates returns the meta nodes that could relieve a group's leader. Those of other cells cannot.
+func cellmates(current *roster.Roster, group uint32) []*roster.Node {
+	return slices.DeleteFunc(current.WithRole(config.Meta), func(n *roster.Node) bool {
+		return !current.InCell(n.Id, current.HomeOf(group)) && !slices.Contains(current.Groups[group].Replicas, n.Id)
 	})
+}
+
+// nextLeader is a group's first replica, unless that is behind, or excused because it is slow. Then it is the present leader,
+// unless that is excused too. While the shards gather, leads counts each node's, and a shard goes to the one with most.
+func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []uint64, leads map[uint64]int) uint64 {
+	replicas, metas := current.Groups[group].Replicas, cellmates(current, group)
 	slow := slices.DeleteFunc(slices.Clone(metas), func(n *roster.Node) bool { return !n.Slow || n.Down })
 	if len(slow) > max(len(metas)/4, 1) {
 		slow = nil // It is the load, and the others could not take more.
@@ -117,6 +132,8 @@ func nextLeader(current *roster.Roster, group uint32, leader uint64, caughtUp []
 	}
 	fit := slices.DeleteFunc(slices.Clone(replicas), func(id uint64) bool { return excused(id) || id != leader && !slices.Contains(caughtUp, id) })
 	switch {
+	case leads != nil && group != roster.RootGroup && len(fit) > 0:
+		return commonLeader(fit, leads)
 	case slices.Contains(fit, replicas[0]):
 		return replicas[0]
 	case !excused(leader) || len(fit) == 0:

@@ -26,7 +26,7 @@ func TestWhoShouldLead(t *testing.T) {
 		for id := uint64(1); id <= 8; id++ {
 			current.Nodes = append(current.Nodes, &roster.Node{Id: id, Name: fmt.Sprint(id), Role: string(config.Meta), Slow: slices.Contains(c.slow, id)})
 		}
-		if got := nextLeader(current, 0, c.leader, c.caughtUp); got != c.want {
+		if got := nextLeader(current, 0, c.leader, c.caughtUp, nil); got != c.want {
 			t.Errorf("%s: node %d, want %d", name, got, c.want)
 		}
 	}
@@ -56,7 +56,7 @@ func TestOneOfThreeIsExcusedButNotTwo(t *testing.T) {
 		for i, id := range current.Groups[0].Replicas {
 			current.Nodes = append(current.Nodes, &roster.Node{Id: id, Name: fmt.Sprint(id), Role: string(config.Meta), Slow: i < slow})
 		}
-		if got := nextLeader(current, 0, 1, []uint64{1, 2, 3}); got != want {
+		if got := nextLeader(current, 0, 1, []uint64{1, 2, 3}, nil); got != want {
 			t.Errorf("with %d slow: node %d, want %d", slow, got, want)
 		}
 	}

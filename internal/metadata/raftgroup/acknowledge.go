@@ -38,6 +38,9 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 	if f.forked = f.forked || g.showsFork(m); f.forked {
 		return
 	}
+	if m.Crowded {
+		g.host.hearCrowded()
+	}
 	g.lead.takeAnswer(from, m, g.election.isUnknownIncarnation(from, m))
 	if first {
 		g.proposeConfirmations()

@@ -27,7 +27,9 @@ func (g *group) judgeOwnPace() (handsOver bool) {
 	if g.ticks-l.soundTick < standOutTicks {
 		return h.CoolsDown()
 	}
-	if (stutters || h.stalls.lastWrites.Load() >= judgedWrites) && l.othersCanLead() {
+	if stutters && h.gathering.wanted.Load() && l.hasSlowVoter() {
+		h.blameTheLoad()
+	} else if (stutters || h.stalls.lastWrites.Load() >= judgedWrites) && l.othersCanLead() {
 		if lasts := h.cooldown.Begin(h.rt.Elapsed()); lasts > 0 {
 			h.coolsDown.Store(true)
 			h.config.Logger.Warn("this node is slower than its followers, so they will lead", "disk", slowerDisk, "stutters", stutters, "for", lasts)

@@ -55,11 +55,11 @@ func (g *group) suspectsLeader(within int64) bool {
 }
 
 // hurryElection gives up a suspected leader. The other voters do so at about the same time, so
-// they campaign in turn, a tick apart. The order differs between groups, which shares them out.
+// they campaign in turn, a tick apart. The order differs between groups that are to be shared out.
 func (g *group) hurryElection() {
 	others := slices.DeleteFunc(slices.Clone(g.known.members.voters), func(node uint64) bool { return node == g.known.leader })
 	if own := slices.Index(others, g.self); own >= 0 {
-		g.timer.hurry(g.ticks, (own+int(g.id))%len(others))
+		g.timer.hurry(g.ticks, (own+g.rotation())%len(others))
 	}
 	_ = g.node.ForgetLeader()
 }

@@ -84,6 +84,7 @@ func (m *Message) CloneVT() *Message {
 	r.LogMicros = m.LogMicros
 	r.LagTicks = m.LagTicks
 	r.LostMicros = m.LostMicros
+	r.Crowded = m.Crowded
 	r.AgreedUnixNanos = m.AgreedUnixNanos
 	r.Applied = m.Applied.CloneVT()
 	r.Recovery = m.Recovery.CloneVT()
@@ -582,6 +583,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.LostMicros != that.LostMicros {
+		return false
+	}
+	if this.Crowded != that.Crowded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1180,6 +1184,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Crowded {
+		i--
+		if m.Crowded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.LostMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostMicros))
@@ -2346,6 +2362,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.LostMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostMicros))
 	}
+	if m.Crowded {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3510,6 +3529,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6392,6 +6431,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crowded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

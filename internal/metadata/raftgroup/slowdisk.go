@@ -95,7 +95,7 @@ func (l *leadership) transfer(to uint64) {
 	l.node.TransferLeader(to)
 }
 
-// handOverIfSlow has a slow leader pass its group on. Its groups go to different voters.
+// handOverIfSlow has a slow leader pass its group on.
 func (g *group) handOverIfSlow() {
 	slower := g.judgeOwnPace()
 	g.lead.own().slow = g.host.isSlow()
@@ -112,7 +112,7 @@ func (g *group) handOverToFitVoter() {
 		return !slices.Contains(g.known.members.voters, node) || g.awaitsRemoval(node)
 	})
 	if len(fit) > 0 {
-		g.lead.transfer(fit[int(g.id)%len(fit)])
+		g.lead.transfer(fit[g.rotation()%len(fit)])
 	}
 }
 

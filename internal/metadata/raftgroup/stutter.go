@@ -77,6 +77,14 @@ func (h *Host) watchForStalls(ctx context.Context) {
 	}
 }
 
+func (s *stalls) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recent = nil
+	s.lost.Store(0)
+	s.told.Store(0)
+}
+
 // steadyBound returns the most that a member may have lost without counting as a stutterer.
 func (l *leadership) steadyBound() time.Duration {
 	return max(leastLoss, stutterFactor*l.medianVoter(func(f *follower) time.Duration { return f.lost }))

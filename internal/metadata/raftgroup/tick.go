@@ -44,6 +44,7 @@ func (h *Host) runTicker(ctx context.Context) {
 		h.clocks.tick()
 		h.tellsLoad.Store(h.config.Allows == nil || h.config.Allows(protocol.ComparedLeaders))
 		h.coolsDown.Store(h.cooldown.Lasts(h.rt.Elapsed()))
+		h.gathering.crowded.Store(h.gathering.cooldown.Lasts(h.rt.Elapsed()))
 		h.tickStalls()
 		slow := false
 		for _, g := range h.allGroups() {
