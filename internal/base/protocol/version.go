@@ -108,6 +108,9 @@ const (
 
 	// ComparedLeaders has followers tell their leader how their own machines fare.
 	ComparedLeaders = LiveArchive
+
+	// CommonGrid has a gateway tell a leader that other gateways start their batches at the same moments.
+	CommonGrid = LiveArchive
 )
 
 // raisingTheFormat lists the versions that have each raised disk.FormatVersion by one.

@@ -9,7 +9,7 @@ import (
 )
 
 // runBatch sends a batch's bytes to three stores, and only then its commits to the shards. It returns how long the stores took.
-func (s *Stager) runBatch(to *stage, requests []*request) (writeTime time.Duration) {
+func (s *Stager) runBatch(to *stage, requests []*request, grid time.Duration) (writeTime time.Duration) {
 	count := 0
 	for _, r := range requests {
 		if r != nil {
@@ -24,7 +24,7 @@ func (s *Stager) runBatch(to *stage, requests []*request) (writeTime time.Durati
 	}
 	var notice meta.Notice
 	if len(batch) > 0 {
-		notice = s.meta.Announce(shardsOf(batch))
+		notice = s.meta.Announce(shardsOf(batch), grid)
 		began := s.rt.Elapsed()
 		s.noteWrites(began, len(batch))
 		if s.meta.Roster().Allows(protocol.PrimedStaging) {

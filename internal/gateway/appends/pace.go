@@ -17,6 +17,8 @@ const (
 	// It goes on rising, more slowly, up to longestPace at heavyLoad.
 	heavyLoad   = 60_000
 	longestPace = 5 * time.Millisecond
+	// With several gateways, batches leave on a common grid of the clock, from finestGrid up to longestPace.
+	finestGrid = longestPace / 4
 	// paceMemory is how long the load is averaged over, and how long a crowd is remembered at least.
 	paceMemory = 100 * time.Millisecond
 	// From crowdedLoad on, a change without bytes waits for a batch too, unless none has left for crowdedFor.
@@ -39,6 +41,8 @@ type pacer struct {
 	crowd, lastCrowd atomic.Int64
 	// crowdedUntil is the Runtime.Elapsed until which the load counts as crowdedLoad or more.
 	crowdedUntil atomic.Int64
+	// grid is the duration between the beats on which batches leave, or zero.
+	grid atomic.Int64
 
 	// The rest belongs to the batcher that calls pace.
 	lastAt, crowdSince time.Duration
@@ -73,7 +77,31 @@ func (p *pacer) pace(requests int) time.Duration {
 	if load >= crowdedLoad {
 		p.crowdedUntil.Store(int64(now + crowdedFor))
 	}
-	return p.at(load, p.writeTime.Value())
+	pace := p.at(load, p.writeTime.Value())
+	grid := gridFor(pace)
+	if p.gateways() <= 1 || grid == 0 {
+		p.grid.Store(0)
+		return pace
+	}
+	p.grid.Store(int64(grid))
+	return toNextBeat(p.rt.Now(), grid)
+}
+
+// gridFor returns the grid that is nearest to a pace, or zero. Each has every second beat of the next finer one, so gateways
+// whose loads differ still meet. A leader gives the batches of one beat a single round (see package commit).
+func gridFor(pace time.Duration) time.Duration {
+	for grid := longestPace; grid >= finestGrid; grid /= 2 {
+		if pace >= grid*3/4 {
+			return grid
+		}
+	}
+	return 0
+}
+
+// toNextBeat passes over one that is so near that the batch which is leaving must belong to it.
+func toNextBeat(now time.Time, grid time.Duration) time.Duration {
+	early := now.Add(grid / 4)
+	return early.Truncate(grid).Add(grid).Sub(early) + grid/4
 }
 
 func (p *pacer) crowded() bool { return p.rt.Elapsed() < time.Duration(p.crowdedUntil.Load()) }

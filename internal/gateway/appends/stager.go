@@ -104,7 +104,7 @@ func (s *Stager) open(q *queue, data *chunks.Client, limits task.BatchLimits, pa
 		stages[i].slab = data.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)
 	}
 	q.Batcher = task.NewBatcher(s.rt, limits, func(worker int, requests []*request) {
-		q.pacer.writeTime.Note(min(s.runBatch(&stages[worker], requests), longestPace))
+		q.pacer.writeTime.Note(min(s.runBatch(&stages[worker], requests, time.Duration(q.pacer.grid.Load())), longestPace))
 	})
 }
 

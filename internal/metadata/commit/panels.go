@@ -1,11 +1,3 @@
-// Package commit makes a meta node's groups and their panels of stores (see package witness) one quorum.
-//
-// A change is answered once Raft has committed it and a quorum of the panel has saved it. The two run side by side:
-//
-//	polls.go   the host logs an entry, and a poll asks the stores to save it, with hedging and retries
-//	write.go   each call sends a store the tails of all groups that wait, and the applied entry joins its poll
-//	inform.go  a store is moved on only from what the leader holds
-//	read.go    a read asks a quorum while the host asks the followers
 package commit
 
 import (

@@ -3,57 +3,36 @@ package meta
 import (
 	"cmp"
 	"slices"
-	"sync"
-	"time"
 
-	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/commit"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // A gateway batches its own commands, but the more gateways and shards there are,
 // the less each has for each: in a large cluster, one append. So a meta node merges
-// what reaches it from all of them. It starts the entries of all the shards that it
-// leads together, and they share their packets and fsyncs too.
+// what reaches it from all of them within one round.
 
 // mergedBytes bounds an entry that is merged from several proposals.
 const mergedBytes = 256 << 10
 
-func (s *Server) newMerger() *task.Batcher[[]proposal] {
-	limits := task.BatchLimits{Workers: 1, BatchWeight: 1 << 20, QueueWeight: 64 << 20, Pace: s.mergePace}
-	times := newRoundTimes()
-	var mu sync.Mutex
-	var gathered []proposal
-	propose := func() {
-		mu.Lock()
-		proposals := gathered
-		gathered = nil
-		mu.Unlock()
-		s.proposeWitnessed(mergeByShard(proposals))
+// proposeRound starts one of package commit's rounds.
+func (s *Server) proposeRound(round []commit.Proposal[proposal], end func()) {
+	proposals := make([]proposal, len(round))
+	for i, p := range round {
+		proposals[i] = p.Request
+		proposals[i].checked = p.Checked
 	}
-	return task.NewBatcher(s.rt, limits, func(_ int, rounds [][]proposal) {
-		proposals := slices.Concat(rounds...)
-		cadence := s.timeRound(times, proposals)
-		mu.Lock()
-		gathered = append(gathered, proposals...)
-		// On a cadence nothing leaves before the next write, so all that comes until then can share an entry.
-		if mu.Unlock(); cadence > 0 {
-			s.host.BeforeNextWrite(propose)
-		} else {
-			propose()
+	entries := mergeByShard(proposals)
+	for i, entry := range entries {
+		entries[i].Done = func(result any, err error) {
+			end()
+			entry.Done(result, err)
 		}
-	})
+	}
+	s.proposeWitnessed(entries)
 }
-
-// mergePace lets rounds grow with the load, and with the gateways that there are to wait for.
-func (s *Server) mergePace(rounds int) time.Duration {
-	const eachRound, eachGateway, longest = time.Millisecond, time.Millisecond, 4 * time.Millisecond
-	return min(time.Duration(rounds)*eachRound, time.Duration(s.gateways.Load()-1)*eachGateway, longest)
-}
-
-func (s *Server) countGateways() { s.gateways.Store(int64(s.client.Roster().Count(config.Gateway))) }
 
 // mergeByShard makes one log entry of the proposals for each shard, as far as they fit.
 func mergeByShard(proposals []proposal) (entries []raftgroup.Proposal) {

@@ -417,9 +417,11 @@ func (x *ProposeRequest) GetForwardTo() uint64 {
 
 // NoticeRequest says that commands for some shards will follow. It has no answer.
 type NoticeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
-	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	Shards []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// Set if the batch has left on a grid of the clock that other gateways share, to the time between its beats.
+	GridMicros    uint32 `protobuf:"varint,1300,opt,name=grid_micros,json=gridMicros,proto3" json:"grid_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +468,13 @@ func (x *NoticeRequest) GetShards() []uint32 {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *NoticeRequest) GetGridMicros() uint32 {
+	if x != nil {
+		return x.GridMicros
+	}
+	return 0
 }
 
 // ProposeAllRequest is a round: the proposals for several shards that one node leads.
@@ -2116,10 +2125,13 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\aundated\x18) \x01(\bR\aundated\x12\x16\n" +
 	"\x06notice\x18* \x01(\x06R\x06notice\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"?\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"a\n" +
 	"\rNoticeRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x81\x01\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12 \n" +
+	"\vgrid_micros\x18\x94\n" +
+	" \x01(\rR\n" +
+	"gridMicros\"\x81\x01\n" +
 	"\x11ProposeAllRequest\x129\n" +
 	"\tproposals\x18\x01 \x03(\v2\x1b.quarry.meta.ProposeRequestR\tproposals\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x06R\x04call\x12\x1d\n" +

@@ -156,6 +156,7 @@ func (m *NoticeRequest) CloneVT() *NoticeRequest {
 	}
 	r := new(NoticeRequest)
 	r.Number = m.Number
+	r.GridMicros = m.GridMicros
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1030,6 +1031,9 @@ func (this *NoticeRequest) EqualVT(that *NoticeRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.GridMicros != that.GridMicros {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2346,6 +2350,13 @@ func (m *NoticeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GridMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GridMicros))
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Shards) > 0 {
 		var pksize2 int
@@ -4213,6 +4224,9 @@ func (m *NoticeRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.GridMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GridMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5876,6 +5890,25 @@ func (m *NoticeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
+			}
+		case 1300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GridMicros", wireType)
+			}
+			m.GridMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GridMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -10450,6 +10483,25 @@ func (m *NoticeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
+			}
+		case 1300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GridMicros", wireType)
+			}
+			m.GridMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GridMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

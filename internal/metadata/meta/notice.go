@@ -4,24 +4,25 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 )
 
-// A leader checks the time with its followers before it stamps a user's change (see raftgroup.Host.CheckTime). A notice
+// A leader checks the time with its followers before it stamps a user's change (see package commit). A notice
 // lets it do so while the change's bytes are being stored. One that is lost, or reaches another node, only costs that round.
-
-// noticeLife bounds how far a check may lie before its stamp.
-const noticeLife = 100 * time.Millisecond
 
 // Notice names a call of Announce. A client's later notices have higher numbers. Zero is none.
 type Notice uint64
 
 // Announce tells some shards' leaders that commands will follow, whose requests have all come already. It does not block.
-func (c *Client) Announce(shards []uint32) Notice {
+// The grid is zero unless the call comes on a beat of one.
+func (c *Client) Announce(shards []uint32, grid time.Duration) Notice {
+	if !c.Roster().Allows(protocol.CommonGrid) {
+		grid = 0
+	}
 	c.notices.CompareAndSwap(0, c.rt.Random()>>1|1)
 	number := c.notices.Add(1)
 	var nodes []uint64
@@ -30,7 +31,7 @@ func (c *Client) Announce(shards []uint32) Notice {
 		node := c.choose(shard, 0)
 		at := slices.Index(nodes, node)
 		if at < 0 {
-			at, nodes, requests = len(nodes), append(nodes, node), append(requests, &NoticeRequest{Number: number})
+			at, nodes, requests = len(nodes), append(nodes, node), append(requests, &NoticeRequest{Number: number, GridMicros: uint32(grid.Microseconds())})
 		}
 		requests[at].Shards = append(requests[at].Shards, shard)
 	}
@@ -51,35 +52,12 @@ func covering[T ~uint64](a, b T) T {
 	return max(a, b)
 }
 
-// notices are the recent ones that a meta node has had. Two that share a place cost one of them its check.
-type notices struct {
-	mu     sync.Mutex
-	recent [4096]heardNotice
-}
-
-type heardNotice struct {
-	number, check uint64
-	at            time.Duration
-}
-
 func (s *Server) hearNotice(_ context.Context, encoded []byte) (rpc.Message, error) {
 	var request NoticeRequest
 	if err := request.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", noticeRoute.Name, err)
 	}
-	heard := heardNotice{request.Number, s.host.CheckTime(request.Shards[:min(len(request.Shards), entry.MaxShards)]), s.rt.Elapsed()}
-	s.notices.mu.Lock()
-	defer s.notices.mu.Unlock()
-	s.notices.recent[heard.number%uint64(len(s.notices.recent))] = heard
+	shards := slices.DeleteFunc(request.Shards[:min(len(request.Shards), entry.MaxShards)], func(shard uint32) bool { return shard > entry.MaxShards })
+	s.rounds.Announce(request.Number, shards, time.Duration(request.GridMicros)*time.Microsecond)
 	return nil, nil
-}
-
-// checkFor returns the time check that a notice began, or zero.
-func (n *notices) checkFor(number uint64, now time.Duration) uint64 {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if heard := n.recent[number%uint64(len(n.recent))]; number != 0 && heard.number == number && now-heard.at <= noticeLife {
-		return heard.check
-	}
-	return 0
 }

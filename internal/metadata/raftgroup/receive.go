@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -39,6 +40,16 @@ func (h *Host) receiveEnvelope(connection context.Context, request []byte) error
 	if h.hearTimeCheck(&envelope); len(envelope.Messages) == 0 {
 		return nil
 	}
+	if slices.ContainsFunc(envelope.Messages, func(m *Message) bool { return len(m.GetEntries()) > 0 }) {
+		h.together(func() { h.receiveAll(&envelope) })
+	} else {
+		h.receiveAll(&envelope)
+		h.flush()
+	}
+	return nil
+}
+
+func (h *Host) receiveAll(envelope *Envelope) {
 	for _, m := range envelope.Messages {
 		if !m.wellFormed() {
 			continue
@@ -50,8 +61,6 @@ func (h *Host) receiveEnvelope(connection context.Context, request []byte) error
 		}
 		g.doUnsent(func() { g.receive(envelope.From, m) })
 	}
-	h.flush()
-	return nil
 }
 
 // receive is the gate: every message from a peer reaches the library through it.

@@ -3,30 +3,36 @@ package raftgroup
 import (
 	"slices"
 	"sync"
-	"time"
 )
 
 // A machine that was paused cannot know so by itself, and would stamp a command with a time from before its request. So a
 // dated command needs a quorum's answer to a question that was asked after the request came (see suspension.go).
 //
 // A gateway says when a batch leaves for the stores, and the host asks then, so that the answers are in before the commands.
-// A pause after them is like one after the stamp. The question is an envelope without messages. A host on a cadence asks at most
-// twice in each interval, so that its questions do not grow with the number of gateways.
+// A pause after them is like one after the stamp. The question is an envelope without messages.
 
 // timeChecks numbers those questions.
 type timeChecks struct {
-	mu      sync.Mutex
-	asked   uint64
-	askedAt time.Duration
-	// While the next question is forming, peers gathers those to whom it will go.
-	forming bool
-	peers   []uint64
+	mu    sync.Mutex
+	asked uint64
+	// open are the latest that some peer has yet to answer.
+	open []openTimeCheck
 	// answered is the latest that each peer has answered.
 	answered map[uint64]uint64
 }
 
+// mostOpenTimeChecks is far more than a round trip holds, unless a peer is silent.
+const mostOpenTimeChecks = 32
+
+type openTimeCheck struct {
+	number   uint64
+	peers    []uint64
+	answered func()
+}
+
 // CheckTime asks a quorum of those of some groups that this node leads, and returns a number for Proposal.Checked. It does not block.
-func (h *Host) CheckTime(groups []uint32) uint64 {
+// If all who were asked answer soon enough, answered is called, which may call the host and must not block.
+func (h *Host) CheckTime(groups []uint32, answered func()) uint64 {
 	peers := make([]uint64, 0, 8)
 	for _, id := range groups {
 		g := h.group(id)
@@ -38,29 +44,18 @@ func (h *Host) CheckTime(groups []uint32) uint64 {
 	}
 	c := &h.timeChecks
 	c.mu.Lock()
-	number, first := c.asked+1, !c.forming
-	wait := c.askedAt + h.cadence.current()/2 - h.rt.Elapsed()
-	c.forming, c.peers = true, append(c.peers, peers...)
-	c.mu.Unlock()
-	if first && wait > 0 {
-		h.rt.AfterFunc(wait, h.askTime)
-	} else if first {
-		h.askTime()
-	}
-	return number
-}
-
-func (h *Host) askTime() {
-	c := &h.timeChecks
-	c.mu.Lock()
 	c.asked++
-	number, peers := c.asked, c.peers
-	c.askedAt, c.forming, c.peers = h.rt.Elapsed(), false, nil
-	c.mu.Unlock()
-	slices.Sort(peers)
-	for _, peer := range slices.Compact(peers) {
+	number := c.asked
+	if len(peers) > 0 {
+		c.open = append(c.open[max(len(c.open)+1-mostOpenTimeChecks, 0):], openTimeCheck{number, peers, answered})
+	}
+	if c.mu.Unlock(); len(peers) == 0 {
+		answered()
+	}
+	for _, peer := range peers {
 		h.outbox.sendEnvelope(peer, &Envelope{TimeCheck: number})
 	}
+	return number
 }
 
 // addQuorum adds voters to some peers until they are a majority with the leader, the quickest first.
@@ -94,13 +89,28 @@ func (h *Host) hearTimeCheck(e *Envelope) {
 	if e.TimeCheck != 0 {
 		h.outbox.sendEnvelope(e.From, &Envelope{AnsweredTimeCheck: e.TimeCheck})
 	}
-	if c := &h.timeChecks; e.AnsweredTimeCheck != 0 && e.EchoBoot == h.clocks.boot {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if e.AnsweredTimeCheck <= c.asked && len(c.answered) < maxPeers {
-			c.answered[e.From] = max(c.answered[e.From], e.AnsweredTimeCheck)
+	if e.AnsweredTimeCheck != 0 && e.EchoBoot == h.clocks.boot {
+		for _, check := range h.timeChecks.noteAnswer(e.From, e.AnsweredTimeCheck) {
+			check.answered()
 		}
 	}
+}
+
+// noteAnswer returns the checks that an answer completes.
+func (c *timeChecks) noteAnswer(from, number uint64) (complete []openTimeCheck) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if number <= c.asked && len(c.answered) < maxPeers {
+		c.answered[from] = max(c.answered[from], number)
+	}
+	c.open = slices.DeleteFunc(c.open, func(check openTimeCheck) bool {
+		if slices.ContainsFunc(check.peers, func(peer uint64) bool { return c.answered[peer] < check.number }) {
+			return false
+		}
+		complete = append(complete, check)
+		return true
+	})
+	return complete
 }
 
 // needsTimeCheck reports whether a command must wait for a question of its own.

@@ -71,7 +71,6 @@ func (o *walOwner) Durable(writes []write) {
 		w.group.doUnsent(func() { w.group.written(w) })
 	}
 	o.host.flush()
-	o.host.outbox.sendPosted() // On a cadence, flush does not send.
 }
 
 // Checkpoint returns what the flushed store lacks, and forgets the entries before that.

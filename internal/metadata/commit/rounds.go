@@ -1,0 +1,214 @@
+// Package commit is a leader's group commit, and makes its groups and their panels of stores (see package witness) one quorum.
+//
+// Whatever it carries, a commit costs every replica two fsyncs and two packets, and most of the panel a call and an fsync.
+// So a leader gathers what reaches it, from all gateways and for all its shards, into rounds, which share those:
+//
+//  1. A gateway sends a notice as a batch leaves for the stores, and the leader checks the time meanwhile (notices.go).
+//  2. The batch's commits arrive, and leave at once unless two rounds are under way. All that comes until one
+//     of those ends is the next round. So rounds grow with the load and with the time that they take, and no timer sets their pace.
+//  3. The round becomes one entry for each shard, in one write to each log and one call to each witness.
+//  4. An entry is answered once Raft has committed it and a quorum of the panel has saved it. The two run side by side.
+//
+// Busy gateways would still each get a round of their own, as their batches come at different times. So they start them on
+// a common grid of the clock, and say so in their notices. A round then waits, briefly, for the commits that were announced with its own,
+// one check of the time serves them all, and other commands wait for the next beat. No answer depends on the grid: a wrong clock or a lost notice costs a round more.
+//
+// The panel's part is in these files:
+//
+//	polls.go   the host logs an entry, and a poll asks the stores to save it, with hedging and retries
+//	write.go   each call sends a store the tails of all groups that wait, and the applied entry joins its poll
+//	inform.go  a store is moved on only from what the leader holds
+//	read.go    a read asks a quorum while the host asks the followers
+package commit
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
+)
+
+const (
+	// roundsAtOnce lets one round be written while the other is being applied and answered.
+	roundsAtOnce = 2
+	// A round ends with its first answer, or after longestRound, so that a shard which is stuck holds up no other.
+	longestRound = 10 * time.Millisecond
+	// companyWait is how long a commit on the grid waits for those that were announced with it.
+	companyWait = 1500 * time.Microsecond
+	// mostWaitingBytes bounds the commands that wait for a round.
+	mostWaitingBytes = 64 << 20
+)
+
+// Proposal is a request for one group.
+type Proposal[R any] struct {
+	Request R
+	Group   uint32
+	Bytes   int
+	// Dated is set if it needs a check of the time. Notice is the number of the one that has announced it, or zero.
+	Dated  bool
+	Notice uint64
+	// Checked is set as the round leaves, for raftgroup.Proposal.
+	Checked uint64
+
+	check *timeCheck
+	// late is set if the check began only when the proposal came.
+	late bool
+}
+
+// RoundsConfig is what Rounds are made from. No function may block.
+type RoundsConfig[R any] struct {
+	Runtime task.Runtime
+	// CheckTime is the Raft host's.
+	CheckTime func(groups []uint32, answered func()) (number uint64)
+	// Propose starts a round. It must have end called with the first answer, and may with each. end does not call the host.
+	Propose func(round []Proposal[R], end func())
+}
+
+// Rounds gathers requests of type R.
+type Rounds[R any] struct {
+	config RoundsConfig[R]
+	rt     task.Runtime
+
+	// mu is never held while the host is called, as that may end a round under a lock of its own.
+	mu sync.Mutex
+	announcements
+	waiting      []Proposal[R]
+	waitingBytes int
+	// firstAt is when the first of those came. The first that is on the grid came at beatCameAt, and has the notice beat.
+	firstAt, beatCameAt time.Duration
+	beat                *notice
+	// underWay has the rounds' times of leaving, the oldest first.
+	underWay []*time.Duration
+	alarm    alarm
+}
+
+// NewRounds returns Rounds that need no goroutine: whoever completes a round starts it.
+func NewRounds[R any](config RoundsConfig[R]) *Rounds[R] {
+	r := &Rounds[R]{config: config, rt: config.Runtime}
+	r.alarm = alarm{rt: r.rt, ring: r.advance}
+	return r
+}
+
+// Add takes the proposals of one call, and reports whether there was room.
+func (r *Rounds[R]) Add(proposals []Proposal[R]) bool {
+	r.mu.Lock()
+	if r.waitingBytes >= mostWaitingBytes {
+		r.mu.Unlock()
+		return false
+	}
+	now := r.rt.Elapsed()
+	if len(r.waiting) == 0 {
+		r.firstAt = now
+	}
+	for _, p := range proposals {
+		n := r.arrived(p.Notice, now)
+		switch {
+		case n != nil && p.Dated:
+			p.check = n.check
+		case p.Dated && r.isOnGrid(now): // Otherwise its entry would leave after the round, with a check of its own.
+			p.check, p.late = r.joinCheck(p.Group), true
+		}
+		if r.beat == nil && n != nil && n.grid > 0 {
+			r.beat, r.beatCameAt = n, now
+		}
+		r.waiting, r.waitingBytes = append(r.waiting, p), r.waitingBytes+p.Bytes
+	}
+	r.askAndUnlock(r.takeCheck(now))
+	r.advance()
+	return true
+}
+
+// advance starts the next round if that is due, and otherwise sees to it that it is called again.
+func (r *Rounds[R]) advance() {
+	r.mu.Lock()
+	now := r.rt.Elapsed()
+	r.underWay = slices.DeleteFunc(r.underWay, func(leftAt *time.Duration) bool { return now-*leftAt >= longestRound })
+	if len(r.waiting) == 0 {
+		r.mu.Unlock()
+		return
+	}
+	if due := r.dueAt(now); due > now {
+		r.alarm.set(due, now)
+		r.mu.Unlock()
+		return
+	}
+	round, leftAt := r.takeRound(now), &now
+	if len(round) > 0 {
+		r.underWay = append(r.underWay, leftAt)
+	}
+	if r.alarm.clear(); len(r.waiting) > 0 {
+		r.alarm.set(now+companyWait, now)
+	}
+	if r.mu.Unlock(); len(round) > 0 {
+		r.config.Propose(round, sync.OnceFunc(func() { r.end(leftAt) }))
+	}
+}
+
+// dueAt returns when the waiting proposals leave if nothing else happens.
+func (r *Rounds[R]) dueAt(now time.Duration) (due time.Duration) {
+	if len(r.underWay) >= roundsAtOnce {
+		due = *r.underWay[0] + longestRound
+	}
+	switch {
+	case r.beat != nil && r.awaitsCompany(r.beat):
+		due = max(due, r.beatCameAt+companyWait)
+	case r.beat == nil && r.isOnGrid(now): // The next beat's round will take them along.
+		due = max(due, r.firstAt+r.lastOnGrid.grid)
+	}
+	for i := range r.waiting {
+		if p := &r.waiting[i]; !p.late && p.check.isAwaited(now) {
+			due = max(due, min(p.check.overdueAt, r.firstAt+longestRound))
+		}
+	}
+	return due
+}
+
+// takeRound leaves behind only the proposals whose checks have just begun. Waiting for each of those could hold a round for good.
+func (r *Rounds[R]) takeRound(now time.Duration) (round []Proposal[R]) {
+	waiting := r.waiting
+	round, r.waiting, r.waitingBytes, r.firstAt, r.beat = waiting[:0], nil, 0, now, nil
+	for _, p := range waiting {
+		if p.late && p.check.isAwaited(now) {
+			r.waiting, r.waitingBytes = append(r.waiting, p), r.waitingBytes+p.Bytes
+			continue
+		}
+		if p.check != nil {
+			p.Checked = p.check.number
+		}
+		round = append(round, p)
+	}
+	return round
+}
+
+func (r *Rounds[R]) end(leftAt *time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if at := slices.Index(r.underWay, leftAt); at >= 0 {
+		if r.underWay = slices.Delete(r.underWay, at, at+1); len(r.waiting) > 0 && len(r.underWay) == roundsAtOnce-1 {
+			r.rt.Go(r.advance)
+		}
+	}
+}
+
+// alarm is one timer, for the earliest of the times that it was set to. It may also ring in vain. Its owner's mutex guards it.
+type alarm struct {
+	rt   task.Runtime
+	ring func()
+	at   time.Duration
+	stop func()
+}
+
+func (a *alarm) set(at, now time.Duration) {
+	if a.stop == nil || at < a.at || a.at <= now {
+		a.clear()
+		a.at, a.stop = at, a.rt.AfterFunc(at-now, a.ring)
+	}
+}
+
+func (a *alarm) clear() {
+	if a.stop != nil {
+		a.stop()
+		a.stop = nil
+	}
+}
