@@ -59,7 +59,11 @@ func Open(lifetime context.Context, config Config, host raftgroup.Config) (*Pane
 	s.Changes, s.Reads = s.NewPolls(s.tellChanges), s.NewPolls(s.Compare)
 	s.Changes.lack, s.Reads.lack, s.Changes.callsAtOnce = config.Lack, config.Lack, changeCallsAtOnce
 	host.AskPanel, host.Seal = s.AskPanel, s.sealStore
-	host.Logged, host.Flushed, host.Witnessed = s.Changes.addEarly, s.Changes.flush, s.Changes.latestPassed
+	host.Logged, host.Witnessed = s.Changes.addEarly, s.Changes.latestPassed
+	host.Flushed = func() {
+		s.Changes.flush()
+		s.Reads.flush()
+	}
 	var err error
 	s.host, err = raftgroup.Open(host)
 	return s, s.host, err

@@ -118,6 +118,18 @@ func (p *Polls) addEarly(quorum witness.Quorum, point *timeline.Point) {
 	p.unflushed.Store(true)
 }
 
+// addUnflushed is Add from the next flush on.
+func (p *Polls) addUnflushed(quorum witness.Quorum, point *timeline.Point, done func(witness.Verdict)) {
+	if len(quorum) == 0 {
+		done(witness.Abstains)
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hold(quorum, point, done)
+	p.unflushed.Store(true)
+}
+
 func (p *Polls) flush() {
 	if !p.unflushed.Load() || !p.unflushed.Swap(false) {
 		return

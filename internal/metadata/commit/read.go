@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -21,19 +22,28 @@ func (s *Panels) AskPanel(group uint32, quorum witness.Quorum, done func(witness
 	s.Reads.Add(quorum, &timeline.Point{Group: group}, done)
 }
 
-// Read is the host's Read, which asks the panel while it asks the followers.
-func (s *Panels) Read(ctx context.Context, group uint32, unaffected Unaffected) (*raftgroup.View, error) {
+// Turn has begin called, once, at a moment of its choice but not before the call. It then has the host flushed.
+type Turn func(begin func())
+
+// Read is the host's Read, which asks the panel while it asks the followers. Both questions wait for a turn.
+func (s *Panels) Read(ctx context.Context, group uint32, turn Turn, unaffected Unaffected) (*raftgroup.View, error) {
 	for {
-		quorum, current := s.host.Quorum(group), NewOutcome()
-		term, leading := s.host.Leading(group)
-		if leading {
-			s.Reads.Add(quorum, &timeline.Point{Group: group, Term: term}, current.Set)
+		var read *raftgroup.PendingRead
+		begun, current := make(chan struct{}), NewOutcome()
+		turn(func() {
+			if read = s.host.BeginRead(group); read.Term != 0 {
+				s.Reads.addUnflushed(read.Quorum, &timeline.Point{Group: group, Term: read.Term}, current.Set)
+			}
+			close(begun)
+		})
+		if !s.rt.Wait(ctx, begun, task.Forever) {
+			return nil, fmt.Errorf("wait for the next round: %w", ctx.Err())
 		}
-		view, err := s.host.Read(ctx, group)
+		view, err := s.host.FinishRead(ctx, read)
 		if err != nil {
 			return nil, err
 		}
-		if !leading || view.Term != term {
+		if view.Term != read.Term {
 			view.Close()
 			continue
 		}
@@ -46,7 +56,7 @@ func (s *Panels) Read(ctx context.Context, group uint32, unaffected Unaffected) 
 			}
 			witnessed = s.AwaitChanges(ctx, group, view)
 		}
-		if witnessed && quorum.Equal(s.host.Quorum(group)) {
+		if witnessed && read.Quorum.Equal(s.host.Quorum(group)) {
 			return view, nil
 		}
 		if view.Close(); !witnessed {

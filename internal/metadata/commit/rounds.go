@@ -13,6 +13,9 @@
 // a common grid of the clock, and say so in their notices. A round then waits, briefly, for the commits that were announced with its own,
 // one check of the time serves them all, and other commands wait for the next beat. No answer depends on the grid: a wrong clock or a lost notice costs a round more.
 //
+// A read must ask the followers and the panel whether this node is still current. While the grid beats and reads are
+// many, they wait for the next round, and their questions leave with it: one envelope and one call for all. model/rounds.pml has the rules.
+//
 // The panel's part is in these files:
 //
 //	polls.go   the host logs an entry, and a poll asks the stores to save it, with hedging and retries
@@ -59,9 +62,10 @@ type Proposal[R any] struct {
 // RoundsConfig is what Rounds are made from. No function may block.
 type RoundsConfig[R any] struct {
 	Runtime task.Runtime
-	// CheckTime is the Raft host's.
+	// CheckTime and Flush are the Raft host's.
 	CheckTime func(groups []uint32, answered func()) (number uint64)
-	// Propose starts a round. It must have end called with the first answer, and may with each. end does not call the host.
+	Flush     func()
+	// Propose starts a round, and flushes. It must have end called with the first answer, and may with each. end does not call the host.
 	Propose func(round []Proposal[R], end func())
 }
 
@@ -75,7 +79,10 @@ type Rounds[R any] struct {
 	announcements
 	waiting      []Proposal[R]
 	waitingBytes int
-	// firstAt is when the first of those came. The first that is on the grid came at beatCameAt, and has the notice beat.
+	// readers begin with the next round. The last that did not wait for one came at loneReadAt.
+	readers    []func()
+	loneReadAt time.Duration
+	// firstAt is when the first of all those came. The first that is on the grid came at beatCameAt, and has the notice beat.
 	firstAt, beatCameAt time.Duration
 	beat                *notice
 	// underWay has the rounds' times of leaving, the oldest first.
@@ -98,7 +105,7 @@ func (r *Rounds[R]) Add(proposals []Proposal[R]) bool {
 		return false
 	}
 	now := r.rt.Elapsed()
-	if len(r.waiting) == 0 {
+	if r.isEmpty() {
 		r.firstAt = now
 	}
 	for _, p := range proposals {
@@ -119,12 +126,34 @@ func (r *Rounds[R]) Add(proposals []Proposal[R]) bool {
 	return true
 }
 
+// Turn is a read's. One read in each beat goes at once, so that a few readers, or one that asks again and again, do not wait.
+func (r *Rounds[R]) Turn(begin func()) {
+	r.mu.Lock()
+	now := r.rt.Elapsed()
+	if !r.isOnGrid(now) || now-r.loneReadAt >= r.lastOnGrid.grid {
+		r.loneReadAt = now
+		r.mu.Unlock()
+		begin()
+		r.config.Flush()
+		return
+	}
+	first := r.isEmpty()
+	if r.readers = append(r.readers, begin); first {
+		r.firstAt = now
+	}
+	if r.mu.Unlock(); first {
+		r.advance()
+	}
+}
+
+func (r *Rounds[R]) isEmpty() bool { return len(r.waiting) == 0 && len(r.readers) == 0 }
+
 // advance starts the next round if that is due, and otherwise sees to it that it is called again.
 func (r *Rounds[R]) advance() {
 	r.mu.Lock()
 	now := r.rt.Elapsed()
 	r.underWay = slices.DeleteFunc(r.underWay, func(leftAt *time.Duration) bool { return now-*leftAt >= longestRound })
-	if len(r.waiting) == 0 {
+	if r.isEmpty() {
 		r.mu.Unlock()
 		return
 	}
@@ -133,15 +162,21 @@ func (r *Rounds[R]) advance() {
 		r.mu.Unlock()
 		return
 	}
-	round, leftAt := r.takeRound(now), &now
-	if len(round) > 0 {
+	round, readers, leftAt := r.takeRound(now), r.readers, &now
+	if r.readers = nil; len(round) > 0 {
 		r.underWay = append(r.underWay, leftAt)
 	}
 	if r.alarm.clear(); len(r.waiting) > 0 {
 		r.alarm.set(now+companyWait, now)
 	}
-	if r.mu.Unlock(); len(round) > 0 {
+	r.mu.Unlock()
+	for _, begin := range readers { // First, so that they need not wait for this round's entries.
+		begin()
+	}
+	if len(round) > 0 {
 		r.config.Propose(round, sync.OnceFunc(func() { r.end(leftAt) }))
+	} else {
+		r.config.Flush()
 	}
 }
 
@@ -185,7 +220,7 @@ func (r *Rounds[R]) end(leftAt *time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if at := slices.Index(r.underWay, leftAt); at >= 0 {
-		if r.underWay = slices.Delete(r.underWay, at, at+1); len(r.waiting) > 0 && len(r.underWay) == roundsAtOnce-1 {
+		if r.underWay = slices.Delete(r.underWay, at, at+1); !r.isEmpty() && len(r.underWay) == roundsAtOnce-1 {
 			r.rt.Go(r.advance)
 		}
 	}

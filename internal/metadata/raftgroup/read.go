@@ -7,6 +7,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/witness"
 )
 
 // narrowTimeout is how long a reader waits for the quickest quorum before all members
@@ -25,24 +26,58 @@ type View struct {
 	Now, Latest time.Time
 }
 
+// PendingRead is a read that has joined a group's next question to its followers.
+type PendingRead struct {
+	// Term is zero unless the node led then, and had applied everything from earlier terms. Quorum was that of the group's panel.
+	Term   uint64
+	Quorum witness.Quorum
+
+	group  *group
+	round  *readRound
+	logged uint64
+	err    error
+}
+
+// BeginRead does not block. Its question leaves with the next Flush or ProposeAll at the latest, so that many can share an envelope.
+func (h *Host) BeginRead(group uint32) *PendingRead {
+	g := h.group(group)
+	r := &PendingRead{group: g}
+	if !g.doUnsent(func() {
+		r.round, r.err = g.joinRead()
+		if r.logged = g.known.lastIndex; g.established() {
+			r.Term, r.Quorum = g.lead.term, g.quorum()
+		}
+	}) {
+		r.err = &NotLeaderError{}
+	}
+	return r
+}
+
+// Flush sends the questions of the reads that have begun.
+func (h *Host) Flush() { h.flush() }
+
 // Read returns a view that holds every command committed before the call.
 func (h *Host) Read(ctx context.Context, group uint32) (*View, error) {
-	var logged uint64
-	var round *readRound
-	var err error = &NotLeaderError{}
-	g := h.group(group)
-	if g.do(func() { round, err = g.joinRead(); logged = g.known.lastIndex }); err != nil {
-		return nil, err
+	r := h.BeginRead(group)
+	h.flush()
+	return h.FinishRead(ctx, r)
+}
+
+// FinishRead returns a view that holds every command committed before the read began.
+func (h *Host) FinishRead(ctx context.Context, r *PendingRead) (*View, error) {
+	if r.err != nil {
+		return nil, r.err
 	}
+	g, round := r.group, r.round
 	if !h.rt.Wait(ctx, round.done, narrowTimeout) {
 		if g.do(func() { g.widenRead(round) }); !h.rt.Wait(ctx, round.done, task.Forever) {
-			return nil, fmt.Errorf("wait for a quorum of group %d: %w", group, ctx.Err())
+			return nil, fmt.Errorf("wait for a quorum of group %d: %w", g.id, ctx.Err())
 		}
 	}
 	if round.err != nil {
 		return nil, round.err
 	}
-	return h.confirmedView(g, logged)
+	return h.confirmedView(g, r.logged)
 }
 
 // Advance replaces a view from Read with one that also holds the entries up to an index. It closes the first.
