@@ -55,7 +55,7 @@ func (s *Server) timeOne(proposals []proposal) {
 
 // isBusy takes in how many entries the node's replicas have committed so far.
 func (g *gathering) isBusy(entries uint64, now time.Duration) bool {
-	if g.busyRow++; entries <= g.entries || float64(entries-g.entries) < busyEntries*(now-g.checkedAt).Seconds() {
+	if g.busyRow++; g.entries == 0 || entries <= g.entries || float64(entries-g.entries) < busyEntries*(now-g.checkedAt).Seconds() {
 		g.busyRow = 0
 	}
 	if g.entries, g.checkedAt = entries, now; g.busyRow >= busyChecks {
@@ -74,8 +74,8 @@ func (g *gathering) fallsBehind(logTime time.Duration) bool {
 	return g.lateRow >= crowdedChecks
 }
 
-// checkGathering comes about once a second, and reports whether the shards should have one leader.
-func (s *Server) checkGathering(statuses []raftgroup.GroupStatus) (gathers bool) {
+// checkGathering comes about once a second, and tells the host this node's view of the load.
+func (s *Server) checkGathering(statuses []raftgroup.GroupStatus) {
 	g, now := &s.gathering, s.rt.Elapsed()
 	var entries uint64
 	var leads int
@@ -88,7 +88,7 @@ func (s *Server) checkGathering(statuses []raftgroup.GroupStatus) (gathers bool)
 	if g.fallsBehind(s.host.LogTime()) && busy && 2*leads > len(statuses) {
 		s.host.Crowd()
 	}
-	return s.host.Gather(busy && s.fillsItsCell(statuses))
+	s.host.SetBusy(busy && s.fillsItsCell(statuses))
 }
 
 // fillsItsCell reports whether each shard is on most nodes of its cell. Otherwise no few nodes could lead them all.

@@ -59,6 +59,26 @@ func TestShardsGatherWhileTheirCellIsBusy(t *testing.T) {
 	})
 }
 
+// A node that has restarted knows nothing of the load that the others remember.
+func TestAFirstReplicaThatWasAwayForTheLoadDoesNotTakeItsShardBack(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, threeShards, func(c *rig.Cluster) {
+		leader := gather(c)
+		for _, name := range allMetas {
+			if name != leader {
+				c.CutPower(name)
+				c.Start(name)
+				c.Sleep(5 * time.Second)
+			}
+		}
+		leader = soleLeader(c)
+		for range 50 {
+			c.Check(leader != "" && soleLeader(c) == leader, "the leaders are %v", shardLeaders(c))
+			c.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
 func TestASoleLeaderThatFailsHasOneSuccessorAndIsNotHandedItsShardsBack(t *testing.T) {
 	t.Parallel()
 	for name, f := range map[string]struct {

@@ -91,14 +91,14 @@ func (s *Server) LogTime() time.Duration { return s.host.LogTime() }
 // placeLeaders hands each group to the replica that should lead it.
 func (s *Server) placeLeaders() {
 	current, statuses := s.client.Roster(), s.host.Status()
-	var leads map[uint64]int
-	if s.checkGathering(statuses) {
-		s.slowLeader.reset() // The clients have no other leader to compare this one with.
-		leads = map[uint64]int{}
-		for _, status := range statuses {
-			if status.Group != roster.RootGroup {
-				leads[status.Leader]++
-			}
+	s.checkGathering(statuses)
+	leads := map[uint64]int{}
+	for _, status := range statuses {
+		if status.Group != roster.RootGroup {
+			leads[status.Leader]++
+		}
+		if status.Gathers {
+			s.slowLeader.reset() // The clients have no other leader to compare this one with.
 		}
 	}
 	s.checkSlowLeader()
@@ -106,7 +106,11 @@ func (s *Server) placeLeaders() {
 		if status.Leader != s.id || int(status.Group) >= len(current.Groups) {
 			continue
 		}
-		if next := nextLeader(current, status.Group, s.id, status.FitToLead, leads); next != s.id {
+		var attracting map[uint64]int
+		if status.Gathers {
+			attracting = leads
+		}
+		if next := nextLeader(current, status.Group, s.id, status.FitToLead, attracting); next != s.id {
 			s.host.TransferLeadership(status.Group, next)
 		}
 	}

@@ -38,9 +38,6 @@ func (g *group) gateAnswer(from uint64, m *Message) {
 	if f.forked = f.forked || g.showsFork(m); f.forked {
 		return
 	}
-	if m.Crowded {
-		g.host.hearCrowded()
-	}
 	g.lead.takeAnswer(from, m, g.election.isUnknownIncarnation(from, m))
 	if first {
 		g.proposeConfirmations()
@@ -53,6 +50,7 @@ func (l *leadership) takeAnswer(from uint64, m *Message, unknownIncarnation bool
 	f.voteless, f.slow = m.Voteless && f.recoveryState != Confirmed, m.Slow
 	f.lagTicks = int(m.LagTicks)
 	f.logTime, f.lost = time.Duration(m.LogMicros)*time.Microsecond, time.Duration(m.LostMicros)*time.Microsecond
+	f.busy, f.crowded = m.Busy, m.Crowded
 	f.unknownIncarnation = unknownIncarnation && f.recoveryState != Confirmed
 	f.vouched = !unknownIncarnation && slices.Contains(l.vouched, from)
 

@@ -27,7 +27,7 @@ func (g *group) judgeOwnPace() (handsOver bool) {
 	if g.ticks-l.soundTick < standOutTicks {
 		return h.CoolsDown()
 	}
-	if stutters && h.gathering.wanted.Load() && l.hasSlowVoter() {
+	if stutters && g.gathers() && l.hasSlowVoter() {
 		h.blameTheLoad()
 	} else if (stutters || h.stalls.lastWrites.Load() >= judgedWrites) && l.othersCanLead() {
 		if lasts := h.cooldown.Begin(h.rt.Elapsed()); lasts > 0 {

@@ -107,7 +107,7 @@ func (g *group) toWire(m *raftpb.Message) *Message {
 		message.LogMicros = uint64(time.Duration(g.host.logTimes.usual.Load()).Microseconds())
 		if g.host.tellsLoad.Load() {
 			message.LostMicros = uint64(time.Duration(g.host.stalls.told.Load()).Microseconds())
-			message.Crowded = g.host.gathering.crowded.Load()
+			message.Busy, message.Crowded = g.host.gathering.busy.Load(), g.host.gathering.crowded.Load()
 		}
 	}
 	if m.GetType() == raftpb.MsgPreVote {

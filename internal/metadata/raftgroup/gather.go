@@ -8,28 +8,34 @@ import (
 	"fernhill.example/quarry/internal/base/health"
 )
 
-const (
-	// firstCrowdedFor is how long the groups stay spread the first time that one leader could not keep up.
-	firstCrowdedFor = 30 * time.Second
-	// crowdedTicks is how long a peer counts as crowded after it has said so. It says so only to leaders, and this node may lead nothing for a moment.
-	crowdedTicks = 3 * electionTicks
-)
+// The members of a group may disagree about its load. If each leader went by its own view, they would hand the lead to and fro.
+// So their answers carry their views, and a group gathers while any member is busy and none is crowded, whoever leads it.
 
-// gathering says whether a host's groups are to have one leader.
+// firstCrowdedFor is how long the groups stay spread the first time that one leader could not keep up.
+const firstCrowdedFor = 30 * time.Second
+
+// gathering is a host's own view of whether its groups should have one leader.
 type gathering struct {
 	// crowded is the cooldown, as of the last tick.
-	wanted, crowded atomic.Bool
-	cooldown        health.Cooldown
-	// peerCrowdedUntil is a tick.
-	peerCrowdedUntil atomic.Int64
+	busy, crowded atomic.Bool
+	cooldown      health.Cooldown
 }
 
-// Gather is told whether the groups would gain by having one leader. It reports whether they are to, which is unless a member is crowded.
-// While that holds, the groups of a leader that fails or hands over all prefer the same successor. Otherwise they are shared out.
-func (h *Host) Gather(gains bool) bool {
-	g := &h.gathering
-	g.wanted.Store(gains && !g.crowded.Load() && h.tellsLoad.Load() && h.ticks.Load() >= g.peerCrowdedUntil.Load())
-	return g.wanted.Load()
+// SetBusy says whether the groups would gain by having one leader.
+func (h *Host) SetBusy(busy bool) { h.gathering.busy.Store(busy && h.tellsLoad.Load()) }
+
+// gathers returns GroupStatus.Gathers.
+func (g *group) gathers() bool {
+	if g.lead == nil {
+		return false
+	}
+	busy, crowded := g.host.gathering.busy.Load(), g.host.gathering.crowded.Load()
+	for _, node := range g.known.members.voters {
+		if _, answering := g.lead.answering(node); answering {
+			busy, crowded = busy || g.lead.followers[node].busy, crowded || g.lead.followers[node].crowded
+		}
+	}
+	return busy && !crowded
 }
 
 // Crowd says that this node cannot keep up as the one leader. The groups are then spread, for longer each time.
@@ -39,10 +45,7 @@ func (h *Host) Crowd() {
 		h.config.Logger.Info("one leader cannot keep up, so the shards are spread", "for", lasts)
 	}
 	g.crowded.Store(true)
-	g.wanted.Store(false)
 }
-
-func (h *Host) hearCrowded() { h.gathering.peerCrowdedUntil.Store(h.ticks.Load() + crowdedTicks) }
 
 // blameTheLoad is for a sole leader that stutters as its predecessor did. More likely than two sick machines is
 // one load that is too much for either. If it goes on stuttering with its own share of the groups, it is demoted then.
@@ -58,9 +61,9 @@ func (l *leadership) hasSlowVoter() bool {
 	})
 }
 
-// rotation turns the order in which a group prefers its voters as successors.
+// rotation turns the order in which a group prefers its voters as successors. Those of a busy host all prefer the same.
 func (g *group) rotation() int {
-	if g.host.gathering.wanted.Load() {
+	if g.host.gathering.busy.Load() && !g.host.gathering.crowded.Load() {
 		return 0
 	}
 	return int(g.id)

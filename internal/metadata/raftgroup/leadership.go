@@ -55,6 +55,8 @@ type follower struct {
 	lagTicks int
 	// logTime is how long a write to its log usually takes, and lost for how long its machine has lately stood still.
 	logTime, lost time.Duration
+	// busy and crowded are its view of the load (see gather.go).
+	busy, crowded bool
 	// transfers counts the attempts to hand it the lead. It is not fit for another before unfitUntilTick.
 	transfers, unfitUntilTick int
 	catchUp

@@ -223,7 +223,8 @@ type Message struct {
 	LagTicks uint32 `protobuf:"varint,1260,opt,name=lag_ticks,json=lagTicks,proto3" json:"lag_ticks,omitempty"`
 	// Likewise: for how long the sender's machine has lately stood still.
 	LostMicros uint64 `protobuf:"varint,1300,opt,name=lost_micros,json=lostMicros,proto3" json:"lost_micros,omitempty"`
-	// Likewise: the sender has lately been unable to lead all groups, so they are to stay spread.
+	// Likewise: the sender finds that its groups would gain by having one leader, or has lately been unable to be that leader.
+	Busy    bool `protobuf:"varint,1302,opt,name=busy,proto3" json:"busy,omitempty"`
 	Crowded bool `protobuf:"varint,1301,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// In a heartbeat: the time by a majority of the group's clocks as the envelope left, if the leader can tell.
 	AgreedUnixNanos int64 `protobuf:"fixed64,21,opt,name=agreed_unix_nanos,json=agreedUnixNanos,proto3" json:"agreed_unix_nanos,omitempty"`
@@ -417,6 +418,13 @@ func (x *Message) GetLostMicros() uint64 {
 		return x.LostMicros
 	}
 	return 0
+}
+
+func (x *Message) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 func (x *Message) GetCrowded() bool {
@@ -1340,7 +1348,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"leaptNanos\x12\x1d\n" +
 	"\n" +
 	"time_check\x18\v \x01(\x04R\ttimeCheck\x12.\n" +
-	"\x13answered_time_check\x18\f \x01(\x04R\x11answeredTimeCheckJ\x04\b\x04\x10\x05\"\xed\x06\n" +
+	"\x13answered_time_check\x18\f \x01(\x04R\x11answeredTimeCheckJ\x04\b\x04\x10\x05\"\x82\a\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -1368,7 +1376,9 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\tlag_ticks\x18\xec\t \x01(\rR\blagTicks\x12 \n" +
 	"\vlost_micros\x18\x94\n" +
 	" \x01(\x04R\n" +
-	"lostMicros\x12\x19\n" +
+	"lostMicros\x12\x13\n" +
+	"\x04busy\x18\x96\n" +
+	" \x01(\bR\x04busy\x12\x19\n" +
 	"\acrowded\x18\x95\n" +
 	" \x01(\bR\acrowded\x12*\n" +
 	"\x11agreed_unix_nanos\x18\x15 \x01(\x10R\x0fagreedUnixNanos\x124\n" +

@@ -84,6 +84,7 @@ func (m *Message) CloneVT() *Message {
 	r.LogMicros = m.LogMicros
 	r.LagTicks = m.LagTicks
 	r.LostMicros = m.LostMicros
+	r.Busy = m.Busy
 	r.Crowded = m.Crowded
 	r.AgreedUnixNanos = m.AgreedUnixNanos
 	r.Applied = m.Applied.CloneVT()
@@ -586,6 +587,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.Crowded != that.Crowded {
+		return false
+	}
+	if this.Busy != that.Busy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1184,6 +1188,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Busy {
+		i--
+		if m.Busy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Crowded {
 		i--
@@ -2363,6 +2379,9 @@ func (m *Message) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostMicros))
 	}
 	if m.Crowded {
+		n += 3
+	}
+	if m.Busy {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3549,6 +3568,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Crowded = bool(v != 0)
+		case 1302:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Busy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6451,6 +6490,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Crowded = bool(v != 0)
+		case 1302:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Busy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Busy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
