@@ -42,7 +42,7 @@ func TestNoPowerCutLosesAWriteOrMakesAFolderLookOld(t *testing.T) {
 			process := only.process
 			task.All(c.director, func() {
 				for process.Alive() {
-					_, _ = c.propose(only, []int{0, 700, 700, 300 << 10}[c.world.Rand().IntN(3+round%20/19)]) // It notes those that are saved.
+					_, _ = c.propose(only, []int{0, 700, 700, 1100 << 10}[c.world.Rand().IntN(3+round%20/19)]) // It notes those that are saved.
 				}
 			}, func() {
 				c.sleep(c.world.Between(0, 20*time.Millisecond))
@@ -100,14 +100,14 @@ func TestTheMarksFinishOneFrameAndNoMore(t *testing.T) {
 func TestLogAndMarksAreSyncedAtOnce(t *testing.T) {
 	play(t, 1, func(c *cluster) {
 		const fsync = 100 * time.Millisecond
-		c.segmentBytes = 1 << 20
+		c.segmentBytes = 16 << 20
 		only, _ := markedLoner(c)
 		only.disk.ShortestSync, only.disk.LongestSync = fsync/2, fsync/2
 		only.identity.ShortestSync, only.identity.LongestSync = fsync, fsync
 		var took []time.Duration
-		for range 5 {
+		for _, bytes := range []int{0, 0, 0, 0, 0, 1000 << 10} {
 			began := c.world.Elapsed()
-			c.save(only, 1, 0)
+			c.save(only, 1, bytes)
 			took = append(took, c.world.Elapsed()-began)
 		}
 		c.check(slices.Min(took) >= fsync && slices.Max(took) < fsync*3/2, "commits took %v", took)

@@ -29,7 +29,8 @@ const (
 	// marksFile is the name of two files, but for a last digit. They are overwritten in turn, so that a crash tears only one.
 	marksFile = "marks."
 	// maxHeldFrameBytes bounds the copy, as the identity's disk may be small, and writing more would take longer than a second fsync.
-	maxHeldFrameBytes = 256 << 10
+	// It holds a round of several thousand appends.
+	maxHeldFrameBytes = 1 << 20
 	// sequenceGap lies between two starts, so that no peer has heard a number that a crash has kept from the disk.
 	sequenceGap = 1 << 20
 )
