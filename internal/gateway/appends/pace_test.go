@@ -61,6 +61,24 @@ func TestWritersThatWaitForTheirAnswersAreNotPaced(t *testing.T) {
 	}
 }
 
+func TestGatewaysWithUnlikeLoadsLeaveOnCommonBeats(t *testing.T) {
+	if err := sim.NewWorld(1).Run(func(rt *sim.Process) {
+		for requests := 1; requests <= 256; requests *= 4 {
+			p := &pacer{rt: rt, gateways: func() int { return 4 }, writeTime: task.NewQuantile(2, moderatePace), at: paceAt}
+			for batch := range 400 {
+				pace := p.pace(requests)
+				grid := time.Duration(p.grid.Load())
+				if next := rt.Now().Add(pace); batch > 200 && (grid < finestGrid || !next.Truncate(grid).Equal(next) || pace <= grid/4 || pace > grid*5/4) {
+					t.Fatalf("batches of %d: the next leaves after %v, on a grid of %v", requests, pace, grid)
+				}
+				task.Sleep(context.Background(), rt, pace+task.Jitter(rt, finestGrid/2)) // Timers are late.
+			}
+		}
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestWritesThatComeAtTheirOwnRateKeepThePace(t *testing.T) {
 	for _, rate := range []float64{5000, 20_000} {
 		_, batches := runPaced(t, func(rt task.Runtime, write func()) {

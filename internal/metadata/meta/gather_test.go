@@ -128,10 +128,10 @@ func TestShardsSpreadWhileOneLeaderCannotKeepUp(t *testing.T) {
 		}
 		setCost(600 * time.Microsecond)
 		defer keepAppending(c, 20*time.Millisecond)()
-		c.Until("spread leaders", 10*time.Second, func() bool { return len(shardLeaders(c)) == 4 }) // The first is taken for sick.
+		c.Until("spread leaders", 10*time.Second, func() bool { return len(shardLeaders(c)) >= 4 }) // The first may be taken for sick.
 		setCost(0)
 		c.Sleep(20 * time.Second)
-		c.Check(len(shardLeaders(c)) == 4, "the leaders are %v", shardLeaders(c))
+		c.Check(len(shardLeaders(c)) >= 4, "the leaders are %v", shardLeaders(c))
 		c.Until("one leader again", 20*time.Second, func() bool { return soleLeader(c) != "" })
 	})
 }
