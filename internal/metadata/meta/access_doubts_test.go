@@ -49,6 +49,7 @@ func TestAConfirmedRemovalEndsOnlyTheNodeThatWasNamed(t *testing.T) {
 			err := c.Operator().AcceptLossWith(context.Background(), verdicts)
 			c.Check(errors.Is(err, members.ErrRefused), "%v: %v", verdicts, err)
 		}
+		c.CutPower("repacker-1") // It would end with an error as soon as it heard of its removal.
 		current := recoverWith(c, meta.Verdicts{Confirmed: []string{"repacker-1", "gateway-8"}, Denied: []string{"store-1"}})
 		c.Check(current.WasRemoved("repacker-1") && current.WasRemoved("gateway-8") && len(current.Removed) == 2, "the removed nodes are %v", current.Removed)
 		c.Check(current.GroupsOn(victim) == len(current.Groups) && !slices.ContainsFunc(current.Removed, func(n *roster.Node) bool { return n.Id == victim }),
