@@ -53,7 +53,7 @@ func (s *Server) timeOne(proposals []proposal) {
 	}
 }
 
-// isBusy takes in how many entries the node's replicas have committed so far.
+// isBusy takes in how many entries the node's replicas have committed so far, or zero while that says nothing about the present.
 func (g *gathering) isBusy(entries uint64, now time.Duration) bool {
 	if g.busyRow++; g.entries == 0 || entries <= g.entries || float64(entries-g.entries) < busyEntries*(now-g.checkedAt).Seconds() {
 		g.busyRow = 0
@@ -83,6 +83,9 @@ func (s *Server) checkGathering(statuses []raftgroup.GroupStatus) {
 		if entries += status.Committed; status.Leader == s.id {
 			leads++
 		}
+	}
+	if s.host.IsSlow() { // It may be catching up.
+		entries = 0
 	}
 	busy := g.isBusy(entries, now)
 	if g.fallsBehind(s.host.LogTime()) && busy && 2*leads > len(statuses) {

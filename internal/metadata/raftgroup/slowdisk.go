@@ -69,7 +69,8 @@ func (h *Host) noteSlowTick() {
 	h.slowUntil.Store(min(max(h.slowUntil.Load(), now)+slowMemoryTicks, now+longestSlowTicks))
 }
 
-func (h *Host) isSlow() bool {
+// IsSlow reports whether the host is unfit to lead: it is catching up, is cut off from its panel, or has lately been slow.
+func (h *Host) IsSlow() bool {
 	return h.ticks.Load() < max(h.slowUntil.Load(), h.catchesUpUntil.Load()) || h.cutOff.Load() || h.CoolsDown()
 }
 
@@ -98,7 +99,7 @@ func (l *leadership) transfer(to uint64) {
 // handOverIfSlow has a slow leader pass its group on.
 func (g *group) handOverIfSlow() {
 	slower := g.judgeOwnPace()
-	g.lead.own().slow = g.host.isSlow()
+	g.lead.own().slow = g.host.IsSlow()
 	if slower || g.host.slowUntil.Load()-g.host.ticks.Load() >= handOverTicks {
 		g.handOverToFitVoter()
 	}
