@@ -48,6 +48,11 @@ func (s *Panels) Read(ctx context.Context, group uint32, turn Turn, unaffected U
 			continue
 		}
 		witnessed := current.Await(ctx, s.rt, task.Forever)
+		if witnessed && !read.Quorum.Equal(s.host.Quorum(group)) {
+			view.Close()
+			continue
+		}
+		// The read is confirmed. A change of the panel from here on is the business of the writes that it waits for.
 		if reported := min(s.reported[group].Load(), view.Logged); witnessed && !s.isUnaffected(group, view, reported, unaffected) {
 			if reported > view.Index {
 				if view, err = s.host.Advance(ctx, group, view, reported); err != nil {
@@ -56,12 +61,11 @@ func (s *Panels) Read(ctx context.Context, group uint32, turn Turn, unaffected U
 			}
 			witnessed = s.AwaitChanges(ctx, group, view)
 		}
-		if witnessed && read.Quorum.Equal(s.host.Quorum(group)) {
-			return view, nil
-		}
-		if view.Close(); !witnessed {
+		if !witnessed {
+			view.Close()
 			return nil, s.unwitnessed(group)
 		}
+		return view, nil
 	}
 }
 
