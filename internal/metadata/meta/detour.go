@@ -159,7 +159,7 @@ func (s *Server) forward(ctx context.Context, node uint64, route rpc.Route, requ
 	caller := rpc.CallerOf(ctx)
 	sender := &roster.Node{Id: caller.ID, Name: caller.Name, Serial: caller.Serial, RevivedAt: caller.RevivedAt}
 	response, forwarded := &Response{}, &ForwardedRequest{Route: route.Name, Request: rpc.Marshal(request), Sender: sender}
-	err := s.client.network.Call(ctx, s.client.address(node), rpc.Route{Name: forwardedRoute.Name, Class: route.Class}, forwarded, response)
+	err := s.client.network.Call(ctx, s.address(node), rpc.Route{Name: forwardedRoute.Name, Class: route.Class}, forwarded, response)
 	switch {
 	case errors.Is(err, rpc.ErrNotSent):
 		return &Response{Status: Status_STATUS_NOT_FORWARDED}, nil
