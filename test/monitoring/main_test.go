@@ -21,7 +21,8 @@ const (
 	alertTestsFile = "../../monitoring/alerts_test.yml"
 )
 
-var shared = &testcluster.Shared{}
+// Only a cluster with zones serves their metrics.
+var shared = &testcluster.Shared{Options: testcluster.Options{Flags: []string{"--zones", "3"}}}
 
 func TestMain(m *testing.M) { testcluster.Main(m, shared) }
 

@@ -37,7 +37,12 @@ func inZones(c *rig.Cluster, zones int) (check func()) {
 		racksIn[zone] = append(racksIn[zone], n.Rack)
 	}
 	c.Must(c.Operator().SetZones(ctx, racksIn))
-	c.Check(!zoneStatus(c).Redundant, "the status is content before any slab has moved")
+	// The slabs may suit the zones by chance. But the status must never say so before they do.
+	c.Until("the status to be content", 10*time.Minute, func() bool { return zoneStatus(c).Redundant })
+	for i := range 12 {
+		name := fmt.Sprint("default/", i)
+		c.Check(fullestZone(c, name) <= max(len(c.Stores(name))/3, 2), "the status is content, but %s is on %v", name, c.Stores(name))
+	}
 	awaitRedundancy(c)
 	c.Sleep(2 * time.Minute) // The copies that the stripes have replaced go.
 	return check
