@@ -76,8 +76,12 @@ func (b *body) Read(buffer []byte) (int, error) {
 		return 0, b.err
 	}
 	b.session.conn.age.step()
+	mayWait := !b.arrived()
 	count, err := b.read(buffer, b.pause)
-	if b.session.conn.age.resume(); b.ended() {
+	if mayWait {
+		b.session.conn.age.resume()
+	}
+	if b.ended() {
 		b.session.lookForClosure()
 	}
 	return count, err

@@ -70,14 +70,47 @@ func (h *witness) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// converse sends all of a client's bytes, and describes what the handler saw and what came back.
-func (h *witness) converse(t *testing.T, address, sent string) string {
+// asyncWitness serves in the loop whatever cannot block there.
+type asyncWitness struct {
+	*witness
+	w http.ResponseWriter
+	r *http.Request
+}
+
+func (asyncWitness) Takes(r *http.Request) bool {
+	return r.URL.Path != "/watch" && r.Method != http.MethodOptions
+}
+func (a asyncWitness) Retry() { a.ServeHTTP(a.w, a.r) }
+
+func (a asyncWitness) Begin(w http.ResponseWriter, r *http.Request, ready func()) Begun {
+	ready()
+	return asyncWitness{a.witness, w, r}
+}
+
+func (a asyncWitness) End() (ended bool) {
+	if ended = BodyArrived(a.r); ended {
+		a.Retry()
+	}
+	return ended
+}
+
+// converse sends all of a client's bytes, after some other requests, and describes what the handler saw and what came back.
+func (h *witness) converse(t *testing.T, address string, others int, sent string) string {
 	client, err := net.Dial("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer client.Close()
 	_ = client.SetDeadline(time.Now().Add(20 * time.Second))
+	for range others {
+		_, _ = io.WriteString(client, "GET / HTTP/1.1\r\nHost: h\r\n\r\n")
+		if _, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	h.mu.Lock()
+	h.seen = nil
+	h.mu.Unlock()
 	go func() {
 		_, _ = io.WriteString(client, sent)
 		_ = client.(*net.TCPConn).CloseWrite()
@@ -93,11 +126,11 @@ func (h *witness) converse(t *testing.T, address, sent string) string {
 		}
 		answer, err := http.ReadResponse(answers, request)
 		if err != nil {
-			h.seen = nil
 			return fmt.Sprint(told, "\nthen whole: ", errors.Is(err, io.ErrUnexpectedEOF))
 		}
 		if len(seen) > 0 && strings.HasSuffix(seen[0], "broken=true") {
 			answer.Close = true // net/http too closes after a broken body, but does not always say so.
+			answer.Header.Del("Connection")
 		}
 		if told += "\n" + describe(answer); answer.StatusCode != http.StatusContinue && len(seen) > 0 {
 			seen = seen[1:]
@@ -176,11 +209,13 @@ func leavesAnEndInDoubt(sent string) bool {
 func FuzzServesAsNetHTTPDoes(f *testing.F) {
 	ours, err := NewAdmission(task.System(), 256).Listen("127.0.0.1:0")
 	theirs, otherErr := net.Listen("tcp", "127.0.0.1:0")
-	if err = errors.Join(err, otherErr); err != nil {
+	looping, thirdErr := NewAdmission(task.System(), 256).Listen("127.0.0.1:0")
+	if err = errors.Join(err, otherErr, thirdErr); err != nil {
 		f.Fatal(err)
 	}
 	h := &witness{}
 	serve(f, ours, h)
+	serve(f, looping, asyncWitness{witness: h})
 	standard := &http.Server{Handler: h, MaxHeaderBytes: maxHeaderBytes, ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = standard.Serve(theirs) }()
 	defer standard.Close()
@@ -189,9 +224,11 @@ func FuzzServesAsNetHTTPDoes(f *testing.F) {
 		f.Add(sent)
 	}
 	f.Fuzz(func(t *testing.T, sent string) {
-		got, want := h.converse(t, ours.Addr().String(), sent), h.converse(t, theirs.Addr().String(), sent)
-		if got != want && (slices.Contains(seeds, sent) || !differsOnPurpose(sent) && !leavesAnEndInDoubt(sent)) {
-			t.Errorf("for %.300q\ngot  %.900s\nwant %.900s", sent, got, want)
+		for others, l := range map[int]net.Listener{0: ours, 2: looping} { // Two requests take a connection into the loop.
+			got, want := h.converse(t, l.Addr().String(), others, sent), h.converse(t, theirs.Addr().String(), others, sent)
+			if got != want && (slices.Contains(seeds, sent) || !differsOnPurpose(sent) && !leavesAnEndInDoubt(sent)) {
+				t.Errorf("for %.300q, after %d others\ngot  %.900s\nwant %.900s", sent, others, got, want)
+			}
 		}
 	})
 }

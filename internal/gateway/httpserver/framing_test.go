@@ -30,14 +30,14 @@ func TestABodyWhoseEndIsInDoubtIsRefused(t *testing.T) {
 		"PUT / HTTP/1.0\r\ncontent-length: 5\r\n" + chunks:      "400",
 		"POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n": "400",
 	} {
-		if got := h.converse(t, l.Addr().String(), sent+next); got != "\n"+status+"\nthen whole: true" {
+		if got := h.converse(t, l.Addr().String(), 0, sent+next); got != "\n"+status+"\nthen whole: true" {
 			t.Errorf("for %q got %s", sent, got)
 		}
 	}
 
 	// A POST may need no body. But nobody can read one, and nothing after it is served.
 	for path, broken := range map[string]string{"/": "broken=true", "/ignore": "broken=false"} {
-		got := h.converse(t, l.Addr().String(), "POST "+path+" HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"+next)
+		got := h.converse(t, l.Addr().String(), 0, "POST "+path+" HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"+next)
 		if !strings.Contains(got, `"" `+broken+"\nHTTP/1.0 200 OK") || strings.Count(got, "200 OK") != 1 {
 			t.Errorf("a POST to %s without a length got %s", path, got)
 		}
@@ -45,7 +45,7 @@ func TestABodyWhoseEndIsInDoubtIsRefused(t *testing.T) {
 
 	// Neither a body nor an earlier request counts as a part of the head.
 	sound := "PUT / HTTP/1.1\r\nHost: h\r\n" + chunks + "PUT / HTTP/1.0\r\nContent-Length: 30\r\n\r\nTransfer-Encoding: chunked\r\n\r\n"
-	if got := h.converse(t, l.Addr().String(), sound); strings.Count(got, "200 OK") != 2 {
+	if got := h.converse(t, l.Addr().String(), 0, sound); strings.Count(got, "200 OK") != 2 {
 		t.Errorf("sound requests got %s", got)
 	}
 }

@@ -89,13 +89,18 @@ func (l *loop) take(turn []*session) []*session {
 	return turn
 }
 
-// joinLoop lies between two requests, and reports whether the session is in the loop. A connection whose answers may be held back stays out.
+// joinLoop lies between two requests, and reports whether the session is in the loop.
 func (s *session) joinLoop() bool {
-	c := s.conn
-	if !c.inLoop && s.server.loop != nil && s.others < mostOthers && c.holding.answered.Load() && !c.holding.holds() && !c.holding.muted.Load() {
-		c.inLoop = c.age.inbox.MoveTo(s.server.loop.poller, s.wake) == nil // That needs a spare descriptor.
+	if !s.conn.inLoop && s.suitsLoop() {
+		s.conn.inLoop = s.conn.age.inbox.MoveTo(s.server.loop.poller, s.wake) == nil // That needs a spare descriptor.
 	}
-	return c.inLoop
+	return s.conn.inLoop
+}
+
+// suitsLoop spares the move to a connection that may have been made for one request, and keeps one out whose answers may be held back.
+func (s *session) suitsLoop() bool {
+	holding := s.conn.holding
+	return s.server.loop != nil && s.requests > 1 && s.others < mostOthers && holding.answered.Load() && !holding.holds() && !holding.muted.Load()
 }
 
 // blocking returns a step that may block, or has a new goroutine take it.
