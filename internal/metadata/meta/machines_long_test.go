@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -34,7 +33,7 @@ func recordSecond(replicas []*replica, second int, files *rand.Zipf, random *ran
 		var batches [loadShards]catalog.Batch
 		for i := range batches {
 			if round == 0 {
-				batches[i].Commands = []*catalog.Command{openLease()}
+				batches[i].Commands = openingCommands()
 			}
 			// A log entry would refuse the swaps beyond its budget.
 			for bytes := int64(0); len(repacks[i]) > 0 && bytes < swapExtents*appendedBytes; repacks[i] = repacks[i][1:] {
@@ -96,7 +95,8 @@ func BenchmarkApplyForLong(b *testing.B) {
 	}
 	began := usedCPU()
 	for _, r := range replicas {
-		catalog.NewShard(r.settings, kv.ReaderWithin(store, r.prefix))
+		mustDecode(r.folder.Close())
+		r.start()
 	}
 	b.ReportMetric((usedCPU() - began).Seconds(), "cpu-s/restart")
 }

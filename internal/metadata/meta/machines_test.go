@@ -3,97 +3,43 @@ package meta
 import (
 	"encoding/binary"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 // The load is that of "quarry bench appends --rate 60000" for a minute.
 const (
-	loadShards    = 16
-	loadFiles     = 100_000
-	loadRounds    = 12_000
-	roundLength   = 5 * time.Millisecond
-	roundAppends  = 300
-	repackRounds  = 20
-	swapExtents   = 1000
-	slabRounds    = 200
-	loadWriter    = 1
-	appendedBytes = 1000
-
-	// These are as in raftgroup, whose log has a checkpoint every 64 MiB.
-	bufferBytes, checkpointRounds = 128 << 20 / loadShards, 2400
+	loadShards   = 16
+	loadFiles    = 100_000
+	loadRounds   = 12_000
+	roundLength  = 5 * time.Millisecond
+	roundAppends = 300
+	repackRounds = 20
+	swapExtents  = 1000
+	slabRounds   = 200
+	loadWriter   = 1
+	// An append is staged compressed.
+	appendedBytes, storedBytes = 1000, 250
 )
 
 var loadBegins = time.Unix(1_800_000_000, 0)
 
 func timeOfRound(round int) time.Time { return loadBegins.Add(time.Duration(round) * roundLength) }
 
-// replica is a shard's machine without Raft. Each round is one entry of its log.
-type replica struct {
-	settings catalog.Settings
-	store    kv.Store
-	buffer   *kv.Buffer
-	prefix   []byte
-	machine  *shardMachine
-}
-
-func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
-	store, err := kv.OpenPebble(b.TempDir(), raftgroup.SplitPointsAt(catalog.FirstReceiptKey()), slog.New(slog.DiscardHandler))
-	if err != nil {
-		b.Fatal(err)
-	}
-	for shard := uint32(1); shard <= loadShards; shard++ {
-		r := &replica{
-			settings: catalog.Settings{Shard: shard, Shards: loadShards, Granularity: time.Hour},
-			store:    store, buffer: kv.NewBuffer(store, 9), prefix: binary.BigEndian.AppendUint64([]byte{'d'}, uint64(shard)<<32),
-		}
-		r.machine = &shardMachine{
-			shard: catalog.NewShard(r.settings, kv.ReaderWithin(store, r.prefix)), watchers: &watchers{}, changedAt: &atomic.Uint64{}, version: &atomic.Uint32{},
-		}
-		replicas = append(replicas, r)
-	}
-	return replicas, store
-}
-
-var checker Server
-
-func (r *replica) apply(firstRound int, entries [][]byte) {
-	follows, newBatch := len(entries) > 1, r.buffer.NewBatch
-	if r.machine.SetUnheard(follows); follows {
-		newBatch = r.store.NewBatch
-	}
-	batch := newBatch()
-	keys := kv.WriterWithin(batch, r.prefix)
-	for i, command := range entries {
-		mustDecode(checker.checkCommand(r.settings.Shard, command))
-		r.machine.Apply(keys, uint64(1+firstRound+i), timeOfRound(firstRound+i), command)
-	}
-	r.machine.Flush(keys)
-	batch.Commit()
-	if r.machine.Applied(); r.buffer.Bytes() >= bufferBytes || (firstRound+len(entries))%checkpointRounds == 0 {
-		r.buffer.Freeze()
-		mustDecode(r.buffer.Drain())
-	}
-}
-
 // repacks returns what a repacker would send about the files that are due.
 func (r *replica) repacks(round int) (commands []*catalog.Command) {
-	snapshot := r.buffer.NewSnapshot()
+	snapshot := r.snapshot()
 	defer snapshot.Close()
-	view := catalog.NewView(r.settings, kv.ReaderWithin(snapshot, r.prefix), timeOfRound(round), timeOfRound(round))
+	view := catalog.NewView(r.settings, snapshot, timeOfRound(round), timeOfRound(round))
 	view.Due(func(file, _ uint64) bool {
 		target := &catalog.Target{Pointer: &catalog.Pointer{File: file}}
 		fileQuery := &catalog.FileQuery{Target: target, To: entry.MaxSize, Resume: true, Limit: swapExtents, Reader: loadWriter, Detail: true}
@@ -123,8 +69,9 @@ func appendTo(file uint64, round, n int, random *rand.Rand) *catalog.Command {
 		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, random.Uint64()), random.Uint64())[:length]
 	}
 	chunk := &entry.Chunk{
-		Slab: entry.NewID(1, uint64(1+round/slabRounds)), Offset: int64(round%slabRounds*roundAppends+n) * appendedBytes,
-		Length: appendedBytes, Checksum: random.Uint32(), Staged: true, Macs: randomBytes(14),
+		Slab: entry.NewID(1, uint64(1+round/slabRounds)), Offset: int64(round%slabRounds*roundAppends+n) * storedBytes,
+		Length: storedBytes, Checksum: random.Uint32(), Staged: true, Macs: randomBytes(14),
+		Compression: &entry.Compression{PlainEnds: []uint32{appendedBytes}, StoredEnds: []uint32{storedBytes}},
 	}
 	age := int64(2*roundLength) - int64(n)*int64(roundLength)/roundAppends
 	began, heard := timeOfRound(round).UnixNano()-age, timeOfRound(round/slabRounds*slabRounds-4).UnixNano()
@@ -138,8 +85,11 @@ func appendTo(file uint64, round, n int, random *rand.Rand) *catalog.Command {
 	}}}
 }
 
-func openLease() *catalog.Command {
-	return &catalog.Command{Kind: &catalog.Command_Renew{Renew: &catalog.Renew{Lease: &catalog.Lease{Holder: loadWriter}, Ticket: new(uint64(0))}}}
+func openingCommands() []*catalog.Command {
+	return []*catalog.Command{
+		{Kind: &catalog.Command_AdoptVersion{AdoptVersion: protocol.Version}}, {Kind: &catalog.Command_CountUsage{CountUsage: true}},
+		{Kind: &catalog.Command_Renew{Renew: &catalog.Renew{Lease: &catalog.Lease{Holder: loadWriter}, Ticket: new(uint64(0))}}},
+	}
 }
 
 // recordLoad returns each shard's log.
@@ -152,7 +102,7 @@ func recordLoad(b *testing.B) (logs [loadShards][][]byte) {
 		var batches [loadShards]catalog.Batch
 		for i, r := range replicas {
 			if round == 0 {
-				batches[i].Commands = []*catalog.Command{openLease(), {Kind: &catalog.Command_CountUsage{CountUsage: true}}}
+				batches[i].Commands = openingCommands()
 			} else if (round+i)%repackRounds == 0 {
 				batches[i].Commands = r.repacks(round)
 			}
